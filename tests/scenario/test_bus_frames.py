@@ -24,7 +24,7 @@ def message(*signals, number=256, name="Wheels"):
     return f"BO_ {number} {name}: 8 ESP\n" + "".join(f' SG_ {each} "" ESP\n' for each in signals) + "\n"
 
 
-def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=()):
+def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), **options):
     """Each frame is an id, its bytes and perhaps its bus. They are a second apart."""
     columns = {
         "BusChannel": ("u1", [(*each, 1)[2] for each in frames]),
@@ -46,7 +46,7 @@ def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=()):
             v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
         )
         mdf.save(folder / "c.mf4", overwrite=True)
-    return table_file.read(table_file.TableEntry(folder / "c.mf4"), names or ("v",))
+    return table_file.read(table_file.TableEntry(folder / "c.mf4", **options), names or ("v",))
 
 
 def by_time(*arguments, **options):
@@ -139,3 +139,90 @@ def test_j1939_senders_are_not_mixed(tmp_path):
         speeds(tmp_path, *sent)
     assert speeds(tmp_path, *sent, own=[0]) == {0: 20, 2: 21}
     assert speeds(tmp_path, *sent, own=[0, 49], name="From49.v") == {1: 0}
+
+
+def truck(folder, own, sent, signal="0|8@1+ (1,0) [0|250]", names="", **options):
+    """`sent` are ids with their codes, and `own` is the database's id."""
+    own |= EXTENDED
+    database = message(f"v : {signal}", number=own) + J1939.format(own) + f"VAL_ {own} v {names};\n"
+    return by_time(folder, database, [(each | EXTENDED, [code]) for each, code in sent], **options)
+
+
+@pytest.mark.parametrize(
+    ("own", "sent", "why"),
+    [(0xFEF100, [(0xFEF100, 255), (0xFEF131, 77)], "no frame holds"),
+     (0xFF1021, [(0xFF1033, 77)], "another sender"), (0x000003, [(0x000F03, 77)], "or receiver")],
+)  # fmt: skip
+def test_another_address_does_not_stand_in_for_the_databases(tmp_path, own, sent, why):  # bug 506
+    with pytest.raises(Refused, match=why):
+        truck(tmp_path, own, sent)
+
+
+@pytest.mark.parametrize(
+    ("own", "sent"), [(0xFEF100, 0xFEF131), (0xFF10FE, 0xFF1033), (0x00FEFE, 0x000F03), (0x000003, 0x00FF0B)]
+)
+def test_a_general_database_fits_any_one_sender(tmp_path, own, sent):  # bug 506
+    assert truck(tmp_path, own, [(sent, 77)]) == {0: 77}
+
+
+def test_a_sender_of_named_gaps_is_no_rival(tmp_path):  # bug 506
+    sent = [(0xFEF117, 255), (0xFEF120, 20)]
+    assert truck(tmp_path, 0xFEF1FE, sent, names='255 "NotAvailable"') == {1: 20}
+
+
+def test_the_high_codes_of_a_j1939_switch(tmp_path):  # bug 506
+    def switch(code, highest=3, names="", **options):
+        sent = [(0xFEF100, 0), (0xFEF100, code)]
+        return truck(tmp_path, 0xFEF100, sent, f"0|2@1+ (1,0) [0|{highest}]", names, **options)
+
+    assert switch(2, highest=1) == {0: 0}
+    assert switch(2) == switch(2, names='0 "Off" 1 "Low" 2 "High"') == {0: 0, 1: 2}
+    names = '0 "Off" 1 "On" 2 "Error" 3 "Don\'t care/take no action"'
+    for code in 2, 3:
+        with pytest.raises(Refused, match="add named_values"):
+            switch(code, names=names)
+    assert switch(2, names=names, named_values=("Error",)) == {0: 0, 1: 2}
+
+
+@pytest.mark.parametrize(
+    "names", ['254 "Error"\r\n 255 "SNA" ;', '255 "SNA"', '\t0xFF\t"SNA";', '1 "a;b"; VAL_ 256 v 255 "SNA";']
+)
+def test_names_of_codes_in_any_layout(tmp_path, names):  # bug 507
+    database = message("v : 0|8@1+ (2,0) [0|0]") + f'VAL_ 256 v {names}\nCM_ "end";\n'
+    assert by_time(tmp_path, database, [(256, [5]), (256, [255])]) == {0: 10}
+
+
+@pytest.mark.parametrize(("kind", "value"), [(" 1;", 1.5), ("\n: 1", 1.5), (" : 0;", 0x3FC00000)])
+def test_a_signals_type_in_any_layout(tmp_path, kind, value):  # bug 507
+    database = message("v : 0|32@1- (1,0) [0|0]") + f"SIG_VALTYPE_ 256 v{kind}\n"
+    assert by_time(tmp_path, database, [(256, np.float32(1.5).tobytes())]) == {0: value}
+
+
+@pytest.mark.parametrize("ranges", ["1-1, 3-3;", "1-1 3-3;", "1-1,\n 3-3 ;"])
+def test_a_multiplexers_ranges_in_any_layout(tmp_path, ranges):  # bug 507
+    database = message("m M : 0|8@1+ (1,0) [0|0]", "v m1 : 8|8@1+ (1,0) [0|0]")
+    frames = [(256, [code, code]) for code in (1, 2, 3)]
+    assert by_time(tmp_path, f"{database}SG_MUL_VAL_ 256 v m {ranges}\n", frames) == {0: 1, 2: 3}
+
+
+@pytest.mark.parametrize("line", ["VAL_ 256 v 255 SNA;", "SIG_VALTYPE_ 256 v : f;", "SG_MUL_VAL_ 256 v w 1;"])
+def test_an_unreadable_statement_costs_only_its_signal(tmp_path, line):  # bug 507
+    log = message("v : 0|8@1+ (1,0) [0|0]", "w : 0|8@1+ (1,0) [0|0]") + line, [(256, [5])]
+    assert by_time(tmp_path, *log, "w") == {0: 5}
+    with pytest.raises(Refused, match='for "v" that cannot be read'):
+        read(tmp_path, *log)
+
+
+def test_a_messages_signals_do_not_join_the_one_before(tmp_path):  # bug 507
+    database = message("w : 0|8@1+ (1,0) [0|0]") + message("v : 0|8@1+ (1,0) [0|0]", number=257, name="Next")
+    frames = [(256, [5]), (257, [6])]
+    assert by_time(tmp_path, database.replace("Next: 8 ESP", "Next: 8"), frames) == {1: 6}
+    for damaged in database.replace("Next:", "Next"), database.replace("257", "70000"):
+        with pytest.raises(Refused, match='has no channel "v"'):
+            read(tmp_path, damaged, frames)
+
+
+def test_a_stale_line_prints_nothing(tmp_path, capsys):  # bug 507
+    database = message("v : 0|8@1+ (1,0) [0|0]") + 'BA_ "GenMsgCycleTime" BO_ 999 10;\n'
+    assert by_time(tmp_path, database, [(256, [5])]) == {0: 5}
+    assert not capsys.readouterr().out

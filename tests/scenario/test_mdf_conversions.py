@@ -423,3 +423,9 @@ def test_a_file_with_an_open_end_is_named_as_such(tmp_path):  # bug 499
     text, content = recorded(tmp_path, [1, 2], "f8"), (tmp_path / "c.mf4").read_bytes()
     (tmp_path / "c.mf4").write_bytes(b"UnFinMF " + content[8:60] + b"\5" + content[61:])
     assert "has not finalised it" in refusal(tmp_path, text)
+
+
+@pytest.mark.parametrize("name", ["Fault", "Error", "Init"])
+def test_a_state_named_like_a_fault_is_mapped_like_any_other(tmp_path, name):  # bug 504
+    pairs = [["Eco", "eco"], [name, "eco"]]
+    assert arriving(tmp_path, {1: "Eco", 2: name}, pairs, raw=[1, 2]) == [10, 10]

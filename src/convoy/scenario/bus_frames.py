@@ -6,11 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario.wording import listed
+from convoy.scenario import code_names, dbc_text
+from convoy.scenario.wording import listed, quoted
 
 ADVICE = "export the signal with the tool that recorded it"
 
-_ANY_SENDER = 0xFE  # as a J1939 database writes it
+_ANY_ADDRESS = (0xFE, 0xFF)  # as a J1939 database writes it
+_ROUTE = 0x3FFFFFF  # a J1939 id without its priority
+_PROPRIETARY = (239, 255)  # of J1939's PDU formats. Each maker gives their bytes another meaning.
 _FIRST_BROADCAST = 240  # of J1939's PDU formats. Below it, an id holds the receiver's address.
 
 
@@ -46,7 +49,7 @@ def of_message(frames: Frames, database: Any, message: Any) -> Frames:
     mask = -1
     if is_j1939(database, message):
         alike = sum(is_j1939(database, each) and each.pgn == own.pgn for each in database.frames)
-        mask = 0x3FFFFFF if alike > 1 else 0x3FFFF00 if own.j1939_pf >= _FIRST_BROADCAST else 0x3FF0000
+        mask = _ROUTE if alike > 1 else 0x3FFFF00 if own.j1939_pf >= _FIRST_BROADCAST else 0x3FF0000
     chosen = frames.ids & mask == own.id & mask
     if frames.are_extended is not None:
         chosen &= frames.are_extended == bool(own.extended or own.id > 0x7FF)
@@ -57,14 +60,26 @@ def samples(frames: Frames, message: Any, signal: Any, j1939: bool) -> tuple[NDA
     """The times and codes of those of a message's frames that hold a value of the signal."""
     if signal.size > 64 or "CanTpFcFrameId" in message.attributes:
         raise Refused(f"is longer than 64 bits, or spread over several frames; {ADVICE}")
+    own = message.arbitration_id
+    if (
+        j1939
+        and own.id & 0xFF not in _ANY_ADDRESS
+        and (named := frames.ids & _ROUTE == own.id & _ROUTE).any()
+    ):
+        frames = frames.where(named)
     frames = _holding(frames, message, signal, depth=len(message.signals))
     if j1939:
-        frames = _of_one_sender(frames.where(~_are_gaps(_codes(frames, signal), signal)), message)
+        frames = _of_one_sender(frames.where(~_are_gaps(_codes(frames, signal), signal)), own, signal)
     return frames.times_s, _codes(frames, signal)
 
 
 def _holding(frames: Frames, message: Any, signal: Any, depth: int) -> Frames:
     """The frames that are long enough for the signal, and whose multiplexers select it."""
+    if dbc_text.UNREAD in signal.attributes:
+        raise Refused(
+            f"its database has a VAL_, SIG_VALTYPE_ or SG_MUL_VAL_ for {quoted(signal.name)} that cannot be "
+            f"read; correct that, or {ADVICE}"
+        )
     frames = frames.where(np.minimum(frames.lengths, frames.data.shape[1]) * 8 >= _places(signal).stop)
     if signal.mux_val is None and not signal.mux_val_grp:
         return frames
@@ -95,33 +110,56 @@ def _codes(frames: Frames, signal: Any) -> NDArray[Any]:
     return signed(codes, signal.size) if signal.is_signed else codes
 
 
-def _are_gaps(codes: NDArray[Any], signal: Any) -> NDArray[np.bool_]:
-    """J1939 keeps a field's highest codes for errors and for "not available". A maker's own message may not.
-
-    A code that the database names is judged by that name, later.
-    """
-    bits = signal.size
+def _first_reserved(signal: Any) -> float:
+    """J1939 keeps a field's highest codes for errors and "not available". A maker's own message may not."""
+    bits: int = signal.size
     if signal.is_signed or signal.is_float or bits == 1:
-        return np.zeros(len(codes), bool)
-    first = (1 << bits) - (1 if bits < 4 else 2 if bits < 8 else 5 if bits < 12 else 5 << (bits - 8))
+        return np.inf
+    return (1 << bits) - (2 if bits < 8 else 5 if bits < 12 else 5 << (bits - 8))
+
+
+def named_gaps(signal: Any) -> list[int]:
+    """The reserved codes of a J1939 signal whose names do not make states of them."""
+    first = _first_reserved(signal)
+    return [code for code, name in signal.values.items() if code >= first and code_names.is_j1939_gap(name)]
+
+
+def _are_gaps(codes: NDArray[Any], signal: Any) -> NDArray[np.bool_]:
+    """Which are reserved codes. One that the database names is judged by that name, later."""
+    first = _first_reserved(signal)
     are_gaps: NDArray[np.bool_] = (codes >= first) & ~np.isin(codes, list(signal.values))
     lowest, highest = float(signal.min), float(signal.max)
     for code in np.unique(codes[are_gaps]).tolist():
         # A range is often rounded, so it must end over half a code away.
         value, slack = code * float(signal.factor) + float(signal.offset), abs(float(signal.factor)) / 2
         if lowest == highest or lowest - slack <= value <= highest + slack:
-            raise Refused(
-                f"its code {code} means in J1939 that there is no value, but the database's range for it "
-                f"does not leave that out; {ADVICE}"
-            )
+            if signal.size >= 4 or code > first:
+                raise Refused(
+                    f"its code {code} means in J1939 that there is no value, but the database's range for it "
+                    f"does not leave that out; {ADVICE}"
+                )
+            are_gaps &= codes != code  # the standard's own short fields often use it for one more state
     return are_gaps
 
 
-def _of_one_sender(frames: Frames, message: Any) -> Frames:
-    """Several may send one parameter group, each with values of its own. The database may name one."""
-    addresses, own = frames.ids & 0x3FFFFFF, message.arbitration_id.id & 0x3FFFFFF  # without the priority
-    if len(found := np.unique(addresses).tolist()) < 2:
-        return frames
-    if own in found and own & 0xFF != _ANY_SENDER:
-        return frames.where(addresses == own)
-    raise Refused(f"comes from or goes to several addresses ({listed(map(hex, found))}); {ADVICE}")
+def _of_one_sender(frames: Frames, own: Any, signal: Any) -> Frames:
+    """Several may send one parameter group, each with values of its own. `own` is the database's id."""
+    routes = frames.ids & _ROUTE
+    have_values = ~np.isin(_codes(frames, signal), named_gaps(signal))
+    found = np.unique(routes[have_values] if have_values.any() else routes).tolist()
+    if len(found) > 1 and have_values.any():
+        raise Refused(f"comes from or goes to several addresses ({listed(map(hex, found))}); {ADVICE}")
+    if found and not _may_stand_for(found[0], own):
+        raise Refused(
+            f"its database describes the id {own.id & _ROUTE:#x}, but the frames have another sender or "
+            f"receiver ({found[0]:#x}); correct the database, or {ADVICE}"
+        )
+    return frames.where(np.isin(routes, found[:1]))
+
+
+def _may_stand_for(route: int, own: Any) -> bool:
+    """A standard group means the same from any sender, and general databases name an arbitrary one."""
+    (receiver, sender), (own_receiver, own_sender) = (divmod(each & 0xFFFF, 256) for each in (route, own.id))
+    if own.j1939_pf in _PROPRIETARY and own_sender not in (sender, *_ANY_ADDRESS):
+        return False
+    return receiver == 0xFF or own_receiver in (receiver, *_ANY_ADDRESS)

@@ -4,6 +4,7 @@ The library's own decoding misreads some signs, mixes frames that only look alik
 for a database by its name. So `bus_frames` decodes, and only by a database that is embedded.
 """
 
+import logging
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -13,14 +14,19 @@ from asammdf import Signal
 from asammdf.blocks import v4_constants
 from asammdf.blocks.bus_logging_utils import get_conversion
 from asammdf.blocks.utils import load_can_database
+from canmatrix.formats import dbc
 
-from convoy.scenario import bus_frames, limits, mdf_records
+from convoy.scenario import bus_frames, dbc_text, limits, mdf_records
 from convoy.scenario.bus_frames import Frames
 
 _RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
 _NEEDS = {"CAN_DataFrame": _RAW_FRAMES, "LIN_Frame": v4_constants.FLAG_CG_BUS_EVENT}  # of its group's flags
 _LENGTHS = np.array([*range(9), 12, 16, 20, 24, 32, 48, 64])  # in bytes, by a frame's length code
 _ID_BITS = 0x1FFFFFFF  # the highest of 32 marks an extended id
+
+# The parser prints the lines that it passes over, which would spoil a command's JSON. To redirect stdout
+# instead would also take it from a program's other threads.
+vars(dbc)["print"] = logging.getLogger(__name__).debug
 
 
 class Decoded(NamedTuple):
@@ -29,6 +35,7 @@ class Decoded(NamedTuple):
     group: int  # of the frames
     signal: Signal
     full_name: str
+    doubtful: list[int]  # codes that have a name, and yet may mean that there is no value
 
 
 class Buses:
@@ -62,7 +69,8 @@ class Buses:
                 own = bus_frames.of_message(frames, database, message)
                 times_s, codes = bus_frames.samples(own, message, signal, j1939) if len(own.ids) else ((), ())
                 if len(codes):
-                    yield Decoded(group, _signal(signal, times_s, codes), names[0])
+                    doubtful = bus_frames.named_gaps(signal) if j1939 else []
+                    yield Decoded(group, _signal(signal, times_s, codes), names[0], doubtful)
 
 
 def _signal(signal: Any, times_s: Any, codes: Any) -> Signal:
@@ -95,6 +103,8 @@ def _database(mdf: Any, index: int) -> Any:
     if is_known and attached.flags & v4_constants.FLAG_AT_EMBEDDED:
         with suppress(Exception):  # a damaged one has no signals, and the file's channels can still be read
             content, path, _ = mdf.extract_attachment(index=index)
+            if attached.file_name.lower().endswith(".dbc"):
+                content = dbc_text.tidied(content)
             return load_can_database(path, contents=content) if content else None
     return None
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario import (
+    code_names,
     connectors,
     headings,
     limits,
@@ -30,32 +31,12 @@ from convoy.scenario.spreadsheet import Row
 from convoy.scenario.wording import printable, quoted, suggestion
 
 _TIME_SYNC = 1  # an MDF 4 master channel may also count an angle, a distance or an index
-_MISSING = re.compile(
-    r"(?i)(?<![a-z])(signal[ _-]?)?((not[ _-]?|un)avail[a-z]*|n[/.]a\.?|sna|snv|na|nan|invalid"
-    r"|not[ _-]?valid|(no|kein)[ _-]?(value|data|signal|wert)|nicht[ _-]?(verf|vorh)[a-zü]*|ung(ü|ue)ltig)"
-    r"(?![a-z])"
-)
-_FAULTY = re.compile(r"(?i)(?<![a-z])(error|fault|fail|init|unknown|undefined|reserved)|fehler")
-_NO_FAULT = re.compile(
-    r"(?i)(no|kein|ohne)[ _-]?(error|fault|failure|fehler)s?|(error|fault|fehler).?fre[ei]"
-)
-_ABSENT = re.compile(  # unlike "No torque", it says that there is nothing to measure
-    r"(?i)(?<![a-z])((no|kein(e[nr]?)?)[ _-]?(\w+[ _-])?(target|object|vehicle|obstacle|detection|echo|fix"
-    r"|measurement|reading|limit|ziel|objekt|fahrzeug|hindernis|messung|messwert|begrenzung)"
-    r"|(not|nicht)[ _-]?(detected|measured|calculated|calibrated|learned|installed|equipped|supported|set"
-    r"|erkannt|gemessen|verbaut)|un(limited|begrenzt)|out[ _-]of[ _-]range)"
-)
-_GAP_WORDS = re.compile(  # of which the name of a gap among measured values is made
-    r"(?i)errors?|faulty?|fail(ed|ure)?|init(iali[sz][a-z]+)?|unknown|undefined|reserved|fehler(haft)?"
-    r"|sensor|signal|value|wert|indicator|\bor\b|[\W\d_]"
-)
 _NO_UNIT = re.compile(r"(?i)|-|1|bool(ean)?|enum(eration)?|bits?|flag|state|status|none|-+|unitless|n/?a")
 _TURNS = re.compile(r"(?i)[1u]? ?/ ?min|min\^?-1|upm")  # physical, though too vague to convert
 _SELECTOR = re.compile(  # these often have a code beyond those of the numbered gears
     r"(?i)(gear[ _]?)?([prnd]|rev(erse)?|r(ü|ue)ckw(ä|ae)rts|park(ing|en)?|neutral|leerlauf|drive)"
     r"([ _]?(gear|gang))?"
 )
-_CAMEL = re.compile(r"(?<=[a-z]{2})(?=[A-Z])")
 _STATE_CODES = 128  # a list of states names some code below this
 _FAR_CODE = 14  # codes for no value lie at the end of a field of four bits or more
 _OPEN_ENDED = 0x14  # of an MDF 4 file's flags: its last block's length, or its last list, is not written
@@ -150,9 +131,9 @@ def _channel(
                 raise Refused("has no valid sample")
             raw, own_unit = mdf_records.read(mdf, group, index).validate(), getattr(channel, "unit", "")
             found.append(_converted(mdf, group, name, raw, own_unit, seconds, named_values))
-        for group, raw, _ in decoded:
+        for group, raw, _, doubtful in decoded:
             seconds = _seconds(mdf, group, time, time_unit)
-            found.append(_converted(mdf, group, name, raw, "", seconds, named_values))
+            found.append(_converted(mdf, group, name, raw, "", seconds, named_values, doubtful))
         if not all(_are_same(found[0], each) for each in found[1:]):
             raise Refused(
                 f"fits {len(found)} channels or signals in bus frames, which differ; name one of those "
@@ -173,7 +154,14 @@ def _are_same(first: _Channel, second: _Channel) -> bool:
 
 
 def _converted(
-    mdf: Any, group: int, name: str, raw: Any, own_unit: str, seconds: float, named_values: Collection[str]
+    mdf: Any,
+    group: int,
+    name: str,
+    raw: Any,
+    own_unit: str,
+    seconds: float,
+    named_values: Collection[str],
+    doubtful: Collection[int] = (),
 ) -> _Channel:
     if raw.samples.ndim != 1 or raw.samples.dtype.kind not in "biuf" or not len(raw.samples):
         raise Refused("holds no plain numbers")
@@ -182,7 +170,7 @@ def _converted(
     unit = spreadsheet.one_unit(
         name, first, *(each for each in others if first in NO_UNITS or connectors.differ(first, each))
     )
-    values, valid, items = _physical(raw, unit, named_values)
+    values, valid, items = _physical(raw, unit, named_values, doubtful)
     if not valid.any():
         raise Refused("has no valid sample")
     master = mdf.groups[group].channels[mdf.masters_db[group]]
@@ -211,9 +199,12 @@ def _seconds(mdf: Any, group: int, time: str | None, chosen: str | None) -> floa
 
 
 def _physical(
-    raw: Any, unit: str | None, named_values: Collection[str]
+    raw: Any, unit: str | None, named_values: Collection[str], doubtful: Collection[int]
 ) -> tuple[NDArray[np.float64], NDArray[np.bool_], _Items]:
-    """The converted samples, which of them are values, and the names of those that are states."""
+    """The converted samples, which of them are values, and the names of those values.
+
+    A `doubtful` code is a value only if `named_values` says so.
+    """
     conversion, every = raw.conversion, np.ones(len(raw.samples), bool)
     if not conversion:
         return raw.samples.astype("<f8"), every, ()
@@ -238,7 +229,7 @@ def _physical(
     zero_is_zero = (isinstance(zero, bytes) or zero == 0) and mdf_conversions.keeps_zero(conversion)
     states = set() if measured else _states(conversion, codes)
     unnamed = [code for code in codes.tolist() if code not in names]
-    left_out = []
+    left_out = set()
     for code, name in names.items():
         text = _text(name)
         place = np.searchsorted(codes, code)
@@ -249,33 +240,38 @@ def _physical(
             continue
         if measured:
             # Where no sample is a plain number, the channel may be one of states in spite of its unit.
-            is_gap = bool(_MISSING.fullmatch(text)) or (_is_gap(text) and bool(unnamed))
-            is_value = code == 0 and zero_is_zero and not (_may_be_gap(text) or _is_absent(text))
+            is_gap = code_names.is_missing(text) or (code_names.is_gap(text) and bool(unnamed))
+            is_value = (
+                code == 0 and zero_is_zero and not (code_names.may_be_gap(text) or code_names.is_absent(text))
+            )
         else:
             is_flag = code in (0, 1)  # as in a channel that says whether another is valid
-            is_gap = not is_flag and bool(_MISSING.fullmatch(text))
+            is_gap = not is_flag and code_names.is_missing(text)
             stands_apart = not is_flag and _stands_apart(code, states, unnamed)
             # A unit that is not known may be a physical one, and then a fault's code is no value.
-            may_be_gap = _MISSING.search(_CAMEL.sub(" ", text)) or (
-                not unitless and not is_flag and _may_be_gap(text)
+            may_be_gap = code_names.may_be_missing(text) or (
+                not unitless and not is_flag and code_names.may_be_gap(text)
             )
             is_state = (
                 bool(states) and not may_be_gap and (not stands_apart or bool(_SELECTOR.fullmatch(text)))
             )
             is_value = is_state or (is_flag and (unitless or not unnamed))
         if is_gap:
-            left_out.append(code)
-        elif not is_value:
+            left_out.add(code)
+        elif not is_value or code in doubtful:
             raise Refused(
                 f"its code {code} stands for {quoted(text)}, which is neither surely a value nor known to "
                 f"mean that there is none; {_ADVICE}"
                 + has_number
                 * f"; if it is a value, add named_values = [{quoted(text)}] to the table"
             )
+    fed = zip(codes.tolist(), numbers.tolist(), strict=True)
     items = tuple(
-        (_text(name), int(code)) for code, name in names.items() if code in states and code == int(code)
+        (_text(names[code]), int(number))
+        for code, number in fed
+        if code in names and code not in left_out and number.is_integer()
     )
-    return numbers[places], ~np.isin(raw.samples, left_out), items
+    return numbers[places], ~np.isin(raw.samples, list(left_out)), items
 
 
 def _stands_apart(code: float, states: set[float], unnamed: list[float]) -> bool:
@@ -295,23 +291,9 @@ def _text(name: bytes) -> str:
     return name.decode(errors="replace").strip("\0 ")
 
 
-def _may_be_gap(text: str) -> bool:
-    words = _CAMEL.sub(" ", text)
-    return bool(_MISSING.search(words) or _FAULTY.search(words)) and not _NO_FAULT.fullmatch(words)
-
-
-def _is_absent(text: str) -> bool:
-    return bool(_ABSENT.search(_CAMEL.sub(" ", text)))
-
-
-def _is_gap(text: str) -> bool:
-    """Whether the name says nothing but that the value is missing or faulty."""
-    return _may_be_gap(text) and not _GAP_WORDS.sub("", _MISSING.sub("", _CAMEL.sub(" ", text)))
-
-
 def _states(conversion: Any, codes: NDArray[Any]) -> set[float]:
     """The codes, recorded or not, that the conversion names as something else than a fault or a gap."""
     tried = np.union1d(codes, np.arange(_STATE_CODES).astype(codes.dtype))
     meanings = zip(tried.tolist(), mdf_conversions.meanings(conversion, tried), strict=True)
     texts = {code: _text(each) for code, each in meanings if isinstance(each, bytes)}
-    return {code for code, text in texts.items() if text and not _may_be_gap(text)}
+    return {code for code, text in texts.items() if text and not code_names.may_be_gap(text)}
