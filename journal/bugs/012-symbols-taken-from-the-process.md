@@ -52,7 +52,7 @@ Three cases end the model with a message. A thread-local name has no address to 
 And if a library was linked to libm's `y1` while a global one of the model has its own, nothing tells which its author meant.
 
 **Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can differ.
-The third refusal also meets a sound model that brings a maths library, loads it with `RTLD_GLOBAL`, and then loads a library of its own that was linked to libm.
+The rule was too wide in several ways: see [481](481-libcs-variables-without-extern.md), which has a table of them.
 Importing NumPy, pandas and PyArrow in a model takes 0.6 to 0.7 s of CPU, in place of 0.4 to 0.5 s (three runs each, on a busy machine).
 The [public FMUs](../figures/public-fmus.md) keep their bits.
 

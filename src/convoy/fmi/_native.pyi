@@ -111,8 +111,11 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
-def put_own_names_first(never_own: bytes, /) -> None:
-    """In all that this process loads from now on, except for the names that match that POSIX pattern."""
+def put_own_names_first(never_own: bytes, allocating: bytes, /) -> None:
+    """In all that this process loads from now on, but for names that match these POSIX patterns.
+
+    The second counts only for the definitions of a library that also defines `malloc`.
+    """
 
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""

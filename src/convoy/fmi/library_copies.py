@@ -6,6 +6,8 @@ from pathlib import Path
 from convoy.fmi import elf
 
 ALLOCATOR = re.compile(rb"(m|c|re|v|pv|aligned_)alloc|(posix_)?memalign|free|reallocarray|malloc_usable_size")
+# An allocator may define these too, on its own blocks. In any other library they stay its own.
+ALLOCATING = re.compile(rb"(__)?strn?dup|wcsdup|realpath|v?asprintf|cfree")
 
 
 def set_apart(library: Path) -> None:
@@ -29,7 +31,7 @@ def drop_allocator(library: Path) -> None:
     """Makes it use libc's `malloc`. Its own `free` could not take what libc's `strdup` or `getline` give."""
     edited = bytearray(content := library.read_bytes())
     for symbol in elf.definitions(content):
-        if ALLOCATOR.fullmatch(symbol.name):
+        if ALLOCATOR.fullmatch(symbol.name) or ALLOCATING.fullmatch(symbol.name):
             elf.undefine(edited, symbol)
     if edited != content:
         library.write_bytes(edited)

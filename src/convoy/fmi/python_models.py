@@ -15,4 +15,4 @@ def is_python_model(resources: Path) -> bool:
 def prepare(resources: Path) -> None:
     """Call it before a unit is instantiated. It changes the process, which such a unit has to itself."""
     if is_python_model(resources):
-        _native.put_own_names_first(_NEVER_OWN)
+        _native.put_own_names_first(_NEVER_OWN, rb"^(%b)$" % library_copies.ALLOCATING.pattern)

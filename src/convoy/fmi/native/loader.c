@@ -9,11 +9,11 @@
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
  * The same edit gives a model the socket calls of steady.h.
  *
- * What a Python model loads is bound in another way: see own_names.c.
+ * What a Python model loads is bound in another way: see own_names.c. For the names that stay libc's, see libc_names.c.
  */
 #define _GNU_SOURCE
 #include "loader.h"
-#include "object.h"
+#include "libc_names.h"
 #include "own_names.h"
 #include "steady.h"
 
@@ -31,6 +31,7 @@
 
 static bool has_loaded_more;
 static void *(*plain_dlopen)(const char *, int);
+static int (*plain_dlclose)(void *);
 
 /* It must end in a tail call: dlopen searches the folders of the library that its return address lies in. */
 static void *deep_dlopen(const char *file, int mode) {
@@ -52,6 +53,12 @@ static void *discerning_dlopen(const char *file, int mode) {
     return plain_dlopen(file, mode);
 }
 
+/* A library that is closed could no longer be judged. */
+static int watchful_dlclose(void *library) {
+    own_names_look_for_missed();
+    return plain_dlclose(library);
+}
+
 /* libc lists an address once for each of its names and versions. An entry that is edited is no longer found there. */
 static void divert(void *from, void *to) {
     size_t page_bytes = (size_t)getpagesize();
@@ -66,13 +73,14 @@ static void divert(void *from, void *to) {
 }
 
 static void *steadied(const void *call) {
+    if (call == plain_dlclose) return watchful_dlclose;
     if (call == plain_bind) return steady_bind;
     if (call == plain_connect) return steady_connect;
     if (call == plain_sendto) return steady_sendto;
     return call == plain_sendmsg ? steady_sendmsg : NULL;
 }
 
-/* For a library that is already bound to libc's own socket calls, as Python's `socket` is. */
+/* For a library that is already bound to libc's own calls, as Python's `socket` and `ctypes` are. */
 static int steady_earlier(struct dl_phdr_info *info, size_t size, void *unused) {
     Object object = object_of(info);
     EACH_RELOCATION(each, &object) {
@@ -87,12 +95,14 @@ static void divert_libc(void) {
     divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
     divert(plain_dlopen, discerning_dlopen);
+    divert(plain_dlclose = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlclose"), watchful_dlclose);
     void *libc = dlopen(LIBC_SO, RTLD_NOW);
     divert(plain_bind = dlsym(libc, "bind"), steady_bind);
     divert(plain_connect = dlsym(libc, "connect"), steady_connect);
     divert(plain_sendto = dlsym(libc, "sendto"), steady_sendto);
     divert(plain_sendmsg = dlsym(libc, "sendmsg"), steady_sendmsg);
     dl_iterate_phdr(steady_earlier, NULL);
+    own_names_hook_start_up();
 }
 
 static void *wanted(const Object *object, const char *name) {
@@ -124,6 +134,15 @@ static void rebind_from(void *library) {
     if (!dlinfo(library, RTLD_DI_LINKMAP, &next)) dl_iterate_phdr(rebind_if_next, &next);
 }
 
+/* Start-up code has seen to this already, in each library that has it. */
+static void restore_from(void *library) {
+    struct link_map *map;
+    Object object;
+    if (dlinfo(library, RTLD_DI_LINKMAP, &map)) return;
+    for (; map; map = map->l_next)
+        if (path_is_brought(map->l_name) && object_at(map->l_ld, &object)) libc_names_restore(&object);
+}
+
 /* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */
 void *loader_load(const char *library) {
     char folder[PATH_MAX];
@@ -132,7 +151,7 @@ void *loader_load(const char *library) {
     bool moved = before >= 0 && !chdir(dirname(folder));
     if (!plain_dlopen) divert_libc();
     void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
-    if (loaded) rebind_from(loaded);
+    if (loaded) rebind_from(loaded), restore_from(loaded);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
     return loaded;

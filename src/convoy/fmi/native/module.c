@@ -252,15 +252,15 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *put_own_names_first(PyObject *module, PyObject *never_own) {
-    const char *pattern = PyBytes_AsString(never_own);
-    if (!pattern) return NULL;
-    own_names_begin(pattern);
+static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
+    const char *never_own, *allocating;
+    if (!PyArg_ParseTuple(arguments, "yy", &never_own, &allocating)) return NULL;
+    own_names_begin(never_own, allocating);
     Py_RETURN_NONE;
 }
 
 static PyMethodDef FUNCTIONS[] = {
-    METHOD("put_own_names_first", put_own_names_first, METH_O),
+    METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 

@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <fnmatch.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -38,10 +39,56 @@ Object object_of(const struct dl_phdr_info *info) {
     return object;
 }
 
+typedef struct {
+    uintptr_t address;
+    Object *found;
+} Search;
+
+static int holds(struct dl_phdr_info *info, size_t size, void *argument) {
+    Search *search = argument;
+    for (const Elf64_Phdr *part = info->dlpi_phdr; part < info->dlpi_phdr + info->dlpi_phnum; part++)
+        if (part->p_type == PT_LOAD && search->address - info->dlpi_addr - part->p_vaddr < part->p_memsz) {
+            *search->found = object_of(info);
+            return 1;
+        }
+    return 0;
+}
+
+bool object_at(const void *address, Object *found) { return dl_iterate_phdr(holds, &(Search){(uintptr_t)address, found}); }
+
+void objects_add(Objects *list, Object object) {
+    if (!(list->items = reallocarray(list->items, list->count + 1, sizeof object))) abort();
+    list->items[list->count++] = object;
+}
+
+static int add_each(struct dl_phdr_info *info, size_t size, void *list) {
+    objects_add(list, object_of(info));
+    return 0;
+}
+
+Objects objects_loaded(void) {
+    Objects all = {0};
+    dl_iterate_phdr(add_each, &all);
+    return all;
+}
+
+bool objects_define(const Objects *list, const char *name, const char *version) {
+    EACH(each, list) for (const Elf64_Sym *entry = NULL; (entry = object_find(each, name, entry));) {
+        const char *its = version ? object_version(each, entry) : NULL;
+        if (!version || (its && !strcmp(its, version))) return true;
+    }
+    return false;
+}
+
 bool path_is_a_models(const char *path) { return path && !fnmatch("*/unit-*/fmu/*", path, 0); }
 
 /* The loader's name for the program itself is empty. */
 bool path_is_brought(const char *path) { return *path && (*path != '/' || path_is_a_models(path)); }
+
+bool path_is_brought_with(const char *path, const char *other) {
+    if (!path_is_a_models(path) || !path_is_a_models(other)) return path_is_brought(path);
+    return !strncmp(path, other, strstr(strstr(path, "/unit-"), "/fmu/") - path + 1);
+}
 
 /* Both kinds of hash table begin with their number of buckets. A bucket has the index of its first symbol, or 0. */
 static uint32_t count_buckets(const Object *object) {
@@ -128,4 +175,9 @@ void object_write(const Object *object, const void *word, uintptr_t value) {
     if (!(allowed & PROT_WRITE) && mprotect((void *)page, bytes, allowed | PROT_WRITE)) abort();
     memcpy((void *)word, &value, sizeof value);
     if (!(allowed & PROT_WRITE)) mprotect((void *)page, bytes, allowed);
+}
+
+void object_refuse(const char *path, const char *name, const char *problem, const char *more) {
+    dprintf(STDERR_FILENO, "%s uses %s, which both the model and the process define, and %s%s\n", path, name, problem, more);
+    _exit(EXIT_FAILURE);
 }

@@ -27,13 +27,24 @@ typedef struct {
     struct { const Elf64_Rela *start, *end; } relocations[2];
 } Object;
 
+typedef struct {
+    Object *items;
+    size_t count;
+} Objects;
+
+#define EACH(each, list) for (const Object *each = (list)->items; each < (list)->items + (list)->count; each++)
 #define EACH_RELOCATION(each, object)        \
     for (int table = 0; table < 2; table++) \
         for (const Elf64_Rela *each = (object)->relocations[table].start; each < (object)->relocations[table].end; each++)
 
 Object object_of(const struct dl_phdr_info *info);
+bool object_at(const void *address, Object *found);
+void objects_add(Objects *list, Object object);
+Objects objects_loaded(void); /* the caller frees the items */
+bool objects_define(const Objects *list, const char *name, const char *version); /* with that version, if one is given */
 bool path_is_a_models(const char *path);
 bool path_is_brought(const char *path); /* by a model, and not the system's */
+bool path_is_brought_with(const char *path, const char *other); /* and not by another unit than the other */
 
 /* The next entry that the loader could bind this name to. A name has one for each version. `after` is NULL at first. */
 const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64_Sym *after);
@@ -41,5 +52,6 @@ bool object_is_global(const Object *object);
 const char *object_version(const Object *object, const Elf64_Sym *symbol); /* or NULL */
 bool object_needs(const Object *object, const Object *other);
 void object_write(const Object *object, const void *word, uintptr_t value); /* also to a read-only page */
+_Noreturn void object_refuse(const char *path, const char *name, const char *problem, const char *more);
 
 #endif

@@ -8,39 +8,37 @@
  */
 #define _GNU_SOURCE
 #include "own_names.h"
-#include "object.h"
+#include "libc_names.h"
 
 #include <dlfcn.h>
 #include <regex.h>
-#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
-#include <unistd.h>
 
 #define EXPORTED __attribute__((visibility("default")))
-#define EACH(each, list) for (const Object *each = (list)->items; each < (list)->items + (list)->count; each++)
+#define TOO_LATE "lacks the usual start-up code; link it without -nostartfiles, -nostdlib or -init"
 
-typedef struct {
-    Object *items;
-    size_t count;
-} Objects;
+/* A library that was rebound, and whose own start-up code has not called yet. If it never does, it may have run before. */
+typedef struct Awaited {
+    const Elf64_Dyn *entries;
+    char *path, *name;
+    struct Awaited *next;
+} Awaited;
+
+int __cxa_atexit(int (*)(void *), void *, const void *);
 
 bool own_names_come_first;
 static Objects process; /* what was global before the model came */
-static regex_t never_own;
+static regex_t never_own, allocating;
+static Awaited *awaited;
 static void *program; /* as a handle, it stands for all that is global */
 static unsigned long long loads_seen;
-
-static void add(Objects *list, Object object) {
-    if (!(list->items = reallocarray(list->items, list->count + 1, sizeof object))) abort();
-    list->items[list->count++] = object;
-}
 
 static int add_unless_the_processs(struct dl_phdr_info *info, size_t size, void *list) {
     loads_seen = info->dlpi_adds;
     EACH(each, &process) if (each->parts == info->dlpi_phdr) return 0;
-    if (info->dlpi_addr != getauxval(AT_SYSINFO_EHDR)) add(list, object_of(info));
+    if (info->dlpi_addr != getauxval(AT_SYSINFO_EHDR)) objects_add(list, object_of(info));
     return 0;
 }
 
@@ -80,36 +78,49 @@ static char *find_own(void *handle, const char *name, const char *version, size_
     return found;
 }
 
-/* With that version, if one is given. */
-static bool any_defines(const Objects *list, const char *name, const char *version) {
-    EACH(each, list) for (const Elf64_Sym *entry = NULL; (entry = object_find(each, name, entry));) {
-        const char *its = version ? object_version(each, entry) : NULL;
-        if (!version || (its && !strcmp(its, version))) return true;
-    }
-    return false;
-}
-
-static _Noreturn void refuse(const Object *object, const char *name, const char *problem, const char *more) {
-    dprintf(STDERR_FILENO, "%s uses %s, which both the model and the process define, and %s%s\n", object->path, name, problem, more);
-    _exit(EXIT_FAILURE);
-}
-
 /* The linker saw only the process's definition, so nothing tells whether the author meant that one. */
 static void refuse_if_in_doubt(const Objects *others, const Object *object, const char *name, bool is_call) {
-    const char *global = path_is_brought(object->path) ? find_own(program, name, NULL, 0) : NULL;
+    const char *global = path_is_brought(object->path) && !libc_name_is_standard(name) ? find_own(program, name, NULL, 0) : NULL;
     const struct link_map *map = global ? holder(global) : NULL;
     EACH(each, others) {
         const Elf64_Sym *entry = map && map->l_ld == each->entries ? object_find(each, name, NULL) : NULL;
         if (entry && path_is_brought(each->path) && !(is_call && ELF64_ST_TYPE(entry->st_info) == STT_OBJECT))
-            refuse(object, name, "was linked to the process's; rename or hide the one that RTLD_GLOBAL shares from ", each->path);
+            object_refuse(object->path, name, "was linked to the process's; rename or hide the one that RTLD_GLOBAL shares from ", each->path);
     }
 }
 
-/* Without it, its constructors may have run before another library's start-up code. */
-static bool has_start_up_code(const Object *object) {
-    EACH_RELOCATION(each, object)
-        if (!strcmp(object->names + object->symbols[ELF64_R_SYM(each->r_info)].st_name, "__gmon_start__")) return true;
-    return false;
+static void await_start_up(const Object *object, const char *name) {
+    if (awaited && awaited->entries == object->entries) return;
+    Awaited *new = malloc(sizeof *new);
+    if (!new) abort();
+    *new = (Awaited){object->entries, strdup(object->path), strdup(name), awaited};
+    awaited = new;
+}
+
+static void note_start_up(const Object *object) {
+    Awaited **link = &awaited;
+    while (*link && (*link)->entries != object->entries) link = &(*link)->next;
+    Awaited *done = *link;
+    if (!done) return;
+    *link = done->next;
+    free(done->path), free(done->name), free(done);
+}
+
+/* The `strdup` of an allocator gives blocks that libc's `free` cannot take. */
+static bool is_an_allocators(const char *name, const void *address) {
+    Object owner;
+    return !regexec(&allocating, name, 0, NULL, 0) && object_at(address, &owner) && object_find(&owner, "malloc", NULL);
+}
+
+/* Keeps a global library open until its user is closed, as the loader does for a name that it binds itself.
+ * The user's exit handlers are filed under its `__dso_handle`, a word that points to itself. Without one it is for good. */
+static void keep_open(const Object *user, const void *address) {
+    Object owner;
+    void *handle = object_at(address, &owner) && !is_new(&owner) ? dlopen(owner.path, RTLD_LAZY | RTLD_NOLOAD) : NULL;
+    if (handle) EACH_RELOCATION(each, user) if (!ELF64_R_SYM(each->r_info) && each->r_offset == (Elf64_Addr)each->r_addend) {
+        __cxa_atexit(dlclose, handle, (void *)(user->base + each->r_offset));
+        return;
+    }
 }
 
 static void rebind(const Objects *others, const Object *object, const Object *leader, bool is_late) {
@@ -118,19 +129,21 @@ static void rebind(const Objects *others, const Object *object, const Object *le
         const char *name = object->names + symbol->st_name;
         unsigned type = ELF64_R_TYPE(each->r_info);
         if (!*name || ELF64_ST_VISIBILITY(symbol->st_other) != STV_DEFAULT) continue;
-        if (!any_defines(&process, name, NULL) || !any_defines(others, name, NULL)) continue;
+        if (!objects_define(&process, name, NULL) || !objects_define(others, name, NULL)) continue;
         if (!regexec(&never_own, name, 0, NULL, 0)) continue;
         const char *version = object_version(object, symbol);
-        if (!any_defines(others, name, version)) { /* as y1@GLIBC_2.2.5 */
+        if (!objects_define(others, name, version)) { /* as y1@GLIBC_2.2.5 */
             refuse_if_in_doubt(others, object, name, IS_CALL(type));
             continue;
         }
         char *global = find_own(program, name, version, 0), *local = find_own(holder(leader->entries), name, version, 0);
         char **slot = (char **)(object->base + each->r_offset);
         if (!(global || local) || (local && *slot == local + each->r_addend)) continue; /* as after RTLD_DEEPBIND */
-        if (!HOLDS_ADDRESS(type)) refuse(object, name, "it is thread-local; rename or hide it", "");
-        if (is_late || !has_start_up_code(object))
-            refuse(object, name, "lacks the usual start-up code; link it without -nostartfiles, -nostdlib or -init", "");
+        if (is_an_allocators(name, global ? global : local)) continue;
+        if (!HOLDS_ADDRESS(type)) object_refuse(object->path, name, "it is thread-local; rename or hide it", "");
+        if (is_late) object_refuse(object->path, name, TOO_LATE, "");
+        await_start_up(object, name);
+        if (global) keep_open(object, global);
         object_write(object, slot, (uintptr_t)((global ? global : local) + each->r_addend));
     }
 }
@@ -160,8 +173,13 @@ static bool has_loaded_more(void) {
     return answer;
 }
 
+/* It is called in any process that has loaded a model, Python or not. */
 EXPORTED void __gmon_start__(void) {
     if (has_loaded_more()) rebind_new(true);
+    Object caller;
+    if (!object_at(__builtin_return_address(0), &caller)) return;
+    note_start_up(&caller);
+    libc_names_restore(&caller);
 }
 
 /* dlsym calls a resolver with the loader's lock held, so no other thread is halfway through a dlopen. */
@@ -171,20 +189,37 @@ static void (*look_for_missed(void))(void) {
 }
 EXPORTED void convoy_look_for_missed(void) __attribute__((ifunc("look_for_missed")));
 
-void own_names_follow_up(void) {
+static void (*look_for_awaited(void))(void) {
+    if (awaited) object_refuse(awaited->path, awaited->name, TOO_LATE, "");
+    return __gmon_start__;
+}
+EXPORTED void convoy_look_for_awaited(void) __attribute__((ifunc("look_for_awaited")));
+
+void own_names_look_for_missed(void) {
     if (has_loaded_more() && !dlsym(program, "convoy_look_for_missed")) abort();
 }
 
-void own_names_begin(const char *pattern) {
+void own_names_follow_up(void) {
+    own_names_look_for_missed();
+    if (awaited && !dlsym(program, "convoy_look_for_awaited")) abort();
+}
+
+void own_names_hook_start_up(void) {
+    libc_names_begin();
+    if (!dlopen(holder(&process)->l_name, RTLD_NOW | RTLD_NOLOAD | RTLD_GLOBAL)) abort();
+}
+
+void own_names_begin(const char *never_own_pattern, const char *allocating_pattern) {
     if (own_names_come_first) return;
     program = dlopen(NULL, RTLD_NOW);
     Objects before = list_others();
     EACH(each, &before) {
-        if (object_is_global(each)) add(&process, *each);
+        if (object_is_global(each)) objects_add(&process, *each);
         else mark(each);
     }
     free(before.items);
-    if (regcomp(&never_own, pattern, REG_EXTENDED | REG_NOSUB)) abort();
-    if (!dlopen(holder(&process)->l_name, RTLD_NOW | RTLD_NOLOAD | RTLD_GLOBAL)) abort();
+    if (regcomp(&never_own, never_own_pattern, REG_EXTENDED | REG_NOSUB)) abort();
+    if (regcomp(&allocating, allocating_pattern, REG_EXTENDED | REG_NOSUB)) abort();
+    own_names_hook_start_up();
     own_names_come_first = true;
 }

@@ -6,7 +6,13 @@
 
 extern bool own_names_come_first;
 
-void own_names_begin(const char *never_own); /* for good; a POSIX pattern for the names that stay the process's */
-void own_names_follow_up(void); /* after each call of a model; it ends the process if a library was missed */
+void own_names_hook_start_up(void); /* of each library that is loaded from now on */
+
+/* For good. The POSIX patterns are of the names that stay the process's: always, and in a library that defines malloc. */
+void own_names_begin(const char *never_own, const char *allocating);
+
+/* Both end the process if a library was bound too late. */
+void own_names_look_for_missed(void); /* at any time */
+void own_names_follow_up(void); /* after each call of a model */
 
 #endif

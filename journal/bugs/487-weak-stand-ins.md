@@ -1,0 +1,14 @@
+# 487: a weak stand-in replaced libm's function
+
+**How it showed.** A library had a weak `exp2` that gives 0, for systems without one. The run finished with 0, where 0.4.0 gave 6. Found by a tester (a model) of bug 12's fix, before any release had it.
+
+**Cause.** The loader takes the first definition, weak or not, and since bug 12 the model's is first.
+
+**Fix.** A weak definition of a [standard name](485-a-global-strnlen-was-refused.md) gives way to libc's or libm's, unless another of the model's libraries has a strong one.
+
+**Cost.** A model's real maths function that happens to be weak is libm's, as in 0.4.0.
+
+**Still open.** A weak stand-in for another function of libc, such as `getpagesize`, is used. It looks just like a weak default for a model's own `error` or `step`, which bug 12 would
+take away. Refusing both would stop sound models that run rightly.
+
+**Test.** `tests/fmi/test_libc_names.py`, "a weak exp2", and an expected failure.

@@ -1,0 +1,136 @@
+/* A model's own definitions come first, but some are not meant to replace libc's:
+ *
+ * - Old C declares `char *optarg;` without `extern`, and expects libc's `getopt` to set it.
+ * - A weak `exp2` or `pthread_mutex_lock` stands in only where there is no real one.
+ * - A `cbrt` may wrap libm's, which RTLD_NEXT finds only if the library is linked to libm.
+ */
+#define _GNU_SOURCE
+#include "libc_names.h"
+
+#include <dlfcn.h>
+#include <fnmatch.h>
+#include <gnu/lib-names.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define GETOPT "@(?(__posix_)getopt?(_long|_long_only)|argp_parse)"
+#define STDIO "?(__|__isoc??_)?(v)f@(printf|puts|putc|write|flush|gets|getc|read|scanf)?(_chk|_unlocked)"
+#define TZSET "@(tzset|mktime|localtime?(_r)|ctime?(_r))"
+
+/* Each is libc's if it has that size, and the model takes one of those functions from libc. */
+static const struct Variable {
+    const char *name;
+    size_t bytes;
+    const char *functions;
+    bool is_plain_word; /* so a model may well mean its own */
+} VARIABLES[] = {
+    {"signgam", sizeof(int), "?(__)?(l)gamma?([fl])?(_finite)"},
+    {"optarg", sizeof(char *), GETOPT},
+    {"optind", sizeof(int), GETOPT},
+    {"opterr", sizeof(int), GETOPT},
+    {"optopt", sizeof(int), GETOPT},
+    {"stdin", sizeof(void *), STDIO},
+    {"stdout", sizeof(void *), STDIO},
+    {"stderr", sizeof(void *), STDIO},
+    {"environ", sizeof(char **), "@(@(get|set|put|unset)env|exec[lv]*|posix_spawn?(p))"},
+    {"program_invocation_name", sizeof(char *), "*"},
+    {"program_invocation_short_name", sizeof(char *), "*"},
+    {"tzname", sizeof(char *[2]), TZSET},
+    {"timezone", sizeof(long), TZSET, true},
+    {"daylight", sizeof(int), TZSET, true},
+};
+
+static Object libm;
+static void *libm_handle;
+
+static bool matches(const char *pattern, const char *name) { return !fnmatch(pattern, name, FNM_EXTMATCH); }
+
+bool libc_name_is_standard(const char *name) {
+    if (object_find(&libm, name, NULL)) /* ISO C leaves these to programs */
+        return !matches("@([jy][01n]|gamma|drem|exp10|pow10|finite|scalb|significand)?([fl])", name);
+    return matches("@(@(str|stp|mem|wcs|pthread_|getopt)*|*printf|opt@(arg|ind|err|opt)|std@(in|out|err)|bzero|bcopy)", name);
+}
+
+/* This library, and the others that its unit brings. The caller frees the items. */
+static Objects family_of(const Object *object) {
+    Objects all = objects_loaded(), family = {0};
+    EACH(each, &all) if (each->entries == object->entries || path_is_brought_with(each->path, object->path)) objects_add(&family, *each);
+    free(all.items);
+    return family;
+}
+
+static bool takes_from_libc(const Object *object, const Objects *family, const char *functions) {
+    EACH_RELOCATION(each, object) {
+        const char *name = object->names + object->symbols[ELF64_R_SYM(each->r_info)].st_name;
+        if (!*name || !HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) || !matches(functions, name)) continue;
+        void **slot = (void **)(object->base + each->r_offset); /* which may not be bound yet */
+        if (!objects_define(family, name, NULL) || *slot == dlsym(RTLD_DEFAULT, name)) return true;
+    }
+    return false;
+}
+
+static bool is_libcs_variable(const Object *object, const struct Variable *variable, const void *bound) {
+    Dl_info info;
+    const Elf64_Sym *own;
+    if (bound == dlsym(RTLD_DEFAULT, variable->name)) return false;
+    if (bound == dlsym(libm_handle, variable->name)) return true; /* libc itself uses the executable's copy */
+    if (!dladdr1(bound, &info, (void **)&own, RTLD_DL_SYMENT) || !own) return false;
+    if (ELF64_ST_TYPE(own->st_info) != STT_OBJECT || own->st_size != variable->bytes) return false;
+    Objects family = family_of(object);
+    bool is_libcs = false;
+    if (!variable->is_plain_word) {
+        EACH(each, &family) is_libcs |= takes_from_libc(each, &family, variable->functions);
+    } else if (!memcmp(bound, &(long){0}, variable->bytes) && takes_from_libc(object, &family, variable->functions)) {
+        object_refuse(object->path, variable->name, "calls a function that sets libc's; declare it extern, or rename it", "");
+    }
+    free(family.items);
+    return is_libcs;
+}
+
+static bool has_rival(const Object *object, const char *name) {
+    Objects family = family_of(object);
+    bool has = false;
+    EACH(each, &family) {
+        const Elf64_Sym *entry = each->entries == object->entries ? NULL : object_find(each, name, NULL);
+        has |= entry && ELF64_ST_BIND(entry->st_info) != STB_WEAK;
+    }
+    free(family.items);
+    return has;
+}
+
+/* Inlined, its variables would forbid its caller's tail call. */
+__attribute__((noinline)) static bool wraps_libms(const void *code, const char *name) {
+    Object caller;
+    return object_find(&libm, name, NULL) && object_at(code, &caller) && object_find(&caller, name, NULL) && !has_rival(&caller, name);
+}
+
+/* It must end in a tail call: dlsym searches from the library that its return address lies in. */
+static void *dlsym_with_libm(void *handle, const char *name) {
+    return dlsym(handle == RTLD_NEXT && wraps_libms(__builtin_return_address(0), name) ? libm_handle : handle, name);
+}
+
+static void *meant(const Object *object, const Elf64_Sym *symbol, const void *bound) {
+    const char *name = object->names + symbol->st_name;
+    if (ELF64_ST_TYPE(symbol->st_info) != STT_FUNC)
+        for (const struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
+            if (!strcmp(name, each->name)) return is_libcs_variable(object, each, bound) ? dlsym(RTLD_DEFAULT, name) : NULL;
+    if (symbol->st_shndx == SHN_UNDEF) return !strcmp(name, "dlsym") && !object_needs(object, &libm) ? dlsym_with_libm : NULL;
+    if (ELF64_ST_BIND(symbol->st_info) != STB_WEAK || ELF64_ST_TYPE(symbol->st_info) != STT_FUNC || *name == '_') return NULL;
+    return libc_name_is_standard(name) && !has_rival(object, name) ? dlsym(libm_handle, name) : NULL; /* or libc's */
+}
+
+void libc_names_restore(const Object *object) {
+    if (!libm_handle) return; /* this module has start-up code too */
+    EACH_RELOCATION(each, object) {
+        if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info))) continue;
+        char **slot = (char **)(object->base + each->r_offset);
+        char *address = meant(object, object->symbols + ELF64_R_SYM(each->r_info), *slot - each->r_addend);
+        if (address && *slot != address + each->r_addend) object_write(object, slot, (uintptr_t)(address + each->r_addend));
+    }
+    dlerror();
+}
+
+void libc_names_begin(void) {
+    libm_handle = dlopen(LIBM_SO, RTLD_NOW);
+    if (!object_at(dlsym(libm_handle, "cbrt"), &libm)) abort();
+}

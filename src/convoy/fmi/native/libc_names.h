@@ -1,0 +1,11 @@
+/* The few names that stay libc's although a model defines them. */
+#ifndef CONVOY_LIBC_NAMES_H
+#define CONVOY_LIBC_NAMES_H
+
+#include "object.h"
+
+void libc_names_begin(void);
+bool libc_name_is_standard(const char *name); /* any definition of it is meant to do what libc's does */
+void libc_names_restore(const Object *object); /* it ends the process if a variable may be either's */
+
+#endif

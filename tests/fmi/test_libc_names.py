@@ -1,0 +1,158 @@
+"""Where a model's own definition of a name must give way to libc's, and where it must not. Each gives 6."""
+
+import pytest
+from fmi.test_ctypes import B_FIRST, CALLS_STEP, NEEDS_B, SIX, STEP, build
+from support.lab import Lab, Y
+
+SIGN = "double lgamma(double); int six(void) { lgamma(-.5); return -6 * signgam; }"
+PARSE = """int getopt(int, char **, char *);
+    void parse(void) { static char *words[] = {"x", "-n", "6", 0}; getopt(3, words, "n:"); }"""
+OPTION = "char *optarg; void parse(void); int six(void) { parse(); return optarg ? *optarg - '0' : 0; }"
+ZONE = 'int putenv(char *); void tzset(void); void zone(void) { putenv("TZ=ABC6"); tzset(); }'
+ALLOCATOR = """char *strcpy(char *, const char *); static char heap[1 << 20]; static long used;
+    static void *take(long n) { return heap + (used += 64) - 64; }
+    void *malloc(long n) { return take(n); } void free(void *p) {}"""
+WRAPPER = """void *dlsym(void *, char *);
+    double cbrt(double x) { return ((double (*)(double))dlsym((void *)-1, "cbrt"))(x); }
+    int six(void) { return 3 * cbrt(8); }"""
+# The source of `six`, and of a library that it needs.
+LIBRARIES = {
+    "signgam": ["int signgam;" + SIGN],
+    "signgam in a constructor": [
+        "int signgam, t; double lgamma(double); int six(void) { return t; }"
+        "__attribute__((constructor)) static void fill(void) { lgamma(-.5); t = -6 * signgam; }"
+    ],
+    "its own signgam": ["int signgam = 6; int six(void) { return signgam; }"],
+    "one of another size": ["double signgam = -1;" + SIGN.replace("-.5", "2")],
+    "optarg": [PARSE + OPTION],
+    "optarg, set in another library": [OPTION, PARSE],
+    "its own getopt": [PARSE + OPTION, 'char *optarg; int getopt() { optarg = "6"; }'],
+    "its own optind": ["int optind = 6; int six(void) { return optind; }"],
+    "stderr": ['void *stderr; int fprintf(); int six(void) { return fprintf(stderr, "%6d", 0); }'],
+    "environ": [ZONE + "char **environ; int six(void) { zone(); return 6 * !!environ; }"],
+    "tzname": [ZONE + "char *tzname[2]; int six(void) { zone(); return 6 * !!*tzname; }"],
+    "its own timezone": ["long timezone; int six(void) { return timezone += 6 - timezone; }"],
+    "its own daylight": [ZONE + "int daylight = 6; int six(void) { zone(); return daylight; }"],
+    "a weak exp2": [
+        "__attribute__((weak)) double exp2(double x) { return 0; } int six() { return 3 * exp2(1); }"
+    ],
+    "a weak y1": ["__attribute__((weak)) double y1(double x) { return 2 * x; } int six() { return y1(3); }"],
+    "its own exp2": ["double exp2(double x) { return 6; } int six(void) { return exp2(1); }"],
+    "an allocator's strdup": [
+        ALLOCATOR + "char *strdup(const char *s) { return strcpy(take(9), s); }"
+        "int six(void) { char *p = strdup(\"6\"); int n = *p - '0'; return free(p), n; }"
+    ],
+    "its own strdup": ["char *strdup(char *s) { return s; } int six(void) { return 6 * !strdup(0); }"],
+    "its own getline": [ALLOCATOR + "int getline(int n) { return n; } int six() { return getline(6); }"],
+    "a wrapper": [WRAPPER],
+    "a wrapper of another library's": [WRAPPER.replace("(8)", "(1)"), "double cbrt(double x) { return 2; }"],
+}
+IN_DOUBT = ZONE + "long timezone; int six(void) { zone(); return timezone / 3600; }"
+
+CBRT = "double cbrt(double x) { return 2; }"
+CALLS_CBRT = CBRT + "int six(void) { return 3 * cbrt(8); }"
+BOTH = """from _ctypes import dlclose
+b = ctypes.CDLL(here + "/b.so", ctypes.RTLD_GLOBAL); a = ctypes.CDLL(here + "/a.so")
+"""
+GAMMA = """double gamma(double x) { return 2 * x; } static int t; int six(void) { return t; }
+    void begin(void) {} __attribute__((constructor)) static void fill(void) { t = gamma(3); }"""
+STRNLEN = "long strnlen(char *s, long n)"
+PYTHON = {
+    "a global library is closed": (BOTH + "dlclose(b._handle); six = a.six()", {"b": CBRT, "a": CALLS_CBRT}),
+    "and is loaded afresh": (
+        BOTH + 'b.count(); dlclose(b._handle); dlclose(a._handle); six = ctypes.CDLL(here + "/b.so").count()',
+        {"b": CBRT + "int count(void) { static int n; return n += 6; }", "a": CALLS_CBRT},
+    ),
+    "a global strnlen": (
+        B_FIRST,
+        {"b": STRNLEN + "{ return n; }", "a": STRNLEN + '; int six() { return strnlen("abcdefgh", 6); }'},
+    ),
+    "a global cbrt": (B_FIRST, {"b": CBRT, "a": CALLS_CBRT.replace("{ return 2; }", ";")}),
+    "a global exp2 over a weak one": (
+        B_FIRST,
+        {"b": "double exp2(double x) { return 2; }", "a": LIBRARIES["a weak exp2"][0].replace("(1)", "(5)")},
+    ),
+    "-init with no clash": (
+        SIX,
+        {"b": [GAMMA.replace("gamma", "twice"), "-Wl,-init,begin"], "a": ["", *NEEDS_B]},
+    ),
+}
+TOO_LATE = {
+    "-init in a needed library": (SIX, {"b": [GAMMA, "-Wl,-init,begin"], "a": ["", *NEEDS_B]}),
+    "closed at once": (
+        'import _ctypes; a = ctypes.CDLL(here + "/a.so"); six = a.six(); _ctypes.dlclose(a._handle)',
+        {"a": [GAMMA, "-nostartfiles"]},
+    ),
+}
+
+
+@pytest.fixture
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.down()
+
+
+def model(lab, kind, a, b=None):
+    if kind == "Python":
+        return build(lab, SIX, **{"b": b, "a": [a, *NEEDS_B]} if b else {"a": a})
+    files = {"binaries/linux64/b.so": lab.compile(b, "b.so", "-O0", "-fno-builtin")} if b else {}
+    files["binaries/linux64/a.so"] = lab.compile(a, "a.so", "-O0", "-fno-builtin", *NEEDS_B * bool(b))
+    link = ["-L.", "-l:a.so", "-Wl,-rpath,$ORIGIN/../linux64"]
+    lab.fmu("m", [Y], top="int six(void);", step="if (!R[2]) R[2] = six();", link=link, files=files)
+    return lab.scenario("run", {"a": "m"})
+
+
+def refusal(lab):
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
+    assert done.returncode
+    return done.stderr
+
+
+@pytest.mark.parametrize("how", LIBRARIES)
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_library_gets_the_definition_that_it_means(lab, kind, how):
+    model(lab, kind, *LIBRARIES[how])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_so_does_one_without_start_up_code_on_a_fleet(lab):
+    lab.fmu("m", [Y], top="int signgam;" + SIGN, step="R[2] = six();", link=["-fno-builtin", "-nostartfiles"])
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_variable_that_may_be_either_is_refused(lab, kind):
+    model(lab, kind, IN_DOUBT)
+    assert "declare it extern" in refusal(lab)
+
+
+@pytest.mark.parametrize("how", PYTHON)
+def test_what_works_in_a_plain_interpreter_works(lab, how):
+    build(lab, PYTHON[how][0], **PYTHON[how][1])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("how", TOO_LATE)
+def test_a_library_that_ran_before_it_was_bound_is_refused(lab, how):
+    build(lab, TOO_LATE[how][0], **TOO_LATE[how][1])
+    assert "start-up code" in refusal(lab)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 481: the library that calls getopt comes after optarg is bound")
+def test_a_variable_is_libcs_if_a_library_that_is_loaded_later_sets_it(lab):
+    top = 'a = ctypes.CDLL(here + "/a.so"); ctypes.CDLL(here + "/b.so").parse(); six = a.six()'
+    build(lab, top, a=OPTION.replace("parse();", ""), b=PARSE)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(strict=True, reason="bug 487: only standard names give way")
+def test_a_weak_stand_in_gives_way_to_any_function_of_libc(lab):
+    stub = "__attribute__((weak)) int getpagesize(void) { return 0; }"
+    model(lab, "C", stub + "int six(void) { return 6 * !!getpagesize(); }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(strict=True, reason="bug 488: libc comes before a library that is needed only indirectly")
+def test_a_c_models_library_gets_a_name_from_one_that_only_it_needs(lab):
+    model(lab, "C", CALLS_STEP, STEP)
+    assert lab.reference()["a.y"][-1] == 6
