@@ -22,12 +22,12 @@ Within an hour, sound models that had run before gave wrong rows ([340](bugs/340
 **How.** A process that runs a model with a process of its own installs a seccomp filter, and hands its listener to an ancestor: the nursery, the probe or
 `convoy reference` (`fmi/switchboard.py`). That reads the address, takes its lock, and lets the kernel carry the call out (`fmi/binds.py`).
 It never blocks, so the nursery needs no threads. It releases an instance's locks when the listener hangs up, which is when its last program has ended.
-The lock of a TCP port that the instance did not start with goes sooner, with its sockets ([460](bugs/460-passing-ports.md), [464](bugs/464-a-port-that-was-checked-and-given-up.md)).
+The lock of a TCP port that the instance did not start with goes sooner, once that is vacant ([460](bugs/460-passing-ports.md), [464](bugs/464-a-port-that-was-checked-and-given-up.md)).
 It adopts orphans, as Yama lets only an ancestor look into a process. The test machine has no Yama, so that rests on the kernel's documentation.
 
 A clash ends the instance, and the nursery's later workers for that unit of that run lock the address before they load it ([348](bugs/348-one-clash-limited-a-build.md)).
-A model whose probe did without is told that its port is in use, but only if a unit of its own run has it.
- `convoy reference` probes a model when it first binds a fixed address, and starts the scenario again.
+Outside a probe, only the kernel tells a model that its port is in use. The `bind` of one whose probe did without is let through once a unit of its own run serves there ([470](bugs/470-a-port-was-said-to-be-in-use.md)).
+`convoy reference` probes a model when it first binds a fixed address, and starts the scenario again.
 
 **Datagrams** are watched only in a probe, which is short, and must neither reach a run's solver nor take its own port for unused. A run locks what its probe needed before it starts,
 and any other port as it binds that. The model's own process also names each address that it sends to. So only a started program's datagram before such a bind can go astray.

@@ -32,13 +32,14 @@ Bugs 301, 302 and 304 to 306 were found in it. Now [every instance is watched](.
 every 17 ms (`fmi/native/steady.h`). 50,000 steps with a datagram in each take 1.8 s from submission, computed twice.
 
 A tester (a model) showed wrong rows from an undumpable model on an ordinary user's host. Its `bind` is seen, but not the address, so all such binds now share one lock, which one run has at a time.
-That also holds up runs whose hidden binds are harmless.
+That also holds up runs whose hidden binds are harmless ([476](476-protected-models-hold-each-other-up.md)). [473](473-a-hidden-port-lost-its-guard.md) was a hole in it.
 
 **What remains,** and why.
 
 | Not seen | Why not |
 | --- | --- |
 | A started program's datagram to a port that the instance has yet to bind | A filter cannot read an address, so it would stop every datagram. That made a run 20 times as slow, and let timers break it ([343](343-a-timer-interrupted-a-watched-call.md)). |
+| A datagram from a socket that was connected early | See [475](475-a-socket-that-was-connected-early.md). |
 | One hidden port in two units of a run | It looks like the netlink `bind` of any `getaddrinfo`. Refusing that would stop sound, protected models. |
 | Where seccomp's notifications are refused, a port at which no probe listened | Nothing stops a call there, and a look afterwards comes too late. The only safe rule is one instance a machine of every model that could open a socket. |
 | io_uring | Its requests are no system calls. Refusing it would break models that use it for files. |

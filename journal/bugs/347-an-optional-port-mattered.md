@@ -5,8 +5,8 @@ Found by a model that read the code of [fixed ports](../fixed-ports.md).
 
 **Cause.** Such a model was told that its port is in use, so that one with a port for a debugger is not limited ([302](302-an-optional-port-stalled-a-run.md)). It was ended only if it then connected there.
 
-**Fix.** No instance learns that another run has its port. A host gives such a port to one run at a time, in the order of its queue (`host/places.py`), and an instance locks it before it is loaded,
-for the sake of the machine's other agents. That holds for a model that would take another port too, as a probe says nothing of what it does there with other parameters.
+**Fix.** No instance learns that another run has its port. A host gives such a port to one run at a time, in the order of its queue (`host/places.py`), and an instance waits for it before it is loaded,
+for the sake of the machine's other agents ([470](470-a-port-was-said-to-be-in-use.md)). That holds for a model that would take another port too, as a probe says nothing of what it does there with other parameters.
 The scenarios of `convoy reference` take turns likewise.
 
 **Cost.** Runs of a model with a port for a debugger, or one that looks for a free port from a fixed number up, no longer run side by side on a machine, and get no early second copy.

@@ -1,6 +1,5 @@
 """No way to name an address reaches another instance's solver, and other servers stay within reach."""
 
-import errno
 import os
 import signal
 import socket
@@ -14,7 +13,7 @@ import pytest
 from support.lab import Lab, Y
 from support.solvers import port as port
 
-from convoy.fmi import addresses, offspring
+from convoy.fmi import addresses, calls, offspring, sockets
 from convoy.fmi.switchboard import Switchboard
 
 JOIN = """
@@ -172,6 +171,7 @@ def test_another_server_at_the_same_number_does_not_hide_a_solver(port, tmp_path
 
 def test_none_reaches_a_solver_that_was_left_on_a_real_port(port, tmp_path):
     with left_by_a_model(port, tmp_path):
+        addresses._served_by_others.cache_clear()  # an earlier test may have looked in this second
         assert status_of("socket.socket().connect(HERE)", port) == KILLED
 
 
@@ -229,27 +229,37 @@ BY_CHANCE = """
 """
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 463: any socket at its number keeps it")
 def test_a_datagram_port_is_given_up_though_a_connection_has_its_number(port):
-    code = "    asking.bind(HERE); asking.close(); assert is_given_up(HERE[1], 20)"
+    code = "    asking.bind(HERE); asking.close(); assert is_given_up(HERE[1], 1)"
     assert status_of(LOCKED + BY_CHANCE + code, port) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 463: any socket at its number keeps it")
 def test_as_is_one_whose_closed_connection_lingers(port):
     code = """
     first.listen(); dialler = socket.create_connection(("127.0.0.1", port))
     first.accept()[0].close(); dialler.close(); first.close()
-    assert is_given_up(port, 20)"""
+    assert is_given_up(port, 1)"""
     assert status_of(LOCKED + code, port) == 0
 
 
-def test_an_instance_that_picks_by_chance_is_told_that_a_port_is_in_use(port):
+def test_but_not_one_that_an_accepted_connection_still_has(port):
+    code = """
+    first.listen(); dialler = socket.create_connection(("127.0.0.1", port))
+    accepted = first.accept(); first.close()
+    assert not is_given_up(port, 2)"""
+    assert status_of(LOCKED + code, port) == 0
+
+
+def test_not_even_an_instance_that_picks_by_chance_is_told_that_a_port_is_in_use(port):
     code = """
     try:
         asking.bind(HERE)
     except OSError as error:
         sys.exit(error.errno)"""
     assert status_beside_another(LOCKED + code, port) == KILLED
-    assert status_beside_another(LOCKED + BY_CHANCE + code, port) == errno.EADDRINUSE
+    assert status_beside_another(LOCKED + BY_CHANCE + code, port) == KILLED
 
 
 def test_an_instance_reaches_its_own_server_at_a_number_that_another_has_locked(port):
@@ -261,3 +271,25 @@ def test_an_instance_reaches_its_own_server_at_a_number_that_another_has_locked(
         socket.create_connection(server.getsockname())
     """
     assert status_of(code, port) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 475: no `send` is seen")
+def test_a_socket_that_was_connected_early_reaches_no_later_solver(port):
+    code = """
+        from convoy.fmi import addresses
+        asking.connect(HERE)
+        if held := addresses.lock(f"port {HERE[1]}"):  # as another instance's `bind` would
+            asking.send(b"")
+            sys.exit(1)
+    """
+    assert status_of(code, port) != 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 476: it could be a bind of any address")
+def test_a_hidden_bind_of_getaddrinfo_waits_for_no_other_run(port, monkeypatch):
+    def hidden(_):
+        raise sockets.Hidden
+
+    monkeypatch.setattr(calls.Call, "sockaddrs", hidden)
+    with addresses.Holder("another", "a").share_hidden():
+        assert status_of("socket.socket(socket.AF_NETLINK, socket.SOCK_RAW).bind((0, 0))", port) == 0

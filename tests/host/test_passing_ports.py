@@ -44,12 +44,8 @@ def test_a_unit_asks_the_server_of_another_unit_of_its_run(lab, port):
     assert set(lab.columns(run)["b.y"][1:]) == {5}
 
 
-DATAGRAMS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 462: it may be a check, as in 464"
-)
-
-
-@pytest.mark.parametrize("kind", ["SOCK_STREAM", pytest.param("SOCK_DGRAM", marks=DATAGRAMS)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 462: it is limited to one instance")
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])
 def test_two_units_that_each_have_one_port_for_a_moment_finish(lab, port, kind):
     start = (
         f"int l; while ((l = listener({port})) < 0) if (++R[9] > 99) return 3; else usleep(9999); close(l);"

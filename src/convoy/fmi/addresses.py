@@ -3,13 +3,13 @@
 import errno
 import hashlib
 import ipaddress
+import secrets
 import socket
 import struct
 import time
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, suppress
 from functools import lru_cache
-from pathlib import Path
 from typing import NamedTuple
 
 from convoy.fmi import offspring, sockets
@@ -17,6 +17,7 @@ from convoy.fmi import offspring, sockets
 LOOK_S = 0.02
 PATIENCE_S = 2.0  # for an instance that is ending, or has just closed its socket
 HIDDEN = "addresses that cannot be seen"  # whatever undumpable programs bind. One run at a time has them all.
+_SHARE = b"convoy/hidden/"
 
 
 class Taken(ValueError):
@@ -40,6 +41,20 @@ class Holder(NamedTuple):
         """Whether another unit of the same run has it, so that waiting would be of no use."""
         of_run, of_unit = map(is_locked, self._signs(address))
         return bool(self.run) and of_run and not of_unit
+
+    def share_hidden(self) -> socket.socket:
+        """Keeps other runs from HIDDEN, also once the unit that has its lock has ended."""
+        share = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        share.bind(b"\0" + self._share_prefix() + secrets.token_hex(8).encode())
+        return share
+
+    def finds_hidden_shared(self) -> bool:
+        """By another run."""
+        shares = (name[1:] for name, _ in sockets.at_abstract_names() if name.startswith(_SHARE, 1))
+        return any(not each.startswith(self._share_prefix()) for each in shares)
+
+    def _share_prefix(self) -> bytes:
+        return _SHARE + hashlib.sha256(self.run.encode()).hexdigest().encode()
 
     def _signs(self, address: str) -> tuple[str, str]:
         return repr((address, self.run)), repr((address, *self))
@@ -95,10 +110,11 @@ def _owners(pids: Iterable[int]) -> dict[str, int]:
     return found
 
 
-def may_be_served(address: str, protocols: Iterable[str] = (sockets.TCP, sockets.UDP)) -> bool:
-    """False only if `listeners` would not have it. That looks into processes, and this into none."""
-    port = port_of(address)
-    return not port or any(found == port for found, _ in sockets.at_ports(protocols))
+def is_served(address: str, protocols: Iterable[str] = (sockets.TCP, sockets.UDP)) -> bool:
+    """Whether `listeners` would have it. That looks into processes, and this into none."""
+    if port := port_of(address):
+        return any(found == port for found, _ in sockets.at_ports(protocols))
+    return any(abstract(name) == address for name, _ in sockets.at_abstract_names())
 
 
 def is_left(address: str, asker: int) -> bool:
@@ -114,12 +130,6 @@ def is_left(address: str, asker: int) -> bool:
 @lru_cache(16)
 def _served_by_others(family: int | None, _second: int) -> dict[str, int | None]:
     return listeners() if set(offspring.families().values()) - {family} else {}
-
-
-def is_ephemeral(address: str) -> bool:
-    """Whether the kernel may give that port to any program's connection, at any time."""
-    low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
-    return low <= (port_of(address) or 0) <= high
 
 
 def is_vacant(port: int) -> bool:
@@ -159,17 +169,22 @@ def lock(address: str) -> socket.socket | None:
     return held
 
 
-def take(address: str, caller: int | None = None) -> socket.socket | None:
+def take(address: str, holder: Holder, caller: int | None = None) -> socket.socket | None:
     """Its lock. None if it is a server's that no model started, which all may ask. Raises Taken.
 
     The kernel may have picked that port for the instance whose thread `caller` is.
     """
+    if address == HIDDEN and (held := lock(address)):
+        if not holder.finds_hidden_shared():
+            return held
+        held.close()
+        raise Taken(address)
     if (port := port_of(address)) and (turn := lock(f"a look at {address}")):
         with turn:  # or a look could be in the way of the bind that another's look has allowed
             if not is_locked(address) and is_vacant(port) and (held := lock(address)):
                 return held
-    if not is_locked(address):
-        served = listeners() if may_be_served(address) else {}
+    if address != HIDDEN and not is_locked(address):
+        served = listeners() if is_served(address) else {}
         pid = served.get(address)
         is_own = bool(pid and caller and offspring.are_kin(pid, caller))
         if pid and not is_own:  # whoever held its lock was killed
@@ -181,14 +196,16 @@ def take(address: str, caller: int | None = None) -> socket.socket | None:
     raise Taken(address)
 
 
-def claim(addresses: Iterable[str], can_spare: Callable[[str], bool]) -> dict[str, socket.socket]:
+def claim(
+    addresses: Iterable[str], holder: Holder, can_spare: Callable[[str], bool]
+) -> dict[str, socket.socket]:
     """Takes them all, but for those that are taken and that it `can_spare`. Raises Taken."""
     deadline_s, locks = time.monotonic() + PATIENCE_S, {}
     left = sorted(set(addresses))
     with ExitStack() as stack:
         while left:
             try:
-                if held := take(left[0]):
+                if held := take(left[0], holder):
                     locks[left[0]] = stack.enter_context(held)
                 del left[0]
             except Taken:

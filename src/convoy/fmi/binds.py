@@ -8,13 +8,12 @@ nor learns that another run has a port. See journal/fixed-ports.md.
 import errno
 import socket
 import time
-from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from contextlib import suppress
 
 import psutil
 
-from convoy.fmi import addresses, offspring, sockets
+from convoy.fmi import addresses, sockets
 from convoy.fmi.calls import Call
 from convoy.fmi.model import Ports
 from convoy.fmi.sockets import TCP, UDP, Descriptor
@@ -37,7 +36,6 @@ class Notes:
     def __init__(self) -> None:
         self.fixed: set[str] = set()  # those that it has asked for
         self.dialled: set[str] = set()  # on any machine
-        self.streams: defaultdict[str, set[str | None]] = defaultdict(set)  # each TCP binder, or None
         self.has_bound_another = False  # than those that are `refused`
         self.awaited: addresses.Taken | None = None
         self.refused: Collection[str] = ()
@@ -47,16 +45,17 @@ class Notes:
         """It will be told that the `refused` addresses are in use."""
         self.refused, self.has_turn = refused, True
 
-    def lasting(self, still_open: Iterable[str]) -> set[str]:
-        """The addresses that a run would not have given up, with these sockets left."""
-        left = {*still_open, None}
-        return {each for each in self.fixed if not left.isdisjoint(self.streams.get(each, [None]))}
+
+def _protocols(call: Call) -> list[str]:
+    """Those that its socket may be for."""
+    protocol = (descriptor := call.descriptor()) and descriptor.protocol()
+    return [protocol] if protocol else [UDP] if call.is_notice else [TCP, UDP]
 
 
 class Binds:
     """An instance has a lock on each fixed address that it binds, and keeps it for life.
 
-    But a port that it did not start with goes with its sockets, if those were for TCP, whose every dial is
+    But a port that it did not start with goes once it is vacant, if it was for TCP, whose every dial is
     seen. So does any port of an instance that picks them by chance.
     """
 
@@ -77,35 +76,33 @@ class Binds:
         self._passing: dict[str, set[Descriptor]] = {}  # with those whose bind may be yet to happen
         self._for_datagrams: set[str] = set()  # of those
         self._closed: set[str] = set()
+        self._share: socket.socket | None = None  # of the hidden addresses
 
     @property
     def has_passing_ports(self) -> bool:
-        return any(self._passing.values())
+        return bool(self._passing.keys() - self._kept)
 
     @property
     def picks_by_chance(self) -> bool:
         return len(self._closed) > FEW_PORTS
 
+    @property
+    def _kept(self) -> set[str]:
+        return set() if self.picks_by_chance else self._closed & self._for_datagrams
+
     def sweep(self) -> None:
-        """Gives up the ports that it is done with, as another instance may want them."""
-        closed = {each for binders in self._passing.values() for each in binders if each.is_closed()}
-        if not closed:
-            return
-        try:  # twice, as a fork can carry a socket past one look
-            moved = self._sockets() | self._sockets()
-        except (sockets.Hidden, OSError):
-            moved = None
-        for address, binders in self._passing.items():
-            if gone := binders & closed:
-                if moved is not None:
-                    binders -= gone
-                    binders |= {moved[each.target] for each in gone if each.target in moved}
-                elif gone == binders and addresses.is_vacant(addresses.port_of(address) or 0):
-                    binders.clear()
-                if not (binders or self.picks_by_chance):
+        """Gives up the ports that it is done with, as another instance may want them.
+
+        A port outlasts the socket that was bound, in a copy of that and in each connection that it accepted.
+        """
+        for address in self._passing.keys() - self._kept:
+            binders = self._passing[address]
+            binders -= {each for each in binders if each.is_closed()}
+            if not binders and (port := addresses.port_of(address)) and addresses.is_vacant(port):
+                if not self.picks_by_chance:
                     self._closed.add(address)
-        unused = {address for address, binders in self._passing.items() if not binders}
-        self._let_go(unused if self.picks_by_chance else unused - self._for_datagrams)
+                if address not in self._kept:
+                    self._let_go({address})
 
     def error_for(self, call: Call) -> int:
         """0 if it may go on. Raises Later, Unprobed, or Taken if the instance must not go on."""
@@ -123,9 +120,8 @@ class Binds:
 
     def close(self) -> None:
         self._let_go(set(self._locks))
-
-    def _sockets(self) -> dict[str, Descriptor]:
-        return sockets.of_processes(offspring.kin_of(self._pid))
+        if self._share:
+            self._share.close()
 
     def _bind(self, call: Call, address: str | None) -> int:
         notes = self._notes
@@ -134,7 +130,8 @@ class Binds:
                 raise Unprobed
             is_new = address not in self._locks
             if not self._take(call, address):
-                return self._refuse(call, address, self._ports)
+                self._check_unlocked_bind(call, address, self._ports)
+                return 0
             if address in self._locks and (is_new or address in self._passing):
                 self._note_binder(call, address)
             if notes and address in notes.refused:
@@ -143,31 +140,29 @@ class Binds:
             notes.has_bound_another |= not notes.fixed.isdisjoint(notes.refused)
         return 0
 
-    def _refuse(self, call: Call, address: str, ports: Ports) -> int:
-        """It is told that an address is in use only if that could happen to its run alone, too."""
-        if ports.can_spare(address) and self._holder.has_rival_for(address):
-            return 0 if address == addresses.HIDDEN else errno.EADDRINUSE
-        if self._may_wait(call, address):
-            raise Later
-        if self.picks_by_chance and addresses.is_ephemeral(address):
-            del self._denied[address]
-            return errno.EADDRINUSE
-        raise self._denied[address]
+    def _check_unlocked_bind(self, call: Call, address: str, ports: Ports) -> None:
+        """Another unit of its run may have the address. Then the kernel answers, as in a plain loop.
 
-    def _may_wait(self, call: Call, address: str) -> bool:
-        """Not where a solver at a well-known address could get the instance's datagrams meanwhile."""
+        That unit must already serve there, or this one could take the port from under its lock.
+        """
+        if ports.can_spare(address) and self._holder.has_rival_for(address):
+            if address == addresses.HIDDEN:
+                self._share = self._share or self._holder.share_hidden()
+                if self._holder.has_rival_for(address):  # still, so no other run came in between
+                    return
+            elif addresses.is_served(address, _protocols(call)):
+                return
         if time.monotonic() > call.since_s + addresses.PATIENCE_S:
-            return False
-        return self.picks_by_chance or not addresses.may_be_served(address, [UDP])
+            raise self._denied[address]
+        # It may not wait where another run's solver could get its datagrams meanwhile.
+        may_wait = self.picks_by_chance or not addresses.is_served(address, [UDP])
+        raise Later if may_wait or self._holder.has_rival_for(address) else self._denied[address]
 
     def _note_binder(self, call: Call, address: str) -> None:
         binder = call.descriptor() if addresses.port_of(address) else None
-        is_stream = binder and binder.protocol() == TCP
-        if self._notes:
-            self._notes.streams[address].add(binder.target if binder and is_stream else None)
         if binder:
             self._passing.setdefault(address, set()).add(binder)
-            if not is_stream:
+            if binder.protocol() != TCP:
                 self._for_datagrams.add(address)
         else:
             self._passing.pop(address, None)
@@ -186,8 +181,7 @@ class Binds:
 
     def _serves_itself(self, call: Call, address: str) -> bool:
         """The kernel knows nothing of locks, and may have picked that port for a socket of this instance."""
-        protocol = (dialler := call.descriptor()) and dialler.protocol()
-        found = sockets.at_ports([protocol] if protocol else [UDP] if call.is_notice else [TCP, UDP])
+        found = sockets.at_ports(_protocols(call))
         servers = {target for port, target in found if port == addresses.port_of(address)}
         with suppress(psutil.Error, sockets.Hidden):  # its kin would include the other units of its worker
             own = [self._pid, *(each.pid for each in psutil.Process(self._pid).children(recursive=True))]
@@ -201,7 +195,7 @@ class Binds:
         try:
             if notes and not notes.has_turn:
                 raise addresses.Taken(address)
-            if address not in self._locks and (held := addresses.take(address, call.thread)):
+            if address not in self._locks and (held := addresses.take(address, self._holder, call.thread)):
                 if len(self._locks) >= _MOST_REMEMBERED:
                     self._let_go(self._locks.keys() - addresses.listeners().keys())
                 self._locks[address] = [held, *self._holder.sign(address)]

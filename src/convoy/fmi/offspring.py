@@ -83,10 +83,9 @@ def are_kin(one: int, other: int) -> bool:
     return _mark(one) == _mark(other) != 0
 
 
-def kin_of(pid: int) -> set[int]:
-    """That process, and those that stem from the same member of a family."""
-    family, member = divmod(_mark(pid), 1 << _PID_BITS)
-    return {pid, *(_marked(family, [member]) if family else ())}
+def member_by_pid(pid: int) -> int:
+    """The pid of the member of a family that it stems from, or 0."""
+    return _mark(pid) % (1 << _PID_BITS)
 
 
 def families() -> dict[int, int]:

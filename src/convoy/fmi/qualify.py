@@ -175,13 +175,11 @@ class _Trials:
         return plain
 
     def ports(self, first: Outcome) -> Ports:
-        """It needs the addresses that it asks for each time and keeps, unless it can do without them."""
+        """It needs the addresses that it asks for each time, unless it can do without them."""
         processes = self._processes
         found = tuple(sorted(each for each, count in processes.bound.items() if count > 1 and each != HIDDEN))
         hidden = (HIDDEN,) * (HIDDEN in processes.bound)
-        kept = found
         if found and first.rows and not first.served:
-            kept = tuple(each for each in found if each in processes.lasting | processes.dialled)
             asked = [processes.bound[each] for each in found]
             (refused,) = self.run(Pass(max(first.rows), refused=found))
             if refused.rows == first.rows and asked == [processes.bound[each] for each in found]:
@@ -189,8 +187,8 @@ class _Trials:
             # A program of its own may be a solver that it asks only later, or past the point where it failed.
             may_use = first.has_programs or first.problem or not processes.dialled.isdisjoint(found)
             if refused.rows == first.rows and (processes.moved or not may_use):
-                return Ports(are_optional=True, optional=kept + hidden)
-        return Ports(needed=kept, optional=hidden)
+                return Ports(are_optional=True, optional=found + hidden)
+        return Ports(needed=found, optional=hidden)
 
     def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
         """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""

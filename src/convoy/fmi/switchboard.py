@@ -30,7 +30,7 @@ is_unseen = False  # this process has joined, but its kernel or container tells 
 _sees_datagrams = False
 _run = ""  # whose units this process has
 _kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
-# A fork claims its unit's addresses as it starts. One that the unit has dialled is not optional.
+# A fork claims its unit's addresses as it starts. True marks one that it cannot do without.
 _clashes: deque[tuple[addresses.Holder, str, bool]] = deque(maxlen=1024)
 _serving: set["Switchboard"] = set()  # in threads of this process
 
@@ -66,6 +66,20 @@ def has_rival_for(address: str, unit: str) -> bool:
     return addresses.Holder(_run, unit).has_rival_for(address)
 
 
+def _claim(model: Model, holder: addresses.Holder) -> dict[str, socket.socket]:
+    """It only waits its run's turn for an optional port, which goes to the unit that binds it."""
+    learnt = {address: is_needed for whose, address, is_needed in _clashes if whose == holder}
+    known = {*learnt, *model.addresses, *model.optional_addresses}
+    optional = {
+        each for each in known if model.ports and model.ports.can_spare(each) and not learnt.get(each)
+    }
+    for address in (awaited := optional - {addresses.HIDDEN}):
+        for held in addresses.claim([address], holder, holder.has_rival_for).values():
+            held.close()
+    kept = sorted(known - awaited)[: _MOST_FILES - 1]
+    return addresses.claim(kept, holder, lambda each: each in optional and holder.has_rival_for(each))
+
+
 def join(models: Sequence[Model], unit: str) -> None:
     """Call it before they are loaded. Raises addresses.Taken and OSError."""
     global line, is_unseen
@@ -73,14 +87,7 @@ def join(models: Sequence[Model], unit: str) -> None:
     if line is None or not model:
         return
     holder = addresses.Holder(_run, unit)
-    learnt = {address: dialled for whose, address, dialled in _clashes if whose == holder}
-    ports = model.ports or Ports()
-    locks = addresses.claim(
-        [*learnt, *model.addresses, *model.optional_addresses][: _MOST_FILES - 1],
-        lambda address: (
-            ports.can_spare(address) and not learnt.get(address) and holder.has_rival_for(address)
-        ),
-    )
+    locks = _claim(model, holder)
     with socket.socket(fileno=line) as ours:
         line = None
         try:
@@ -106,6 +113,7 @@ class Switchboard:
         notes: Notes | None = None,
     ) -> None:
         """`on_kill` is told whose instance is killed, and why. Models are named by their SHA-256."""
+        self.clashed: set[int] = set()  # the members of a family that it killed for a taken address
         self._on_kill = on_kill
         self._notes = notes
         self._ours, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -203,8 +211,11 @@ class Switchboard:
             return False
         except Exception as why:  # the call gets no answer, so nothing is computed from one
             self._on_kill(request.model, why)
+            if isinstance(why, addresses.Taken):
+                self.clashed.add(offspring.member_by_pid(request.pid))
             if isinstance(why, addresses.Taken) and not binds.picks_by_chance:
-                _clashes.append((request.holder, why.address, not call.binds))
+                is_needed = not call.binds or request.holder.has_rival_for(why.address)
+                _clashes.append((request.holder, why.address, is_needed))
             _kill(request)
         return True
 

@@ -12,7 +12,6 @@ import shutil
 import sys
 import time
 import zlib
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -20,17 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import (
-    addresses,
-    confinement,
-    footing,
-    isolate,
-    layout,
-    offspring,
-    progress,
-    sockets,
-    switchboard,
-)
+from convoy.fmi import addresses, confinement, footing, isolate, layout, offspring, progress, switchboard
 from convoy.fmi.group import Group
 from convoy.fmi.model import Model
 from convoy.scenario.initialisation import Care
@@ -84,7 +73,6 @@ class Outcome(Struct):
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
     has_programs: bool = False  # a process that it started was still there at the end
     served: tuple[str, ...] = ()  # the addresses that it listened at then, if its calls could not be seen
-    sockets: tuple[str, ...] | None = None  # that it and its programs had after its last step, if known
     conduct: footing.Conduct | None = None
 
 
@@ -189,8 +177,6 @@ class _Life:
         outcome.memory_bytes = max(_resident_bytes() - self._resident_before, 0)
         outcome.scouts_off = outcome.scouts_off or group.scouts_off
         group.end_scout()
-        with suppress(sockets.Hidden):
-            outcome.sockets = tuple(sockets.of_processes(offspring.kin_of(os.getpid())))
 
     def _step(self) -> float:
         inputs = self._input_row(self._group.step + 1)

@@ -34,7 +34,6 @@ class Processes:
         self.hung = False  # the last process did
         self.bound: Counter[str] = Counter()  # how many processes asked for each fixed address
         self.dialled: set[str] = set()  # those that any process connected or sent to
-        self.lasting: set[str] = set()  # those that any process was not done with at its end
         self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
         self._timeout_s = timeout_s
@@ -86,8 +85,6 @@ class Processes:
             ending = str(child.binds.awaited)
         outcome = child.outcome()
         self.bound.update(outcome.served if outcome else ())
-        still_open = outcome.sockets if outcome else None
-        self.lasting |= child.binds.fixed if still_open is None else child.binds.lasting(still_open)
         return outcome, ending
 
     def _add_spares(self, task: Task, size_bytes: int) -> None:

@@ -23,7 +23,7 @@ import msgspec
 
 from convoy.fmi import namespaces, offspring, progress, switchboard
 from convoy.host import worker
-from convoy.host.pipe import OUTPUT
+from convoy.host.pipe import CLASHED, OUTPUT
 
 _PR_SET_PDEATHSIG = 1
 _NICENESS = 5  # heartbeats come before steps
@@ -84,7 +84,9 @@ def _serve(family: int) -> None:
                         ended[found[0]] = os.waitstatus_to_exitcode(found[1])
         if ended:
             killed = offspring.end(family, ended)
-            endings |= {(numbers.pop(pid), exit_code): killed for pid, exit_code in ended.items()}
+            for pid, exit_code in ended.items():
+                endings[numbers.pop(pid), CLASHED if pid in board.clashed else exit_code] = killed
+            board.clashed.intersection_update(numbers)
         # Only then may the agent hear of it, and start another that needs the same licence.
         for ending in [each for each, killed in endings.items() if offspring.are_gone(family, killed)]:
             agent.send(msgspec.msgpack.encode(ending))

@@ -23,6 +23,7 @@ from convoy.wire.stepping import (
 
 OUTPUT = "output.log"  # in a worker's folder: all that its models print
 TRANSIT = "transit"  # beside the folder of all workers: snapshots on their way to or from the vault
+CLASHED = 257  # in place of an exit code: the worker was killed, as another instance had its port
 
 _LENGTH = struct.Struct("<I")
 encode = msgspec.msgpack.Encoder().encode

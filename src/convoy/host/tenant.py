@@ -14,7 +14,7 @@ from convoy.host.dues import Dues
 from convoy.host.gauge import Gauge
 from convoy.host.library import Library
 from convoy.host.meter import ANSWER_CPU_S, Meter
-from convoy.host.pipe import Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
+from convoy.host.pipe import CLASHED, Broke, Create, FromWorker, Initialised, Restore, Saved, ToWorker
 from convoy.host.second_chance import SecondChance
 from convoy.host.shedding import Burden
 from convoy.host.shell import DISK_FULL, Shell
@@ -260,6 +260,8 @@ class Tenant:
             self._lose("unknown", "the workers' parent process died, or could not start another")
         elif exit_code == DISK_FULL:
             self._lose("disk_full", "the disk had no room for the worker's files")
+        elif exit_code == CLASHED:  # no fault of its model
+            self._lose("unknown", "the worker was ended, as another instance has a fixed port that it uses")
         elif exit_code < 0:
             cause: Literal["killed", "crashed"] = "killed" if exit_code in _FROM_OUTSIDE else "crashed"
             self._lose(cause, f"the worker ended on signal {-exit_code} ({signal.strsignal(-exit_code)})")
