@@ -145,7 +145,9 @@ def stray_units(
     """
     wary = [place for place, (kind, _) in columns.items() if kind in ("parameter", "constant")]
     header, notes = margins.notes(sheet.header, sheet.rows, used)
-    said = titles.mentions([*prose, *notes], header, columns, wary, [*sheet.above, *unit_rows])
+    said = titles.mentions(
+        [*prose, *notes], header, columns, wary, [*sheet.above, *unit_rows], margins.cell_notes(sheet)
+    )
     shown = {"s", *(unit for _, unit in columns.values())}
     found: dict[int, tuple[Mention, ...]] = {}
     for place, (kind, unit) in columns.items():

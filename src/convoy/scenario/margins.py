@@ -4,7 +4,8 @@ import re
 from collections.abc import Collection, Iterator, Sequence
 
 from convoy.scenario import headings, measures, titles, unit_words
-from convoy.scenario.spreadsheet import Row, split_unit
+from convoy.scenario.spreadsheet import Row, Sheet, split_unit
+from convoy.scenario.workbook import Note
 
 _TEXTS_A_COLUMN = 200  # different ones that are read; a column with more holds data
 _PHRASE = 40  # characters, enough for the word before another
@@ -32,6 +33,14 @@ def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row,
         noted = _noted(texts, is_remark, bool(_OF_UNITS.search(heading)))
         found += (with_plain_figures(row, header) for row in noted)
     return header._replace(cells=cells), found
+
+
+def cell_notes(sheet: Sheet) -> list[Note]:
+    """A workbook's own notes, whose figures are read like those of a remark."""
+    return [
+        note._replace(text=with_plain_figures(Row(note.line, [note.text]), sheet.header).cells[0])
+        for note in sheet.notes
+    ]
 
 
 def with_plain_figures(remark: Row, header: Row) -> Row:

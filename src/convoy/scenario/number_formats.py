@@ -37,6 +37,13 @@ def shown(form: str) -> Shown:
     )
 
 
+def beside_text(form: str) -> str:
+    """The words that a format shows around a cell's text, for which its `@` stands."""
+    tokens = _TOKEN.findall(form)
+    last = max((place + 1 for place, token in enumerate(tokens) if token == ";"), default=0)
+    return _text([" " if token == "@" else token for token in tokens[last:]]).strip() if "@" in tokens else ""
+
+
 def _section(tokens: list[str]) -> Shown:
     digits = [place for place, token in enumerate(tokens) if token.lower() in _DIGITS]
     if not digits:

@@ -40,6 +40,7 @@ class Sheet(NamedTuple):
     rows: list[Row]  # those that are not empty, each at least as wide as the header
     above: list[Row]  # those before the header
     overlong: bool  # every row ends in more separators than the header does
+    notes: tuple[workbook.Note, ...] = ()
 
 
 def read(path: Path, is_heading: Callable[[str], bool], worksheet: str | None = None) -> Sheet:
@@ -71,7 +72,9 @@ def _read_workbook(path: Path, is_heading: Callable[[str], bool], wanted: str | 
     rivals = [name for name, fit in fits.items() if fit and fit >= min(fits[best], 2)]
     if len(rivals) > 1:
         raise Refused(f'{path}: several sheets could be meant ({listed(rivals)}); add sheet = "NAME"')
-    return _under(headers[best], map(Row._make, book.rows(best, headers[best].line)), "", path)
+    header = headers[best]
+    sheet = _under(header, map(Row._make, book.rows(best, header.line)), "", path)
+    return sheet._replace(notes=tuple(book.notes(best, header.line)))
 
 
 def _read_csv(path: Path, is_heading: Callable[[str], bool]) -> Sheet:

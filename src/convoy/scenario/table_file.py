@@ -122,7 +122,9 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
                 titles.require_as_named(heading, unit, is_time=place == places[0])
         around = [*sheet.above, *remarks, *filter(None, [unit_row])]
         columns_only, notes = margins.notes(sheet.header, rows, places)
-        said = titles.mentions([*prose, *notes], columns_only, places, places[1:], around)
+        said = titles.mentions(
+            [*prose, *notes], columns_only, places, places[1:], around, margins.cell_notes(sheet)
+        )
         for place, unit in zip(places[1:], units[1:], strict=True):
             if unit:
                 titles.require_agreement(sheet.header.cells[place], unit, said[place])

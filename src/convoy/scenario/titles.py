@@ -15,6 +15,7 @@ from convoy.scenario.definition import Mention
 from convoy.scenario.interface import Variable
 from convoy.scenario.spreadsheet import Row, one_unit, split_unit
 from convoy.scenario.wording import quoted
+from convoy.scenario.workbook import Note
 
 _LABEL = re.compile(r"(?i)^[# ]*(?:(?:units?|einheit(?:en)?) ?[:=] ?)?")
 _TOKEN = re.compile(
@@ -145,12 +146,14 @@ def mentions(
     places: Collection[int],
     wary: Collection[int] = (),
     whole_rows: Iterable[Row] = (),
+    notes: Iterable[Note] = (),
 ) -> dict[int, tuple[Mention, ...]]:
     """For each of those columns, the units in the rows' text that are not said to be another column's.
 
     The unit of a figure, as in "Top speed [mph]: 60", counts only for the `wary` ones and one of that name.
     A unit of time counts for all, unless its key is known to be a span, as in "Duration [min]: 30".
     In `whole_rows`, which include those of units, a unit is mentioned for the empty cells to its right.
+    A cell's note counts as a title above the header, and else for its own column and those that it names.
     """
     by_word: dict[str, set[int]] = {}
     for place, heading in enumerate(header.cells):
@@ -168,15 +171,17 @@ def mentions(
         for place, unit in itertools.chain(_spread(row, names), _spans_as_headings(row, found)):
             if place in found:
                 add(place, Mention(unit, row.line))
-    for row in rows:
+    texts: list[tuple[Row, int | None]] = [(row, None) for row in rows]
+    texts += [(Row(line, [text]), place if line >= header.line else None) for line, place, text in notes]
+    for row, own in texts:
         cells = list(filter(None, row.cells))
         if _is_record(row) and cells[0].casefold() not in names:
             may_be_units = cells[1] == "1" and row.cells.index(cells[2]) in found  # as 1 is a unit too
             cells[:3] = cells[:3] if may_be_units else [" ".join(cells[:3])]
         for said in _units_in(" , ".join(cells)):
-            if said in seen:
+            if (said, own) in seen:
                 continue
-            seen.add(said)
+            seen.add((said, own))
             unit, subject, has_figure, is_span = said
             is_figures_own = has_figure and (is_span or not _is_time(unit))
             owners = by_word.get(subject) or by_word.get(subject.removesuffix("s")) or set()
@@ -185,7 +190,8 @@ def mentions(
             is_theirs = owners and (is_named or headings.is_qualifier(subject))
             is_known = unit_words.quantity(unit.rpartition(" ")[2]) is not None
             for place in found.keys() & owners if is_theirs or not is_known else found:
-                if not is_figures_own or place in wary or place in owners:
+                is_near = own in (None, place) or place in owners or subject == "all"
+                if is_near and (not is_figures_own or place in wary or place in owners):
                     add(place, Mention(unit, row.line, owners == {place} and not has_figure))
     return {place: tuple(each.values()) for place, each in found.items()}
 

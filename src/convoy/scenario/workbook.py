@@ -54,6 +54,14 @@ class Block(NamedTuple):
     bottom: int
 
 
+class Note(NamedTuple):
+    """Text that belongs to a cell, and is not its value."""
+
+    line: int
+    place: int
+    text: str
+
+
 def clear(cell: str) -> str:
     """The cell, or Refused if its value is in doubt."""
     if isinstance(cell, Unclear):
@@ -100,6 +108,25 @@ class Workbook:
             with at(str(self._path)):
                 merges.fill(line, cells)
             yield line, cells
+
+    def notes(self, name: str, header_line: int) -> list[Note]:
+        """The cells' notes, and the words that the number formats of headings show beside them."""
+        from openpyxl.packaging.relationship import get_dependents, get_rels_path
+
+        sheet, package, found = self._values[name], self._values._archive, []
+        with self._reading():
+            for row in sheet.iter_rows(header_line, header_line):
+                for place, cell in enumerate(row):
+                    if isinstance(cell.value, str) and (
+                        text := number_formats.beside_text(cell.number_format)
+                    ):
+                        found.append(Note(header_line, place, text))
+            parts, links = set(package.namelist()), get_rels_path(sheet._worksheet_path)
+            for link in get_dependents(package, links) if links in parts else ():
+                if link.Type.endswith("/comments") and link.target in parts:
+                    with package.open(link.target) as source:
+                        found += _notes(source)
+        return found
 
     def _rows(self, name: str, is_stale: bool) -> Iterator[tuple[int, list[str]]]:
         sheets: list[Any] = [self._values[name], self._formulas[name]]
@@ -181,6 +208,15 @@ def _elements(source: IO[bytes], *tags: str) -> Iterator[tuple[str, dict[str, st
     for _, element in etree.iterparse(source, resolve_entities=False, remove_comments=True):
         if (tag := str(element.tag).rpartition("}")[2]) in tags:
             yield tag, dict(element.attrib)
+        element.clear()
+
+
+def _notes(source: IO[bytes]) -> Iterator[Note]:
+    """The library drops them where it reads row by row."""
+    for _, element in etree.iterparse(source, tag="{*}comment", resolve_entities=False):
+        block = _block(element.attrib["ref"])
+        text = "".join(each.text or "" for each in element.iter("{*}t"))
+        yield Note(block.top, block.left - 1, text)
         element.clear()
 
 

@@ -1,0 +1,56 @@
+"""A unit that only a cell's note or a heading's number format states is not dropped (bug 508)."""
+
+import openpyxl
+import pytest
+from openpyxl.comments import Comment
+from support.scenario import plans, refusal, vehicle, wire
+
+DRIVEN = vehicle('[tables.c]\nfile = "c.xlsx"\nextend = true\n' + wire("c.v", "inverter.speed"))
+SWEPT = vehicle('[sweep]\ncases = "c.xlsx"')
+
+
+def save(folder, notes=(), form="General", heading="v", rows=None):
+    book = openpyxl.Workbook()
+    for row in rows or (["Winter cycle"], ["time", heading, "wind"], [0, 30, 1], [1, 30, 1]):
+        book.active.append(row)
+    for cell, text in dict(notes).items():
+        book.active[cell].comment = Comment(text, "author")
+    book.active["B2"].number_format = form
+    book.save(folder / "c.xlsx")
+
+
+@pytest.mark.parametrize(
+    "notes",
+    [{"B2": "km/h"}, {"B2": "Test lab:\nin mph"}, {"B3": "values in km/h"}, {"A1": "speeds in mph"},
+     {"A2": "v in km/h"}, {"A2": "All values in mph"}, {"A2": "in ms"}],
+)  # fmt: skip
+def test_a_note_may_name_a_unit(tmp_path, notes):
+    save(tmp_path, notes)
+    assert " may be " in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize("form", ['@" km/h"', '@" [mph]"', '0;-0;0;@" (km/h)"'])
+def test_a_headings_format_may_show_a_unit(tmp_path, form):
+    save(tmp_path, form=form)
+    assert "in line 2 may be" in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"notes": {"B2": "in m/s"}}, {"notes": {"C2": "in km/h"}}, {"notes": {"B3": "limit of 50 km/h"}},
+     {"notes": {"A2": "sampled every 10 ms", "B2": "Test lab:\nsee [report 7], it's filtered"}},
+     {"notes": {"B2": "converted from mph"}, "heading": "v [m/s]"}, {"form": "@"},
+     {"notes": {"B3": "town (10 mph)"}},
+     {"form": '_(* #,##0_);_(* (#,##0);_(* "-"_);_(@_)'}],
+)  # fmt: skip
+def test_other_notes_and_formats_pass(tmp_path, options):
+    save(tmp_path, **options)
+    assert plans(tmp_path, DRIVEN)
+
+
+def test_a_note_in_a_sheet_of_cases(tmp_path):
+    rows = ["name", "stop"], ["short", 2]
+    save(tmp_path, rows=rows)
+    assert plans(tmp_path, SWEPT)
+    save(tmp_path, {"B1": "in minutes"}, rows=rows)
+    assert '"min" may be the unit' in refusal(tmp_path, SWEPT)
