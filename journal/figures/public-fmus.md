@@ -233,6 +233,9 @@ In the second round the two kinds had separate fleets, and only FS_OPSC needed n
 
 At `799a684`, after the rule's change for versions and [bug 480](../bugs/480-a-leftover-in-the-hosts-tmp.md), the five Python models that finish and three others were run in all three ways. All had FMPy's bits, and recovered.
 
+With the fixes of [bugs 481 to 487](../bugs/481-libcs-variables-without-extern.md), 32 FMUs were run as root, all six Python models among them. 29 had FMPy's bits, and the 2 built from sources ran; all 31 recovered.
+PythonSlaveWithException failed at step 1, as before. Eight of them were also run as an ordinary user under Debian's Python, with FMPy's bits.
+
 ## SSP systems, against other tools
 
 `journal/experiments/ssp_peers.py SYSTEM...` imports a system, runs it on a fleet for 1,000 steps of 0.1 ms, and compares every
