@@ -12,6 +12,6 @@ whose name only says error or don't care is not fed, and does not count as a sen
 **Cost.** A switch with a recorded `Error` needs `named_values`, even where the input has such a state.
 
 **Rejected.** Refusing every other sender: general databases name an arbitrary one. Refusing an unnamed 2 of two bits that lies in the range: many short
-fields use it for a third state, and nothing in the file tells them apart. So that code is still fed, as the manual says.
+fields use it for a third state, and nothing in the file tells them apart. So that code is still fed, which stays open under 213.
 
 **Test.** In `tests/scenario/test_bus_frames.py`, by this bug's number.

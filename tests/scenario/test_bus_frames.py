@@ -226,3 +226,9 @@ def test_a_stale_line_prints_nothing(tmp_path, capsys):  # bug 507
     database = message("v : 0|8@1+ (1,0) [0|0]") + 'BA_ "GenMsgCycleTime" BO_ 999 10;\n'
     assert by_time(tmp_path, database, [(256, [5])]) == {0: 5}
     assert not capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, reason="bug 213: it may as well be the field's third state")
+def test_a_j1939_switchs_unnamed_error_is_not_fed(tmp_path):
+    with pytest.raises(Refused):
+        truck(tmp_path, 0xFEF100, [(0xFEF100, 2)], "0|2@1+ (1,0) [0|3]")
