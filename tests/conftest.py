@@ -1,5 +1,6 @@
 """What tests of every package share: the `lab` fixture and the `own_mounts` mark."""
 
+import gc
 import os
 import subprocess
 import sys
@@ -15,6 +16,16 @@ def lab(tmp_path):
     lab = Lab(tmp_path)
     yield lab
     lab.down()
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    """A report parses source, as does the traceback of a finaliser's error. Python 3.11 cannot nest that."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.enable()
 
 
 @pytest.hookimpl(tryfirst=True)
