@@ -129,22 +129,29 @@ def test_a_batch_whose_units_have_a_port_for_a_moment_is_refused_or_finishes(lab
 
 
 def test_hidden_addresses_stay_a_runs_until_its_last_unit_has_ended(lab, port):
+    """In the second computation, a takes the lock and ends, while b keeps its solver until the gate goes."""
     lab.prefix = [] if os.geteuid() else ["setpriv", "--bounding-set", "-sys_ptrace"]
-    gate, bound, closed = lab.write("gate", ""), lab.folder / "bound", lab.folder / "closed"
-    hide = "prctl(4, 0, 0, 0, 0)"
-    first = f'if (R[3] > 1) {hide}, on_port(0, 1), fclose(fopen("{bound}", "w"));'
-    last = f'if (R[3] > 1 && t > 0.85) fclose(fopen("{closed}", "w"));'
-    lab.fmu("p", [U, Y, GAIN], top=SOLVER, leave=first, step=last)
-    start = (
-        f'if (R[3] > 1) {{ while (access("{bound}", F_OK)) usleep(9999); {hide}, on_port({port}, R[3]); }}'
-    )
-    step = f"""if (R[3] > 1 && !ask(&R[2])) return 3;
-        while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);"""
-    lab.fmu("m", [U, Y, GAIN], top=SOLVER, leave=start, step=step)
+    gate, held = lab.write("gate", ""), lab.folder / "held"
+    top = f"""{SOLVER}
+    static long size_of(const char *name, const char *more) {{
+        char path[999]; sprintf(path, "{lab.folder}/%s", name);
+        FILE *f = fopen(path, "a"); fputs(more, f); long n = ftell(f);
+        return fclose(f), n;
+    }}"""
+    start = f"""if (R[3] == 1) return 0;
+        prctl(4, 0, 0, 0, 0), on_port(0, 1);
+        if (size_of("binds", ".") > 1) while (access("{held}", F_OK)) usleep(9999);"""
+    lab.fmu("p", [U, Y, GAIN], top=top, leave=start)
+    start = f"""if (R[3] == 1) return 0;
+        long n = R[3] == 2 ? size_of("starts", ".") : 0;
+        while (size_of("binds", "") < (n > 1 ? 2 : n)) usleep(9999);
+        prctl(4, 0, 0, 0, 0), on_port({port}, R[3]);
+        if (n > 1) for (size_of("held", "."); !access("{gate}", F_OK);) usleep(9999);"""
+    lab.fmu("m", [U, Y, GAIN], top=top, leave=start, step="if (R[3] > 1 && !ask(&R[2])) return 3;")
     lab.up(more="cores = 4")
     units = {"a": ("p", "parameters.gain = 2"), "b": ("m", "parameters.gain = 2")}
     runs = [lab.submit(lab.scenario("one", units, LOOP[:1]))]
-    until(closed.exists)
+    until(held.exists)
     looks = itertools.count()
     until(lambda: not addresses.is_locked(addresses.HIDDEN) or next(looks) > 100)  # another test may have it
     runs.append(lab.submit(lab.scenario("two", {"b": ("m", "parameters.gain = 7")})))
