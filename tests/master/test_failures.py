@@ -75,3 +75,20 @@ def test_an_error_that_a_second_copy_does_not_repeat_fails_no_run(monkeypatch, h
     log = world.submit(scenario, scouts=False)
     world.finish()
     assert errors and (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+@pytest.mark.parametrize("deed", ["error_at", "crash_at", "hang_at", None])
+def test_a_run_comes_to_its_end_on_the_only_host_though_that_drains(deed):
+    """With no deed, its worker is killed."""
+    world, scenario = World(), toys.ring(SUPPLIERS, 100, **({deed: 50} if deed else {}))
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1)
+    log, host = world.submit(scenario, scouts=False), world.hosts["birch-1"]
+    world.until(lambda: log.status().saved_step > 10)
+    host.agent.draining = True
+    world.run(1)
+    if not deed:
+        host.workers[-1].events.ended(-9)
+    world.until(lambda: log.status().state in ("failed", "finished"), limit_s=40)
+    assert log.rows() == toys.lockstep(scenario)[: 50 if deed else None]
+    world.until(lambda: not host.agent.units, limit_s=2)

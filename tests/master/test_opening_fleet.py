@@ -147,7 +147,6 @@ def test_a_stop_time_past_a_models_data_fails_the_run_and_is_not_taken_for_its_h
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="bug 532: a draining host takes no replay that confirms an error")
 def test_an_error_fails_its_run_on_the_only_host_though_that_drains(lab):
     """It is a race: the error may come before the drain."""
     lab.fmu("m", [Y, AT], step="if (R[3]) { usleep(20000); if (m->s.k == 500) return 3; }")

@@ -3,6 +3,7 @@
 import operator
 from collections import Counter
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from sim.system import story
 from support import toys
 from support.stepping import Host, Worker, World
 
+from convoy.fmi.group import ModelError
 from convoy.host.config import Policy
 from convoy.host.seats import _foremost
 from convoy.master.placement.seat_queue import SeatQueue, Wish
@@ -391,13 +393,15 @@ def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, see
     assert (states([long, later]), world.most) == (["running", "queued"], 3)
 
 
-MEMORY = pytest.mark.xfail(
-    strict=True, reason="bug 525: a host that starts again keeps no memory for its runs"
+SEAT, MEMORY = {"seats": 1}, {"memory_bytes": 5 << 20}
+FORGETS = pytest.mark.xfail(strict=True, reason="bug 525: a host with an empty disk keeps no memory for runs")
+
+
+@pytest.mark.parametrize(
+    ("room", "has_data"),
+    [(SEAT, True), (SEAT, False), (MEMORY, True), pytest.param(MEMORY, False, marks=FORGETS)],
 )
-
-
-@pytest.mark.parametrize("room", [{"seats": 1}, pytest.param({"memory_bytes": 5 << 20}, marks=MEMORY)])
-def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room):
+def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room, has_data):
     for phase_s in 0.0, 0.05, 0.1, 0.15:
         world = World()
         world.supplier("ash", hosts=1, **room)
@@ -407,6 +411,7 @@ def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room):
         world.run(2)
         world.hosts["ash-1"].kill()
         world.run(2 + phase_s)
+        world.hosts["ash-1"].has_data = has_data
         world.hosts["ash-1"].start()
         world.run(10)
         assert states([first, *later]) == ["running"] + ["queued"] * 8
@@ -468,7 +473,6 @@ def test_a_host_that_a_new_broker_has_yet_to_meet_may_have_the_seats_that_a_run_
     assert "may have only 1" in obstacle(world, scenario_of("pq"))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 533: a run that waits for a host's seat keeps its other seats")
 def test_a_run_that_waits_for_one_hosts_seat_leaves_its_other_models_seats_to_later_runs():
     world = three_suppliers(seats=1)
     world.submit(toys.ring(["birch", "cedar"], 3000), scouts=False)
@@ -478,3 +482,65 @@ def test_a_run_that_waits_for_one_hosts_seat_leaves_its_other_models_seats_to_la
     later = world.submit(toys.ring(["ash", "cedar"], 10))
     world.run(30)
     assert states([waiting, later]) == ["queued", "finished"]
+
+
+LIMITS = [{"defaults": Policy(seats=1)}, {"seats": 1}]
+
+
+def limited(of_ash, of_birch, birch_hosts=1):
+    world = World()
+    world.supplier("ash", hosts=1, **of_ash)
+    world.supplier("birch", hosts=birch_hosts, **of_birch)
+    world.supplier("cedar", cores=100.0)
+    world.run(4)
+    return world
+
+
+@pytest.mark.parametrize("of_ash", LIMITS)
+@pytest.mark.parametrize(("hosts", "seats"), [(1, 1), (2, 1), (1, 2)])
+def test_however_long_it_waits_for_hosts_seats_a_run_keeps_no_others(of_ash, hosts, seats):
+    world, scenario = limited(of_ash, {"seats": seats}, hosts), toys.ring(["ash"] + ["birch"] * seats, 10)
+    for _ in range(hosts):
+        world.submit(toys.ring(["birch", "cedar"], 3000), scouts=False)
+        world.run(3)
+    waiting = world.submit(replace(scenario, connections=()))  # so that each unit is a group
+    world.run(40)
+    later = world.submit(toys.ring(["ash", "cedar"], 10))
+    world.until(lambda: states([waiting, later]) == ["queued", "finished"], limit_s=10)
+
+
+@pytest.mark.parametrize("of_ash", LIMITS)
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_supplier(of_ash, hosts):
+    world = limited(of_ash, {"seats": 1}, hosts)
+    world.submit(toys.ring(["ash", "cedar"], 50), scouts=False)
+    world.run(1)
+    both = world.submit(toys.ring(["ash", "birch"], 10))
+    later = [world.submit(toys.ring([name, "cedar"], 100), scouts=False) for name in ["birch", "ash"] * 30]
+    world.until(lambda: both.status().state == "finished")
+    assert states(later).count("finished") <= 8 * hosts
+
+
+@pytest.mark.parametrize(("limit", "hosts"), [(LIMITS[0], 1), (LIMITS[0], 2), (SEAT, 1), (MEMORY, 1)])
+@pytest.mark.parametrize("goodbye_s", [0.0, 4.0])
+def test_a_second_computation_keeps_its_seat_through_one_trouble(limit, hosts, goodbye_s):
+    for phase_s in 0.0, 0.05, 0.1, 0.15:
+        world = World()
+        world.supplier("ash", hosts=hosts, round_trip_s=0.002, **limit)
+        world.supplier("birch")
+        world.run(4 + phase_s)
+        first, later = (world.submit(toys.ring(["ash", "birch"], n), scouts=False) for n in (30, 1000))
+        world.until(lambda first=first: first.status().saved_step > 0)
+        troubles = [ModelError("u0", 0, "error", "no licence")]
+
+        def make_group(host, spec, troubles=troubles):
+            group = Host.make_group(host, spec)
+            if troubles:
+                group.read = Mock(side_effect=troubles.pop())
+            return group
+
+        for number in range(hosts):
+            host = world.hosts[f"ash-{number + 1}"]
+            host.make_group, host.goodbye_s = partial(make_group, host), goodbye_s
+        world.until(lambda first=first: first.status().state == "finished", limit_s=20)
+        assert not troubles and later.status().saved_step < 30

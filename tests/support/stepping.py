@@ -158,11 +158,13 @@ class Host:
             **{"cores": 1.0, "memory_bytes": 1 << 30, "recovery_target_s": 1.0, "vault": "/v", **settings},
         )  # fmt: skip
         self.agent, self.link, self.cut = None, None, False
+        self.has_data = False  # of an earlier life
         self.start()
 
     def start(self):
         self.files, self.workers, self.numbers = {}, [], itertools.count()
         self.agent = Agent(self.config, self, self)
+        self.agent.has_restarted, self.has_data = self.has_data, True
         self.after(0, self._tick, self.agent)
 
     def after(self, delay_s, call, *arguments):

@@ -45,9 +45,14 @@ from convoy.wire.terms import Statement
 TICK_S = 0.5
 _STRAY_TICKS = 4
 _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
-_RECOVERIES_FIRST_S = 3.0  # a model's seats are at first for the runs that lost them with this host
+_RECOVERIES_FIRST_S = 3.0  # seats and memory are at first for the runs that lost them with this host
 _LEAVING_S = 6.0  # by then an evicted worker has been killed
 _MASTERLESS_S = 15.0  # for so long, a second copy keeps its place in line until the run's next master asks
+
+
+def _finishes(place: Reserve) -> bool:
+    """Whether a draining host takes it."""
+    return place.second or place.last_resort
 
 
 class Agent:
@@ -62,6 +67,7 @@ class Agent:
         self.seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
         self.draining = self.disk_failed = self.disk_hangs = False
+        self.has_restarted = False  # so runs under way may have lost their places here
         self._stuck: dict[str, Stuck] = {}
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
@@ -78,7 +84,8 @@ class Agent:
         self._masterless: dict[str, float] = {}  # of those, and until when each is kept
         self._bequests: dict[str, Reserve] = {}  # to those: the ended copy whose seats each will take over
         self._rationed: set[str] = set()  # the models that it has ever offered with seats
-        self._fresh: dict[str, float] = {}  # of those: until when no queued run gets them
+        self._offered: set[str] = set()  # all that it has offered, if it `has_restarted`
+        self._fresh: dict[str, float] = {}  # by model: until when no queued run gets it
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
         self._review_due = False
@@ -87,8 +94,8 @@ class Agent:
 
     @property
     def units(self) -> int:
-        """A host is not drained while a second computation waits for it."""
-        awaited = [place for place, _ in self._reservations.values() if place.second and self.draining]
+        """A host is not drained while work that it must finish waits for it."""
+        awaited = [place for place, _ in self._reservations.values() if self.draining and _finishes(place)]
         return self.places.started.instances.total() + sum(len(place.spec.units) for place in awaited)
 
     def _refusal(self, place: Reserve, running: Counter[str], of_customer: Counter[str]) -> str | None:
@@ -106,8 +113,11 @@ class Agent:
     def _offer_to(self, broker: str) -> None:
         config, models = self.config, self.library.offers()
         fresh = {model.interface.name for model in models if model.seats is not None} - self._rationed
-        self._fresh |= dict.fromkeys(fresh, self.shell.now_s() + _RECOVERIES_FIRST_S)
         self._rationed |= fresh
+        if self.has_restarted:
+            fresh |= {model.interface.name for model in models} - self._offered
+            self._offered |= fresh
+        self._fresh |= dict.fromkeys(fresh, self.shell.now_s() + _RECOVERIES_FIRST_S)
         for index, model in enumerate(models):
             interface = model.interface
             if interface.sha256 in self.unfaithful:
@@ -266,7 +276,7 @@ class Agent:
                 self.shell.send(broker, Lost(place.copy))  # its master asks again, where a refusal is final
             else:
                 self._refuse(broker, place, reason)
-        elif self.draining and not place.second:
+        elif self.draining and not _finishes(place):
             self.shell.send(broker, Lost(place.copy))
         else:
             self._reservations[place.copy] = place, broker
@@ -428,7 +438,7 @@ class Agent:
         take_due([tenant.snapshotting for tenant in self._firsts()], crowd, self.config, now_s)
         if self.draining:
             for place, broker in list(self._reservations.values()):
-                if not place.second:
+                if not _finishes(place):
                     self._cancel(place)
                     self.shell.send(broker, Lost(place.copy))
         for copy in [copy for copy, until_s in self._masterless.items() if until_s <= now_s]:

@@ -32,6 +32,10 @@ class Report(Struct, kw_only=True):
     written_at: float = field(default_factory=time.time)
 
 
+def status_file(config: HostConfig) -> Path:
+    return config.data / "status.json"
+
+
 def drain_file(config: HostConfig) -> Path:
     """While it exists, the agent takes no new units and hands over those that it has."""
     return config.data / "drain"
@@ -51,13 +55,13 @@ def set_draining(config: HostConfig, draining: bool) -> None:
 def write(config: HostConfig, report: Report) -> None:
     draft = config.data / "status.draft"
     draft.write_bytes(msgspec.json.encode(report))
-    draft.replace(config.data / "status.json")
+    draft.replace(status_file(config))
 
 
 def read(config: HostConfig) -> Report:
     """Raises Unavailable unless the agent is running."""
     try:
-        report = msgspec.json.decode((config.data / "status.json").read_bytes(), type=Report)
+        report = msgspec.json.decode(status_file(config).read_bytes(), type=Report)
     except (FileNotFoundError, msgspec.DecodeError):
         report = None
     except OSError as error:

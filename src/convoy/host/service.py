@@ -237,10 +237,12 @@ class Service:
         self._library.pinned.expect(self._dialers)
 
     async def run(self) -> None:
+        config = self._config
         try:
             # Only brokers can give a probe its seat.
             await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
             await _persist(self._read_drain_order)
+            self._agent.has_restarted = await in_thread(partial(os.path.exists, report.status_file(config)))
             await _persist(self._unfaithful.load)
             receipts = ReceiptFile(self._agent.receipts, self._credentials, self._config.data)
             await receipts.load()

@@ -76,6 +76,7 @@ class Reserve(ForCopy):
     memory_bytes: int
     urgent: bool
     second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
+    last_resort: bool = False  # its master knows that the host drains, and has no other for it
 
 
 class Start(ForCopy):

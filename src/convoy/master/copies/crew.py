@@ -155,11 +155,15 @@ class Crew:
         if copy and copy.host.quiet_s < UNREACHABLE_S:
             return False
         if self._has_work(slot):
-            return not self._candidates(slot)
+            return not self._homes(slot)
         return not self._hosts.reachable(slot.marks.group.supplier)  # promise 3 holds even if it is done
 
     def _candidates(self, slot: Slot) -> list[Host]:
         return losses.candidates(slot, self._hosts, self._clock.now_s)
+
+    def _homes(self, slot: Slot) -> list[Host]:
+        """For a new working copy."""
+        return self._candidates(slot) or losses.last_resort(slot, self._hosts, self._clock.now_s)
 
     def tick(self) -> None:
         for slot in self._roster.slots:
@@ -292,7 +296,7 @@ class Crew:
             if successor.stream.attached:
                 self.list_if_rebuilt(successor)
         else:
-            self._start(slot, Role.WORKING, self._candidates(slot))
+            self._start(slot, Role.WORKING, self._homes(slot))
         self._changed = True if slot.working else self._changed
 
     def drop(self, copy: Copy, silent_s: float = 0.0) -> None:

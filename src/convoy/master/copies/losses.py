@@ -67,6 +67,15 @@ def candidates(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
     return hosts.candidates(slot.marks.group, avoid)
 
 
+def last_resort(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
+    """A draining host finishes the groups that it had, if no other would take them."""
+    group, name = slot.marks.group, slot.last_host or ""
+    if hosts.would_take(group) or slot.history.shunned.get(name, now_s) > now_s:
+        return []
+    last = (host for host in hosts.by_supplier[group.supplier] if host.name == name)
+    return [host for host in last if host.reachable and host.runs(group) and not host.load.disk_failed]
+
+
 def is_deadlocked(slot: Slot, now_s: float) -> bool:
     """Notes a refusal. True if only giving up the run's other places is likely to end them."""
     if slot.history.refused_since_s is None:

@@ -281,8 +281,8 @@ class Repeats:
             state.losses = max(state.losses, _EARLY_TRIES)  # the model may brook no second instance
         elif state.losses >= _TROUBLE_FROM_LOSSES and self._exact.is_complete:
             state.trouble = failure.not_repeated(slot.marks, state.losses, copy.host.name, mishap)
-        elif mishap.event is Event.LOST and self.is_owed(slot):  # at once, or a queued run would get its seat
-            self._reserve(slot, self._candidates(slot), urgent=True)
+        elif self.is_owed(slot):  # at once, or a queued run would get its seat
+            self._reserve(slot, self._candidates(slot), urgent=mishap.event is not Event.DECLINED)
 
     def _form_cohort(self) -> None:
         seconds = [slot.second for slot in self._roster.slots if slot.second]

@@ -99,7 +99,8 @@ class Roster:
         host.promised_cores += cores
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
         rank = _AHEAD.get(role, self.rank[0]), *self.rank[1:]
-        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, urgent, role in _AHEAD))
+        flags = urgent, role in _AHEAD, urgent and host.load.draining
+        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags))
         return copy
 
     def keep_seats(self, slot: Slot, host: Host) -> Copy:

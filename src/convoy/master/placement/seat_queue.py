@@ -14,7 +14,7 @@ Held = Counter[tuple[str, Model]]  # by customer and model
 _Party = tuple[tuple[int, float, str], str]  # claims that start together: their rank, and a lone one's copy
 _Queue = tuple[str | None, Model]  # for a customer's share of a model, or for any of its seats
 
-_MOST_MISSES = 2
+MOST_MISSES = 2
 _UNLIMITED = Quota(None, None)
 
 
@@ -76,7 +76,7 @@ class SeatQueue:
                 still = waits_for & lacking.keys()
                 _, misses = self._turns[party] = (still, misses) if still else (set(lacking), misses + 1)
                 at_limit = any(who for who, _ in lacking.values())
-                kept_from = needs if misses >= _MOST_MISSES else lacking
+                kept_from = needs if misses >= MOST_MISSES else lacking
                 awaited.update((customer if at_limit else None, model) for model in kept_from)
 
 

@@ -9,6 +9,7 @@ from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import Failure
 from convoy.master.placement.host import Host
+from convoy.master.placement.seat_queue import MOST_MISSES, Model
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.plan import Group
 from convoy.scenario.wording import printable
@@ -19,6 +20,10 @@ from convoy.wire.stepping import Declined, FromCopy, Lost, Reserved
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
 _DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others
 _RETRY_S = 0.5
+
+
+def _models(slot: Slot) -> set[Model]:
+    return {(slot.marks.group.supplier, unit.model) for unit in slot.marks.group.spec.units}
 
 
 class Reserving:
@@ -36,7 +41,8 @@ class Reserving:
         self.pending = set(roster.slots)
         self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
         self._retry_s = 0.0
-        self._seatless: dict[Slot, Copy] = {}  # its last copy to wait for one of its host's own seats
+        self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
+        self._turns = 0  # how often it has waited for such seats until they were all free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._declined: dict[Slot, dict[Host, tuple[Offer, str]]] = {slot: {} for slot in roster.slots}
 
@@ -52,7 +58,7 @@ class Reserving:
         for slot in self._slots:
             units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
             short = slot.working and self._around.seating.is_short(supplier, slot.working.name)
-            if short or self._is_seatless(slot):
+            if short or slot in self._seatless:
                 yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
         if self._cramped and self.phase == "waiting":
             yield (
@@ -75,9 +81,9 @@ class Reserving:
             if any(self._around.seating.lacks_seats(copy.host.supplier, copy.name) for copy in copies):
                 self._wait_for_seats(copies)
                 return
-            seatless = any(map(self._is_seatless, self._seatless))
+            lacked = {model for slot in self._seatless for model in _models(slot)}
             for slot in self._largest_first():
-                if seatless and not self._around.hosts.ration(slot.marks.group):
+                if lacked and not self._keeps_place(slot, lacked):
                     self._give_up(slot)
                 elif slot.working is None:
                     self._place(slot)
@@ -85,11 +91,14 @@ class Reserving:
                     slot.history.lost_on.clear()  # the host that failed it may be free, and well again
                     self._place(slot)
 
-    def _is_seatless(self, slot: Slot) -> bool:
-        return slot in self._seatless and self._seatless[slot] is slot.working
+    def _keeps_place(self, slot: Slot, lacked: set[Model]) -> bool:
+        """While the run waits for hosts' own seats. The rule is that of seat_queue.py."""
+        wanted = self._turns >= MOST_MISSES or not lacked.isdisjoint(_models(slot))
+        return slot in self._seatless or (wanted and self._around.hosts.ration(slot.marks.group))
 
     def _give_up(self, slot: Slot) -> None:
-        """Its place would keep cores and memory from runs that could start. It is asked for again later."""
+        """Its place would keep room from runs that could start. It is asked for again later."""
+        self._seatless.discard(slot)
         if slot.working:
             self._roster.release(slot.working)
             self.pending.add(slot)
@@ -151,21 +160,26 @@ class Reserving:
 
     def start_over(self) -> None:
         self._roster.release_all()
+        self._seatless.clear()
         self.phase, self._retry_s = "waiting", self._around.clock.now_s + _RETRY_S
+
+    def _note_seats(self, slot: Slot) -> None:
+        self._turns += self._seatless == {slot}
+        self._seatless.discard(slot)
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         slot = copy.slot
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)
-                self._seatless.pop(slot, None)
+                self._note_seats(slot)
                 self.phase = "reserving" if self.pending else "placed"
             case Reserved(seatless=True):
                 self.pending.add(slot)
-                self._seatless[slot] = copy
+                self._seatless.add(slot)
             case Reserved():
                 self.pending.add(slot)
-                self._seatless.pop(slot, None)
+                self._note_seats(slot)
             case Declined():
                 self._declined[slot][copy.host] = copy.host.offer, message.reason
                 self._place(slot)
