@@ -10,6 +10,10 @@ The others' had rested since the restore, so no later era outranked those moves.
 Peers ignore its list of brokers. Once it has the present directory, it takes back every ended log's move to a broker that this directory never had, and merges again (`forks.undo_move`).
 That drops no job, row or end. A move among brokers that the cluster does have may stand, as they can serve it.
 
+**Second fix.** Another tester (a model) replaced two brokers. The backup then had all its peers as removed, admitted none, and so never heard that it was old. Its refusals made both sound brokers
+turn callers away, and writing off those that it showed as down then lost a finished run. Now a broker's greeting says how many overrides it knows to be settled, and one that knows of a later one is admitted.
+If a majority gets such backups, the brokers halt. They then also wait for the brokers that those backups list, until an operator writes them off, as those may hold saved data.
+
 **What failed.** Only dismissing nobody: broker-2 was told to retire, and dropped its copy. Taking the moves back without keeping quiet: a peer had by then learnt that they were saved, and halted when they were gone.
 
 **Not taken.** Taking back all moves of ended logs as soon as the backup is known to be old. It needs no proof from the directory, but would undo the moves that stand, too.

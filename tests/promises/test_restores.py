@@ -209,19 +209,23 @@ def test_a_harmless_write_off_lets_no_backup_overwrite_a_newer_disk(lab):  # bug
     assert until(lambda: cluster.states(run) == {run: "finished"}, 30), cluster.states(run)
 
 
-def test_a_backup_with_an_undone_removal_shuts_no_broker_out(lab):  # bug 402
+@pytest.mark.parametrize("replaced", [["broker-2"], ["broker-1", "broker-2"]], ids=["one", "all its peers"])
+def test_a_backup_with_an_undone_removal_shuts_no_broker_out(lab, replaced):  # bug 402
     def all_are_up():
         return cluster.broker_states() == dict.fromkeys(BROKERS, "up")
 
     cluster = Cluster(lab)
     _, (run,) = cluster.finish()
     back_up(cluster, "data")
-    replacement = cluster.fleet.add_broker()
-    cluster.ask(rq.RemoveBroker("broker-2"))
-    assert until(lambda: "broker-2" not in cluster.brokers(), 60)
-    cluster.fleet.kill(replacement, "broker-2")
+    replacements = []
+    for name in replaced:
+        replacements.append(cluster.fleet.add_broker())
+        cluster.ask(rq.RemoveBroker(name))
+        assert until(lambda name=name: name not in cluster.brokers(), 60)
+        cluster.fleet.kill(name)
+    cluster.fleet.kill(replacements.pop())
     cluster.ask(rq.SetRetention(100))  # so that broker-3 has saved the removal
-    cluster.fleet.kill(*BROKERS)
+    cluster.fleet.kill(*BROKERS, *replacements)
     shutil.copytree(cluster.data("broker-3"), lab.folder / "later/broker-3/data")
     restore(cluster)
     assert halts(cluster)

@@ -22,6 +22,7 @@ class Addresses:
         self._directory_log = directory_log
         self._logs = logs
         self._heard: dict[str, tuple[Rank, dict[str, str]]] = {}  # by the peer that lists them
+        self._readmitted: set[str] = set()
         self._last: tuple[dict[str, str], set[str], bool] | None = None
 
     def own(self) -> dict[str, str]:
@@ -42,8 +43,13 @@ class Addresses:
     def removed(self) -> set[str]:
         """A restore may have undone a removal that this broker's backup has. Then its peers list that one."""
         if self._logs.directory_may_be_undone:
-            return self._directory.removed.difference(*(listed for _, listed in self._peers_lists()))
+            listed = (listed for _, listed in self._peers_lists())
+            return self._directory.removed.difference(self._readmitted, *listed)
         return self._directory.removed
+
+    def readmit(self, peer: str) -> None:
+        """For as long as the directory that has it as removed may be undone."""
+        self._readmitted.add(peer)
 
     def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> None:
         self._heard[peer] = rank, listed

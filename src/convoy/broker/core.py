@@ -292,6 +292,13 @@ class Broker:
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
 
+    def peer_dialled(self, peer: str, settled: int) -> None:
+        """Before it is admitted. A backup with all its peers as removed would hear of no later history."""
+        if peer in self.addresses.removed() and self._logs.hear_of_overrides(peer, settled):
+            self.addresses.readmit(peer)
+            if self.addresses.have_changed():
+                self._brokers_changed()
+
     def has_dismissed(self, broker: str) -> bool:
         return broker in self.addresses.removed() or broker in self._logs.written_off()
 

@@ -145,6 +145,7 @@ class Service:
                 self._config.tls,
                 self.broker.membership.meet,
             )
+            self._server.on_settled = self.broker.peer_dialled
             self.directory_changed(self.broker.cluster.directory)
             self.has_listened = True
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
@@ -294,7 +295,13 @@ class Service:
                 self._dialers.pop(name).stop()
         for name in wanted.keys() - self._dialers.keys():
             self._dialers[name] = dialer = Dialer(
-                name, wanted[name], self._credentials, self._peers, self._peers.message_type, self._route
+                name,
+                wanted[name],
+                self._credentials,
+                self._peers,
+                self._peers.message_type,
+                self._route,
+                lambda: self._disk.logs.settled,
             )
             dialer.start()
 

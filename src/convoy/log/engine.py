@@ -112,6 +112,20 @@ class Engine:
                     self._elections.review(replica)
 
     @property
+    def settled(self) -> int:
+        return self._state.ledger.settled
+
+    def hear_of_overrides(self, peer: str, settled: int) -> bool:
+        """Takes a peer's `settled`. True if that peer is of a later history than this broker's directory."""
+        state = self._state
+        if peer in state.ledger.written_off:
+            return False
+        if settled > state.overrides:
+            self._distrust_ends()
+        self._raise_settled(settled)
+        return self.directory_may_be_undone and settled == self.settled
+
+    @property
     def directory_may_be_undone(self) -> bool:
         return self._state.ledger.predates_override
 
@@ -151,9 +165,7 @@ class Engine:
             self._merge.note_veteran(state.name, 0)
             self._merge.begin_life(ledger.lives[state.name])
             self._void(state.name)
-        if envelope.settled > state.overrides:
-            self._distrust_ends()
-        self._raise_settled(envelope.settled)
+        self.hear_of_overrides(peer, envelope.settled)
         if envelope.written_off != ledger.written_off:
             self._learn_eras(envelope)
             self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)

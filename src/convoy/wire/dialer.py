@@ -192,6 +192,7 @@ async def dial(
     handler: Handler,
     message_type: Any,
     route: Route = _DEFAULT_ROUTE,
+    settled: Callable[[], int] = int,
 ) -> Link:
     """Makes one connection to the broker `name` (None: any), and returns after `handler.connected`.
 
@@ -199,7 +200,7 @@ async def dial(
     """
 
     def prove(statement: bytes) -> Proof:
-        return Proof(credentials.certificate.der, credentials.sign(statement))
+        return Proof(credentials.certificate.der, credentials.sign(statement), settled())
 
     def renew(der: bytes) -> None:
         try:
@@ -228,14 +229,18 @@ class Dialer:
         handler: Handler,
         message_type: Any,
         route: Route = _DEFAULT_ROUTE,
+        settled: Callable[[], int] = int,
     ) -> None:
+        """A broker gives `settled` for its Proof."""
         self.name = name
         self.address = address
         self.link: Link | None = None  # set just after `handler.connected`
         self.problem: ConvoyError | None = None  # why the last attempt failed
         self.other_way: tuple[str, Route] | None = None  # an address to try while its own does not answer
         self._route = route
-        self._dial = partial(dial, name, credentials=credentials, handler=handler, message_type=message_type)
+        self._dial = partial(
+            dial, name, credentials=credentials, handler=handler, message_type=message_type, settled=settled
+        )
         self._backoff_s = _FIRST_BACKOFF_S
         self._task: asyncio.Task[None] | None = None
 

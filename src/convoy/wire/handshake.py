@@ -37,6 +37,7 @@ class Proof(_Step):
 
     certificate: bytes
     signature: bytes
+    settled: int = 0  # of a broker: the overrides that it knows to have reached every broker
 
 
 class Enrol(_Step):
