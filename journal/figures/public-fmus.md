@@ -236,6 +236,8 @@ At `799a684`, after the rule's change for versions and [bug 480](../bugs/480-a-l
 With the fixes of [bugs 481 to 487](../bugs/481-libcs-variables-without-extern.md), 32 FMUs were run as root, all six Python models among them. 29 had FMPy's bits, and the 2 built from sources ran; all 31 recovered.
 PythonSlaveWithException failed at step 1, as before. Eight of them were also run as an ordinary user under Debian's Python, with FMPy's bits.
 
+With the fix of [bug 488](../bugs/488-libc-before-an-indirect-library.md), the 31 of those that finish were run as root. 29 had FMPy's bits, the other 2 ran, and all recovered.
+
 ## SSP systems, against other tools
 
 `journal/experiments/ssp_peers.py SYSTEM...` imports a system, runs it on a fleet for 1,000 steps of 0.1 ms, and compares every

@@ -152,7 +152,99 @@ def test_a_weak_stand_in_gives_way_to_any_function_of_libc(lab):
     assert lab.reference()["a.y"][-1] == 6
 
 
-@pytest.mark.xfail(strict=True, reason="bug 488: libc comes before a library that is needed only indirectly")
 def test_a_c_models_library_gets_a_name_from_one_that_only_it_needs(lab):
     model(lab, "C", CALLS_STEP, STEP)
+    assert lab.reference()["a.y"][-1] == 6 == lab.run({"a": "m", "b": "m"})["b.y"][-1]
+
+
+def behind_libc(lab, *libraries, is_late=False, folder="binaries/linux64"):
+    """The model needs libc and libm, and these only through another. Each is a source, or it and options."""
+    files, needs = {}, ["-L.", "-Wl,--no-as-needed", f"-Wl,-rpath,$ORIGIN:$ORIGIN/../../{folder}"]
+    for n, parts in enumerate(libraries):
+        text, *options = [parts] if isinstance(parts, str) else parts
+        files[f"{folder}/{n}.so"] = lab.compile(text, f"{n}.so", "-O0", "-fno-builtin", *options)
+    text = "int six(void); int get(void) { return six(); }"
+    files["binaries/linux64/a.so"] = lab.compile(
+        text, "a.so", *needs, *(f"-l:{n}.so" for n in range(len(files)))
+    )
+    if is_late:
+        files["binaries/linux64/p.so"] = lab.compile("", "p.so", *needs, "-l:a.so", "-lm")
+    link = needs if is_late else [*needs, "-l:a.so", "-lm"]
+    get = 'int (*get)(void) = dlsym(dlopen("p.so", RTLD_LAZY), "get");' if is_late else "int get(void);"
+    lab.fmu("m", [Y], top="#include <dlfcn.h>", step=get + "if (!R[2]) R[2] = get();", link=link, files=files)
+    lab.scenario("run", {"a": "m"})
+
+
+OWN_Y1 = "double y1 = 6; int six(void) { return y1; }"
+BEHIND = {
+    "a constructor": [GAMMA],
+    "a variable": [OWN_Y1],
+    "one that two define": [
+        "double y1; void set(void); int six(void) { return set(), y1; }",
+        "double y1; void set(void) { y1 = 6; }",
+    ],
+    "a pointer that a constructor changes": [
+        "double y1, x = 6, *p = &y1; int six(void) { return *p; }"
+        "__attribute__((constructor)) static void aim(void) { p = &x; }"
+    ],
+    "an indirect function": [
+        "static int it(void) { return 6; } static void *choose(void) { return it; }"
+        'int step(void) __attribute__((ifunc("choose"))); int six(void) { return step(); }'
+    ],
+    "its own connect": ["int connect(int n) { return n; } int six(void) { return connect(6); }"],
+    "libm's y1 beside a variable": [
+        "double y1(double); int six(void) { return 6 * (y1(1) < 0); }",
+        "int y1;",
+    ],
+    "a weak getpagesize": [
+        "__attribute__((weak)) int getpagesize(void) { return 0; } int six() { return 6 * !!getpagesize(); }"
+    ],
+    "a wrapper that is linked to libm": [[WRAPPER, "-Wl,--no-as-needed", "-lm"]],
+    "a wrapper of libc's": [
+        """void *dlsym(void *, char *); int six(void) { int atoi(char *); return atoi("3"); }
+        int atoi(char *s) { return 2 * ((int (*)(char *))dlsym((void *)-1, "atoi"))(s); }"""
+    ],
+    "no start-up code, and no clash": [["int six(void) { return 6; }", "-nostartfiles"]],
+}
+
+
+@pytest.mark.parametrize("how", LIBRARIES | BEHIND)
+def test_a_library_behind_libc_gets_the_definition_that_it_means(lab, how):
+    behind_libc(lab, *(LIBRARIES | BEHIND)[how])
     assert lab.reference()["a.y"][-1] == 6
+
+
+def test_so_does_an_allocator_that_is_not_edited(lab):
+    frees = 'char *strdup(char *); double y1 = 6; int six(void) { return free(strdup("")), y1; }'
+    behind_libc(lab, ALLOCATOR.replace("*p) {}", "*p) { __builtin_trap(); }") + frees, folder="resources")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_so_does_one_that_is_loaded_later_and_lazily(lab):
+    behind_libc(lab, GAMMA, is_late=True)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(
+    ("library", "reason"),
+    [("__thread " + OWN_Y1, "thread-local"), ([GAMMA, "-nostartfiles"], "start-up code")],
+    ids=["thread-local", "no start-up code"],
+)
+def test_one_that_cannot_be_bound_is_refused(lab, library, reason, is_late):
+    behind_libc(lab, library, is_late=is_late)
+    assert reason in refusal(lab)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 488: only what the FMU brings is put first"
+)
+def test_a_library_behind_libc_that_is_installed_on_the_host_uses_its_own_names(lab):
+    installed = lab.write("installed/b.so", lab.compile(STEP, "b.so"))
+    a = lab.compile(CALLS_STEP, "a.so", *NEEDS_B, f"-Wl,-rpath,{installed.parent}")
+    link = ["-L.", "-l:a.so", "-Wl,-rpath,$ORIGIN"]
+    lab.fmu(
+        "m", [Y], top="int six(void);", step="R[2] = six();", link=link, files={"binaries/linux64/a.so": a}
+    )
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference("--shared-path", installed.parent)["a.y"][-1] == 6

@@ -3,15 +3,20 @@
  * - Old C declares `char *optarg;` without `extern`, and expects libc's `getopt` to set it.
  * - A weak `exp2` or `pthread_mutex_lock` stands in only where there is no real one.
  * - A `cbrt` may wrap libm's, which RTLD_NEXT finds only if the library is linked to libm.
+ *
+ * RTLD_DEEPBIND searches breadth first, so libc precedes a library that a C model needs only through another.
+ * Such a library's definitions are first put ahead of libc's and libm's, and then the same exceptions hold.
  */
 #define _GNU_SOURCE
 #include "libc_names.h"
+#include "own_names.h"
 
 #include <dlfcn.h>
 #include <fnmatch.h>
 #include <gnu/lib-names.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 
 #define GETOPT "@(?(__posix_)getopt?(_long|_long_only)|argp_parse)"
 #define STDIO "?(__|__isoc??_)?(v)f@(printf|puts|putc|write|flush|gets|getc|read|scanf)?(_chk|_unlocked)"
@@ -40,7 +45,7 @@ static const struct Variable {
     {"daylight", sizeof(int), TZSET, true},
 };
 
-static Object libm;
+static Object libc, libm;
 static void *libm_handle;
 
 static bool matches(const char *pattern, const char *name) { return !fnmatch(pattern, name, FNM_EXTMATCH); }
@@ -59,12 +64,51 @@ static Objects family_of(const Object *object) {
     return family;
 }
 
+static bool is_libc_or_libm(const Object *object) { return object->entries == libc.entries || object->entries == libm.entries; }
+
+static bool is_behind_libc(const Object *object) {
+    if (own_names_come_first || !path_is_brought(object->path)) return false;
+    Objects order = object_search_order(object);
+    bool has_passed = false, is_behind = false;
+    EACH(each, &order) has_passed |= is_libc_or_libm(each), is_behind |= has_passed && each->entries == object->entries;
+    free(order.items);
+    return is_behind;
+}
+
+/* A weak definition yields to any that a program could mean, and an allocator's functions cannot take libc's blocks. */
+static bool yields(const Object *owner, const Elf64_Sym *entry, const char *name) {
+    if (object_find(owner, "malloc", NULL) && matches("*@(alloc*|memalign|free|dup|realpath|asprintf)", name)) return true;
+    if (ELF64_ST_BIND(entry->st_info) != STB_WEAK) return false;
+    return object_find(&libm, name, NULL) ? libc_name_is_standard(name) : dlsym(libm_handle, name) != NULL;
+}
+
+/* The model's library whose definition the loader would have found, but for libc's or libm's. */
+static const Object *overtaken(const Objects *order, const char *name) {
+    bool has_passed = false;
+    EACH(each, order) {
+        const Elf64_Sym *entry = object_find(each, name, NULL);
+        if (entry && is_libc_or_libm(each)) has_passed = true;
+        else if (entry && !(has_passed && yields(each, entry, name))) return has_passed && path_is_brought(each->path) ? each : NULL;
+    }
+    return NULL;
+}
+
+/* Whether libc_names_put_last takes this reference from libc, which it may not have done yet. */
+static bool is_redirected(const Object *object, const Elf64_Sym *symbol) {
+    if (own_names_come_first || object_version(object, symbol)) return false;
+    Objects order = object_search_order(object);
+    bool is = overtaken(&order, object->names + symbol->st_name);
+    free(order.items);
+    return is;
+}
+
 static bool takes_from_libc(const Object *object, const Objects *family, const char *functions) {
     EACH_RELOCATION(each, object) {
-        const char *name = object->names + object->symbols[ELF64_R_SYM(each->r_info)].st_name;
+        const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
+        const char *name = object->names + symbol->st_name;
         if (!*name || !HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) || !matches(functions, name)) continue;
         void **slot = (void **)(object->base + each->r_offset); /* which may not be bound yet */
-        if (!objects_define(family, name, NULL) || *slot == dlsym(RTLD_DEFAULT, name)) return true;
+        if (!objects_define(family, name, NULL) || (*slot == dlsym(RTLD_DEFAULT, name) && !is_redirected(object, symbol))) return true;
     }
     return false;
 }
@@ -98,10 +142,37 @@ static bool has_rival(const Object *object, const char *name) {
     return has;
 }
 
+void libc_names_put_last(const Object *object, const char *too_late) {
+    if (!libm_handle) return; /* this module has start-up code too */
+    Objects order = {0};
+    EACH_RELOCATION(each, object) {
+        const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
+        const char *name = object->names + symbol->st_name;
+        unsigned type = ELF64_R_TYPE(each->r_info);
+        if (!*name || *name == '_' || !strcmp(name, "environ") || ELF64_ST_VISIBILITY(symbol->st_other) != STV_DEFAULT) continue;
+        if (object_version(object, symbol)) continue; /* the linker chose */
+        if (!object_find(&libc, name, NULL) && !object_find(&libm, name, NULL)) continue;
+        if (!order.count) order = object_search_order(object);
+        const Object *owner = overtaken(&order, name);
+        if (!owner) continue;
+        const Elf64_Sym *entry = object_find(owner, name, NULL);
+        unsigned kind = ELF64_ST_TYPE(entry->st_info);
+        bool is_call = IS_CALL(type) || ELF64_ST_TYPE(symbol->st_info) == STT_FUNC;
+        if (is_call && (kind == STT_OBJECT || kind == STT_TLS)) continue;
+        if (!HOLDS_ADDRESS(type) || kind == STT_TLS) object_refuse(object->path, name, "it is thread-local; rename or hide it", "");
+        if (too_late) object_refuse(object->path, name, too_late, "");
+        uintptr_t address = owner->base + entry->st_value;
+        if (kind == STT_GNU_IFUNC) address = ((uintptr_t (*)(uint64_t))address)(getauxval(AT_HWCAP));
+        object_write(object, (void *)(object->base + each->r_offset), address + each->r_addend);
+    }
+    free(order.items);
+}
+
 /* Inlined, its variables would forbid its caller's tail call. */
 __attribute__((noinline)) static bool wraps_libms(const void *code, const char *name) {
     Object caller;
-    return object_find(&libm, name, NULL) && object_at(code, &caller) && object_find(&caller, name, NULL) && !has_rival(&caller, name);
+    if (!object_at(code, &caller) || !object_find(&caller, name, NULL) || has_rival(&caller, name)) return false;
+    return object_find(&libm, name, NULL) || (object_find(&libc, name, NULL) && is_behind_libc(&caller));
 }
 
 /* It must end in a tail call: dlsym searches from the library that its return address lies in. */
@@ -114,7 +185,8 @@ static void *meant(const Object *object, const Elf64_Sym *symbol, const void *bo
     if (ELF64_ST_TYPE(symbol->st_info) != STT_FUNC)
         for (const struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
             if (!strcmp(name, each->name)) return is_libcs_variable(object, each, bound) ? dlsym(RTLD_DEFAULT, name) : NULL;
-    if (symbol->st_shndx == SHN_UNDEF) return !strcmp(name, "dlsym") && !object_needs(object, &libm) ? dlsym_with_libm : NULL;
+    if (symbol->st_shndx == SHN_UNDEF)
+        return !strcmp(name, "dlsym") && (!object_needs(object, &libm) || is_behind_libc(object)) ? dlsym_with_libm : NULL;
     if (ELF64_ST_BIND(symbol->st_info) != STB_WEAK || ELF64_ST_TYPE(symbol->st_info) != STT_FUNC || *name == '_') return NULL;
     return libc_name_is_standard(name) && !has_rival(object, name) ? dlsym(libm_handle, name) : NULL; /* or libc's */
 }
@@ -132,5 +204,5 @@ void libc_names_restore(const Object *object) {
 
 void libc_names_begin(void) {
     libm_handle = dlopen(LIBM_SO, RTLD_NOW);
-    if (!object_at(dlsym(libm_handle, "cbrt"), &libm)) abort();
+    if (!object_at(dlsym(libm_handle, "cbrt"), &libm) || !object_at(dlsym(libm_handle, "gnu_get_libc_version"), &libc)) abort();
 }

@@ -6,6 +6,7 @@
 
 void libc_names_begin(void);
 bool libc_name_is_standard(const char *name); /* any definition of it is meant to do what libc's does */
+void libc_names_put_last(const Object *object, const char *too_late); /* if that is given, it refuses with it instead */
 void libc_names_restore(const Object *object); /* it ends the process if a variable may be either's */
 
 #endif

@@ -151,7 +151,7 @@ void *loader_load(const char *library) {
     bool moved = before >= 0 && !chdir(dirname(folder));
     if (!plain_dlopen) divert_libc();
     void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
-    if (loaded) rebind_from(loaded), restore_from(loaded);
+    if (loaded) own_names_check_start_up(), rebind_from(loaded), restore_from(loaded);
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
     return loaded;
@@ -161,5 +161,6 @@ void loader_follow_up(void *library) {
     own_names_follow_up();
     if (!has_loaded_more || !library) return;
     has_loaded_more = false;
+    own_names_check_start_up();
     rebind_from(library);
 }

@@ -157,6 +157,32 @@ bool object_needs(const Object *object, const Object *other) {
     return false;
 }
 
+static bool is_among(const Objects *list, const Object *object) {
+    EACH(each, list) if (each->entries == object->entries) return true;
+    return false;
+}
+
+/* Breadth first, from the library that was asked for. Each of the others was loaded after one that needs it. */
+Objects object_search_order(const Object *object) {
+    Objects all = objects_loaded(), near = {0}, order = {0};
+    EACH(each, &all) if (!path_is_brought(each->path) || path_is_brought_with(each->path, object->path)) objects_add(&near, *each);
+    const Object *first = NULL;
+    for (size_t i = near.count; i--;)
+        if (first ? object_needs(near.items + i, first) : near.items[i].entries == object->entries) first = near.items + i;
+    objects_add(&order, first ? *first : *object);
+    for (size_t i = 0; i < order.count; i++)
+        for (const Elf64_Dyn *entry = order.items[i].entries; entry->d_tag != DT_NULL; entry++) {
+            if (entry->d_tag != DT_NEEDED) continue;
+            const char *file = basename(order.items[i].names + entry->d_un.d_val);
+            EACH(each, &near) if (!strcmp(file, basename(each->path))) {
+                if (!is_among(&order, each)) objects_add(&order, *each);
+                break;
+            }
+        }
+    free(all.items), free(near.items);
+    return order;
+}
+
 static int protection(const Object *object, uintptr_t address, uintptr_t page_mask) {
     int allowed = PROT_READ;
     for (const Elf64_Phdr *part = object->parts; part < object->parts_end; part++) {

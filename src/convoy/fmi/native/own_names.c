@@ -5,6 +5,7 @@
  *
  * That must happen after relocation and before any constructor. The start-up code that compilers give each library
  * (glibc's crti.S) calls `__gmon_start__` just then, whoever loads it, with the loader's lock held.
+ * A C model's libraries are put right from the same call, by libc_names.c.
  */
 #define _GNU_SOURCE
 #include "own_names.h"
@@ -179,6 +180,7 @@ EXPORTED void __gmon_start__(void) {
     Object caller;
     if (!object_at(__builtin_return_address(0), &caller)) return;
     note_start_up(&caller);
+    if (!own_names_come_first && path_is_brought(caller.path)) libc_names_put_last(&caller, NULL), mark(&caller);
     libc_names_restore(&caller);
 }
 
@@ -194,6 +196,18 @@ static void (*look_for_awaited(void))(void) {
     return __gmon_start__;
 }
 EXPORTED void convoy_look_for_awaited(void) __attribute__((ifunc("look_for_awaited")));
+
+static void (*look_for_unstarted(void))(void) {
+    Objects all = objects_loaded();
+    EACH(each, &all) if (path_is_a_models(each->path) && is_new(each)) libc_names_put_last(each, TOO_LATE), mark(each);
+    free(all.items);
+    return __gmon_start__;
+}
+EXPORTED void convoy_look_for_unstarted(void) __attribute__((ifunc("look_for_unstarted")));
+
+void own_names_check_start_up(void) {
+    if (!own_names_come_first && !dlsym(RTLD_DEFAULT, "convoy_look_for_unstarted")) abort();
+}
 
 void own_names_look_for_missed(void) {
     if (has_loaded_more() && !dlsym(program, "convoy_look_for_missed")) abort();

@@ -15,4 +15,7 @@ void own_names_begin(const char *never_own, const char *allocating);
 void own_names_look_for_missed(void); /* at any time */
 void own_names_follow_up(void); /* after each call of a model */
 
+/* After a C model has loaded libraries. It ends the process if one lacks start-up code, and needed binding. */
+void own_names_check_start_up(void);
+
 #endif
