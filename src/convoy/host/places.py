@@ -34,7 +34,7 @@ class Usage:
             self.places[place.copy] = place
         else:
             self.places.pop(place.copy, None)
-        self.cores = self.cores + times * place.cores if self.groups else 0.0
+        self.cores = max(self.cores + times * place.cores, 0.0) if self.groups else 0.0
         self.memory_bytes += times * place.memory_bytes
         for unit in place.spec.units:
             self.instances[unit.model] += times
@@ -91,7 +91,7 @@ class Places:
             if queued is place:
                 del self._queue[index]
                 self._told.pop(place.copy, None)
-                self.queued_cores = self.queued_cores - place.cores if self._queue else 0.0
+                self.queued_cores = max(self.queued_cores - place.cores, 0.0) if self._queue else 0.0
                 return
 
     def review(self, has_seats: Callable[[Reserve], bool]) -> Iterator[Reserved]:
