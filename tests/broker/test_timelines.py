@@ -245,3 +245,4 @@ def test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_t
         addresses = cluster[name].broker.addresses
         assert addresses.own()[other] != addresses.all()[other] == moved[other]
         cluster[name].kill()
+        assert addresses.others()[other] == [addresses.own()[other]]  # it may have gone back there: bug 546

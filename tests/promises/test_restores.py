@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import socket
 import sqlite3
 
 import pytest
@@ -238,3 +239,17 @@ def test_a_backup_with_an_undone_removal_shuts_no_broker_out(lab, replaced):  # 
     cluster.fleet.kill("broker-1")
     cluster.finish()
     assert cluster.rows(run) == 11
+
+
+def test_moved_brokers_that_go_back_to_their_old_machines_find_each_other(lab):  # bug 546
+    cluster = Cluster(lab)
+    back_up(cluster, "data")
+    with socket.socket() as first, socket.socket() as second:  # the new machines, which answer nobody
+        for name, dead in ("broker-1", first), ("broker-2", second):
+            dead.bind(("127.0.0.1", 0))
+            cluster.ask(rq.AddBroker(name, f"127.0.0.1:{dead.getsockname()[1]}", name))
+        _, (run,) = cluster.finish()
+        restore(cluster, BROKERS[:2])
+        assert halts(cluster), cluster.broker_states()
+        assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+        assert until(lambda: cluster.states(run) == {run: "finished"}, 60), cluster.states(run)

@@ -23,7 +23,7 @@ class Addresses:
         self._logs = logs
         self._heard: dict[str, tuple[Rank, dict[str, str]]] = {}  # by the peer that lists them
         self._readmitted: set[str] = set()
-        self._last: tuple[dict[str, str], set[str], bool] | None = None
+        self._last: object = None
 
     def own(self) -> dict[str, str]:
         return {name: site.address for name, site in self._directory.brokers.items()}
@@ -39,6 +39,14 @@ class Addresses:
         lists = sorted([*self._peers_lists(), (self.rank(), self.own())], key=itemgetter(0))
         removed = self.removed()
         return {name: at for _, listed in lists for name, at in listed.items() if name not in removed}
+
+    def others(self) -> dict[str, list[str]]:
+        """By broker, where older lists have it. It may have gone back there, with its old machine."""
+        lists = [self.own(), *(listed for _, listed in self._heard.values())]
+        return {
+            name: sorted({each[name] for each in lists if name in each} - {newest})
+            for name, newest in self.all().items()
+        }
 
     def removed(self) -> set[str]:
         """A restore may have undone a removal that this broker's backup has. Then its peers list that one."""
@@ -56,5 +64,6 @@ class Addresses:
 
     def have_changed(self) -> bool:
         """Since the last call."""
-        before, self._last = self._last, (self.all(), {*self.removed()}, self._logs.directory_may_be_undone)
+        before = self._last
+        self._last = self.all(), self.others(), {*self.removed()}, self._logs.directory_may_be_undone
         return self._last != before

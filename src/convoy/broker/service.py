@@ -304,6 +304,9 @@ class Service:
                 lambda: self._disk.logs.settled,
             )
             dialer.start()
+        for name, others in self.broker.addresses.others().items():
+            if name in self._dialers:
+                self._dialers[name].other_ways = [(at, self._route) for at in others]
 
     # The logs' events
 

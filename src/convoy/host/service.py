@@ -233,7 +233,7 @@ class Service:
             self._dialers[name].start()
         for name, dialer in self._dialers.items():  # it may have moved from the address in the host's file
             listed = self._brokers.learnt.addresses.get(name, dialer.address)
-            dialer.other_way = (listed, vetted) if listed != dialer.address else None
+            dialer.other_ways = [(listed, vetted)] if listed != dialer.address else []
         self._library.pinned.expect(self._dialers)
 
     async def run(self) -> None:

@@ -236,7 +236,7 @@ class Dialer:
         self.address = address
         self.link: Link | None = None  # set just after `handler.connected`
         self.problem: ConvoyError | None = None  # why the last attempt failed
-        self.other_way: tuple[str, Route] | None = None  # an address to try while its own does not answer
+        self.other_ways: list[tuple[str, Route]] = []  # to try in turn while its address does not answer
         self._route = route
         self._dial = partial(
             dial, name, credentials=credentials, handler=handler, message_type=message_type, settled=settled
@@ -302,7 +302,6 @@ class Dialer:
     async def _try_other_way(self) -> tuple[str, Link]:
         while True:
             await asyncio.sleep(_OTHER_WAY_S)
-            if self.problem and self.other_way:
-                address, route = self.other_way
+            for address, route in self.other_ways if self.problem else ():
                 with suppress(Exception):  # the first way says what is wrong
                     return address, await self._dial(address, route=route)
