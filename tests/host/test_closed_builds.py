@@ -377,7 +377,94 @@ def test_a_host_remembers_the_terms_of_a_models_last_deleted_builds():
         terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms((str(number),)),))])
     assert list(terms) == [f"lag/{number}" for number in range(11, 20)]
     assert former.to_state(terms, {"lag": Terms(("19",), seats=1)}).keys() == terms.keys() - {"lag/19"}
-    assert not former.to_state(terms, {"pump": Terms()})
+    assert former.to_state(terms, {"pump": Terms()}) == terms
+
+
+def test_builds_on_a_models_present_terms_push_out_no_closed_one():  # bug 547
+    terms = {"lag/closed": Terms()}
+    for number in range(20):
+        terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms(("*",)),))])
+    assert list(terms) == ["lag/closed", *(f"lag/{number}" for number in range(11, 20))]
+
+
+def test_builds_of_models_that_are_gone_take_no_room_from_the_others():  # bug 547
+    long = Terms(("x" * 400_000,))
+    terms = {f"gone{number}/0": long for number in range(20)}
+    assert list(former.to_state(terms, {"lag": Terms(("x" * 2_000_000,))})) == ["gone18/0", "gone19/0"]
+
+
+async def emptied_host(config, *heard):
+    """Returns its library and its rulebook, which has heard these statements of an earlier life."""
+    library = await opened(config)
+    rulebook = Rulebook(Mock(config=config, library=library, statement=None))
+    for statement in heard:
+        rulebook.hear("b1", Elsewhere([], statement), ["b1"])
+        await settle(library)
+    return library, rulebook
+
+
+def stated_by(config, library, revision):
+    Rulebook(agent := Mock(config=config, library=library, statement=None)).offer()
+    return structs.replace(agent.statement, revision=revision)
+
+
+@pytest.mark.parametrize(
+    "trouble",
+    ["many builds", "many closed builds", "no files", "lagging", "lagging, restart", "lagging last"],
+)
+def test_an_emptied_host_states_again_that_it_closed_a_build(tmp_path, trouble):  # bug 547
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
+    label = "/".join(put(config, "old"))
+
+    async def main():
+        library = await opened(config)
+        before = stated_by(config, library, 5)
+        wide = library.former[label]
+        await change(library, config, NARROW)
+        narrow = library.former[label]
+        if "many" in trouble:  # their labels sort after any other
+            earlier = {f"lag/z{number}": narrow if "closed" in trouble else wide for number in range(8)}
+            library.former = earlier | library.former
+        put(config, "new")
+        if trouble != "many closed builds":
+            await settle(library)
+            await change(library, config, OPEN)
+        after = stated_by(config, library, 6)
+        library.close()
+        shutil.rmtree(config.data)
+        config.defaults = OPEN
+        heard = {"lagging": [before, after], "lagging last": [after, before]}.get(trouble, [after])
+        if trouble == "no files":
+            (config.models / "lag.fmu").unlink()
+            library, _ = await emptied_host(config, after)
+            heard = [stated_by(config, library, 7)]
+            assert heard[0].terms.get(label) == narrow
+            library.close()
+            put(config, "new")
+        if trouble == "lagging, restart":
+            (await emptied_host(config, before))[0].close()
+        library, _ = await emptied_host(config, *heard)
+        assert narrow != wide and stated_by(config, library, 9).terms.get(label) == narrow
+
+    asyncio.run(main())
+
+
+def test_what_an_emptied_host_has_repeated_of_a_lagging_broker_outweighs_no_better_word(tmp_path):  # bug 547
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
+    put(config, "new")
+
+    async def main():
+        library, rulebook = await emptied_host(config, Statement(5, {"lag/old": Terms(("*",))}))
+        for policy in NARROW, OPEN:
+            await change(library, config, policy)
+            rulebook.offer()
+        repeated = rulebook._agent.statement
+        assert repeated.revision > 6
+        for statement in repeated, Statement(6, {"lag/old": Terms()}), repeated:
+            rulebook.hear("b1", Elsewhere([], statement), ["b1"])
+        return rulebook._agent.statement.terms["lag/old"]
+
+    assert asyncio.run(main()) == Terms()
 
 
 def test_the_brokers_keep_the_newest_terms_of_revoked_hosts_builds_and_none_of_their_models():

@@ -4,55 +4,101 @@ The host states them to its supplier's other hosts, which may have been down whe
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from itertools import accumulate
+
+from msgspec import msgpack
 
 from convoy.host.version import Version, unlimited
+from convoy.wire.offers import MAX_STATEMENT_BYTES
 from convoy.wire.terms import Names, Statement, Terms
 
 Former = dict[str, Terms]
 """By `Version.label`, oldest first. It is stored."""
 
-_DELETED_BUILDS = 8  # that are remembered of each model
+Sources = dict[str, int]
+"""By label, for terms that were taken back from a broker: the revision of that statement. It is stored."""
+
+_DELETED_BUILDS = 8  # that are remembered of each model on its newest build's terms, and as many on others
+
+
+def _held(versions: Iterable[Version]) -> Former:
+    """Terms that came from the vault may not be the last, and so do not count."""
+    current_last = sorted(versions, key=lambda each: each.stamp is not None)
+    return {each.label: each.terms[0] for each in current_last if each.terms and each.borrowers is None}
 
 
 def updated(former: Former, versions: Iterable[Version]) -> Former:
-    """Terms that came from the vault may not be the last, and so do not count."""
-    held = {each.label: each.terms[0] for each in versions if each.terms and each.borrowers is None}
-    counts, deleted = Counter[str](), []
+    """With the terms of these versions, which are on the shelf, and without the oldest of the others."""
+    held = _held(versions)
+    newest = {_model(label): terms for label, terms in (*former.items(), *held.items())}
+    counts, deleted = Counter[tuple[str, bool]](), []
     for label in reversed([label for label in former if label not in held]):
-        counts[_model(label)] += 1
-        if counts[_model(label)] <= _DELETED_BUILDS:
+        kind = _model(label), former[label] == newest[_model(label)]
+        counts[kind] += 1
+        if counts[kind] <= _DELETED_BUILDS:
             deleted.append(label)
     return {label: former[label] for label in reversed(deleted)} | held
 
 
+def second_hand(sources: Sources, former: Former, versions: Iterable[Version]) -> Sources:
+    """Without the builds that are forgotten, or that the host has since seen as its owner's file."""
+    return {label: sources[label] for label in (sources.keys() & former.keys()) - _held(versions).keys()}
+
+
 def to_state(former: Former, present: Mapping[str, Terms]) -> Former:
-    """Those that say more than their model's `present` terms, which hold for all its builds anyway."""
-    return {
+    """Those that say more than their model's `present` terms, which hold for all its builds anyway.
+
+    Of models that are gone, the newest that fit in half of the room that is left.
+    """
+    stated = {
         label: terms
         for label, terms in former.items()
         if _model(label) in present and terms != unlimited(present[_model(label)])
     }
+    if gone := [each for each in reversed(former.items()) if _model(each[0]) not in present]:
+        room_bytes = (MAX_STATEMENT_BYTES - len(msgpack.encode((stated, present)))) // 2
+        totals = accumulate(len(msgpack.encode(each)) for each in gone)
+        fitting = [each for each, total in zip(gone, totals, strict=True) if total <= room_bytes]
+        return dict(reversed(fitting)) | stated
+    return stated
 
 
-def recalled(former: Former, stated: Statement, replaced: Iterable[Version]) -> Former:
+def recalled(
+    former: Former, sources: Sources, stated: Statement, versions: Collection[Version], files: Collection[str]
+) -> Former:
     """With what this host had stated before it lost its disk, or was given an old one.
 
-    A version whose stored terms prove outdated is marked as one whose terms are lost.
+    `files` are the labels of the owner's files. It notes in `sources` what it takes, and marks a version
+    whose stored terms prove outdated as one whose terms are lost.
     """
-    alike = (label for label in stated.builds if _model(label) in stated.terms)
-    earlier = stated.of_builds | {label: unlimited(stated.terms[_model(label)]) for label in alike}
-    known = {label: terms for label, terms in earlier.items() if label not in former} | former
-    for version in replaced:
-        later = earlier.get(version.label) if version.revision < stated.revision else None
+    models = {label: stated.terms.get(_model(label)) for label in stated.builds}
+    earlier = {label: unlimited(terms) for label, terms in models.items() if terms} | stated.of_builds
+    disk = max((each.revision for each in versions), default=0)
+    newer = [label for label in former if sources.get(label, disk) >= stated.revision]
+    older = [label for label in former if label not in earlier]
+    taken = {
+        label
+        for label in earlier
+        if label not in former or (label in sources and sources[label] <= stated.revision)
+    }
+    for version in versions:
+        is_behind = version.label not in files and version.revision < stated.revision
+        later = earlier.get(version.label) if is_behind else None
         if later and version.terms and version.borrowers is None and later != version.terms[0]:
-            known[version.label], version.borrowers = later, ()
-    return known
+            taken.add(version.label)
+            version.borrowers = ()
+    sources.update(dict.fromkeys(taken, stated.revision))
+    places = {label: place for place, label in enumerate((*older, *earlier, *newer))}
+    return {
+        label: (earlier if label in taken else former)[label]
+        for label in sorted(places, key=places.__getitem__)
+    }
 
 
-def unstated(former: Former, stated: Mapping[str, Terms]) -> Names:
-    """The builds for which their model's terms stand in."""
-    return tuple(sorted(label for label in former if _model(label) in stated and label not in stated))
+def in_order(former: Former, stated: Mapping[str, Terms]) -> Names:
+    """The builds that `stated` has terms for, their own or their model's, oldest first."""
+    return tuple(label for label in former if label in stated or _model(label) in stated)
 
 
 def _model(label: str) -> str:

@@ -47,7 +47,7 @@ _LONGEST_PINNED_RETRY_S = 60
 # From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
 # refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
 _PARTING_REFRESHES = 300
-_FORMER = "former"
+_FORMER, _SOURCES = "former", "sources"
 
 
 class Library:
@@ -72,6 +72,8 @@ class Library:
         self._untidy = False
         self._versions: dict[Key, Version] = {}  # all that are on the shelf
         self.former: former.Former = {}
+        self._sources: former.Sources = {}
+        self._stored: tuple[former.Former, former.Sources] = {}, {}  # those two, as the disk has them
         self.revision = 0  # of this host's latest statement
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
@@ -143,8 +145,9 @@ class Library:
 
     def recall(self, stated: Statement) -> None:
         """Takes what the brokers have of this host's earlier word."""
-        replaced = (each for each in self._versions.values() if not is_in(self._seen or {}, each))
-        known = former.updated(former.recalled(self.former, stated, replaced), self._versions.values())
+        versions = self._versions.values()
+        files = {each.label for each in versions if is_in(self._seen or {}, each)}
+        known = former.updated(former.recalled(self.former, self._sources, stated, versions, files), versions)
         self._offers_stale |= known != self.former
         self.former = known
 
@@ -360,6 +363,7 @@ class Library:
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = await in_thread(lambda: scan(self._config.models))
         self.former = shelf.read_surely(self._index.with_name(_FORMER), former.Former) or {}
+        self._sources = shelf.read_surely(self._index.with_name(_SOURCES), former.Sources) or {}
         for version in shelf.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
             # An earlier release stored no terms. The present ones may be meant for a successor only.
@@ -459,6 +463,7 @@ class Library:
             key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
         }
         self.former = former.updated(self.former, self._versions.values())
+        self._sources = former.second_hand(self._sources, self.former, self._versions.values())
         files = self._seen or {}
         ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
         fetched = self._missing() if self._config.models_in_vault else set()
@@ -472,8 +477,11 @@ class Library:
             self._make_offers()
             self._on_change()
         known = [structs.replace(version) for version in self._versions.values()]
+        if (remembered := (self.former, dict(self._sources))) != self._stored:
+            await in_thread(partial(shelf.write, self._index.with_name(_SOURCES), remembered[1]))
+            await in_thread(partial(shelf.write, self._index.with_name(_FORMER), remembered[0]))
+            self._stored = remembered
         if known != self._indexed:
-            await in_thread(partial(shelf.write, self._index.with_name(_FORMER), self.former))
             await in_thread(partial(shelf.write, self._index, known))
             self._indexed = known
         if self._untidy and all(version is finished for version, _ in self._preparing.values()):

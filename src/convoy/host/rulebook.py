@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from convoy.errors import Refused
 from convoy.host import config as host_file
@@ -69,6 +70,7 @@ class Rulebook:
         self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
         self._revision = 0
         self._earlier: Statement | None = None  # this host's, until the library has taken it in
+        self._made: deque[int] = deque(maxlen=1024)  # hashes of its own statements, which brokers send back
         self._differences: set[str] = set()
 
     @property
@@ -104,10 +106,11 @@ class Rulebook:
         for model in sorted(unstated.keys() - self.unstated.keys()):
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
-        builds = offers.named(former.unstated(self._agent.library.former, terms), terms, absent)
+        builds = offers.named(former.in_order(self._agent.library.former, terms), terms, absent)
         if before is None or (before.terms, before.absent, before.builds) != (terms, absent, builds):
             self._revision += 1
             self._agent.statement = Statement(self._revision, terms, absent, builds)
+            self._made.append(hash(msgpack.encode(self._agent.statement)))
         self._agent.library.revision = self._revision
         shared = self.shared
         differences = {f"{m}: {text}" for m in held for text in disagreements(self._config, m, shared)}
@@ -124,7 +127,8 @@ class Rulebook:
         known, own = message.own, self._agent.statement
         if known:  # it may be from an earlier life of this host, which the next statement must go past
             self._revision = max(self._revision, known.revision)
-            if self._earlier is None or known.revision > self._earlier.revision:
+            is_newer = self._earlier is None or known.revision > self._earlier.revision
+            if is_newer and hash(msgpack.encode(known)) not in self._made:
                 self._earlier = known
             if (
                 own

@@ -50,7 +50,7 @@ class Statement(Struct, frozen=True):
     revision: Number
     terms: dict[str, Terms]
     absent: Names = ()  # the models that it only names
-    builds: Names = ()  # each `MODEL/SHA256` that it last held on its model's present terms
+    builds: Names = ()  # each `MODEL/SHA256`, oldest first. One without terms was last held on its model's
 
     @property
     def of_builds(self) -> dict[str, Terms]:
