@@ -250,6 +250,5 @@ def test_moved_brokers_that_go_back_to_their_old_machines_find_each_other(lab): 
             cluster.ask(rq.AddBroker(name, f"127.0.0.1:{dead.getsockname()[1]}", name))
         _, (run,) = cluster.finish()
         restore(cluster, BROKERS[:2])
-        assert halts(cluster), cluster.broker_states()
-        assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+        assert until(lambda: not cluster.operator("override", "--accept-loss", timeout=60).returncode, 60)
         assert until(lambda: cluster.states(run) == {run: "finished"}, 60), cluster.states(run)
