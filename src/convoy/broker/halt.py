@@ -6,6 +6,7 @@ from convoy.scenario.wording import listed
 
 _COUNTING_S = 4.0  # a merge takes a second or two, unless a broker that it needs is down
 _POLL_S = 0.05
+_SHOWN_LOSSES = 8
 
 
 def explanation(logs: Logs) -> str:
@@ -25,7 +26,7 @@ def statement(logs: Logs, outranked: list[str]) -> str:
     return "\n".join(
         [
             "The brokers have halted, because saved data may be missing:",
-            *(f"- {evidence}" for evidence in logs.losses),
+            *(f"- {evidence}" for evidence in logs.losses[:_SHOWN_LOSSES]),
             "If newer disks exist, start the brokers on those first. Each log goes on from the best copy.",
             "Runs may lose saved steps, which are computed again. Newer batches may be gone, and "
             "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",

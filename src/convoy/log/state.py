@@ -13,7 +13,7 @@ from convoy.log.outbox import Outbox
 from convoy.log.peers import Peers
 from convoy.log.replica import Replica, require
 
-_MOST_LOSSES = 8  # that are kept in words
+_MOST_LOSSES = 128  # an override excuses only those that were kept, and each set of brokers may show its own
 
 
 class Events(Protocol):

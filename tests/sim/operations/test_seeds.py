@@ -12,6 +12,11 @@ def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Operations, seed))] == []
 
 
+@pytest.mark.parametrize("seed", [546011, 546089])
+def test_one_override_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 564
+    assert not failure(Operations, seed)
+
+
 @pytest.mark.parametrize(
     ("plant", "act", "words"),
     [
