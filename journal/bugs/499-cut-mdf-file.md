@@ -8,6 +8,7 @@ only because the rubbish made times go back. Found by a tester (a model) of the 
 **Fix.** `mdf_records` reads channels and bus frames with `get`, which gives only what is there, and refuses any other number than the stated one.
 An MDF 4 file whose logger left its end open was already refused, and is now told why.
 
-**Cost.** What a cut file still holds cannot be used until a tool has repaired it.
+**Cost.** What a cut file still holds cannot be used until a tool has repaired it. A whole file with only the flag for an unfinished list of data is refused too, though 0.4.0 read it:
+the library's repair of such lists can loop for ever. That has a test which is expected to fail.
 
 **Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.

@@ -387,6 +387,14 @@ def test_builds_on_a_models_present_terms_push_out_no_closed_one():  # bug 547
     assert list(terms) == ["lag/closed", *(f"lag/{number}" for number in range(11, 20))]
 
 
+@pytest.mark.xfail(strict=True, reason="bug 547: only so many deleted builds are remembered")
+def test_nor_do_any_number_on_other_terms():
+    terms = {"lag/closed": Terms()}
+    for number in range(20):
+        terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms((str(number),)),))])
+    assert "lag/closed" in terms
+
+
 def test_builds_of_models_that_are_gone_take_no_room_from_the_others():  # bug 547
     long = Terms(("x" * 400_000,))
     terms = {f"gone{number}/0": long for number in range(20)}

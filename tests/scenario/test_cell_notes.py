@@ -54,3 +54,12 @@ def test_a_note_in_a_sheet_of_cases(tmp_path):
     assert plans(tmp_path, SWEPT)
     save(tmp_path, {"B1": "in minutes"}, rows=rows)
     assert '"min" may be the unit' in refusal(tmp_path, SWEPT)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 508: only cells and their notes are read")
+def test_a_unit_in_the_printed_header_is_not_passed_over(tmp_path):
+    save(tmp_path)
+    book = openpyxl.load_workbook(tmp_path / "c.xlsx")
+    book.active.oddHeader.center.text = "Speed in km/h"
+    book.save(tmp_path / "c.xlsx")
+    assert "km/h" in refusal(tmp_path, DRIVEN)

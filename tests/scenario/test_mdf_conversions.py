@@ -429,3 +429,10 @@ def test_a_file_with_an_open_end_is_named_as_such(tmp_path):  # bug 499
 def test_a_state_named_like_a_fault_is_mapped_like_any_other(tmp_path, name):  # bug 504
     pairs = [["Eco", "eco"], [name, "eco"]]
     assert arriving(tmp_path, {1: "Eco", 2: name}, pairs, raw=[1, 2]) == [10, 10]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 499: its last list of data may be incomplete")
+def test_a_whole_file_whose_logger_only_left_a_flag_set_is_read(tmp_path):
+    text, content = recorded(tmp_path, [1, 2], "f8"), (tmp_path / "c.mf4").read_bytes()
+    (tmp_path / "c.mf4").write_bytes(b"UnFinMF " + content[8:60] + b"\x10" + content[61:])
+    assert floats(plans(tmp_path, text)[0].tables[0].values) == [1, 2]
