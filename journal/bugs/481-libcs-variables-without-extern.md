@@ -36,6 +36,8 @@ such a function from libc. The start-up hook of Python models now serves all mod
 
 **Cost.** A model whose own `timezone` or `daylight` has libc's size and starts at 0 is refused if that library calls `tzset`, `localtime`, `mktime` or `ctime`. Each library's relocations are read once or twice more.
 
+Two gaps in this rule were closed later: [576](576-environ-that-was-only-read.md) and [577](577-timezone-set-by-another-library.md).
+
 **Still open.** A variable stays the model's if the only library that calls libc's function is loaded later. Rebinding it then would change a variable that may be in use, and was not built.
 A library without start-up code is put right only if it is loaded with the model, and after its constructors.
 

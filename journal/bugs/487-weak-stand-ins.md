@@ -5,6 +5,7 @@
 **Cause.** The loader takes the first definition, weak or not, and since bug 12 the model's is first.
 
 **Fix.** A weak definition of a [standard name](485-a-global-strnlen-was-refused.md) gives way to libc's or libm's, unless another of the model's libraries has a strong one.
+Calls from other libraries followed in [575](575-a-stand-in-in-another-library.md).
 
 **Cost.** A model's real maths function that happens to be weak is libm's, as in 0.4.0.
 

@@ -15,6 +15,9 @@ ALLOCATOR = """char *strcpy(char *, const char *); static char heap[1 << 20]; st
 WRAPPER = """void *dlsym(void *, char *);
     double cbrt(double x) { return ((double (*)(double))dlsym((void *)-1, "cbrt"))(x); }
     int six(void) { return 3 * cbrt(8); }"""
+WEAK_EXP2 = "__attribute__((weak)) double exp2(double x) { return 0; }"
+CHOOSES = """double exp2(double), (*curve)(double) = exp2; static double table(double x) { return 6; }
+    __attribute__((constructor)) static void choose(void) { curve = table; } int six() { return curve(1); }"""
 # The source of `six`, and of a library that it needs.
 LIBRARIES = {
     "signgam": ["int signgam;" + SIGN],
@@ -30,11 +33,23 @@ LIBRARIES = {
     "its own optind": ["int optind = 6; int six(void) { return optind; }"],
     "stderr": ['void *stderr; int fprintf(); int six(void) { return fprintf(stderr, "%6d", 0); }'],
     "environ": [ZONE + "char **environ; int six(void) { zone(); return 6 * !!environ; }"],
+    "environ, only read": ["char **environ; int six(void) { return 6 * !!environ; }"],
+    "stdout, only read": ["void *stdout; int six(void) { return 6 * !!stdout; }"],
     "tzname": [ZONE + "char *tzname[2]; int six(void) { zone(); return 6 * !!*tzname; }"],
     "its own timezone": ["long timezone; int six(void) { return timezone += 6 - timezone; }"],
     "its own daylight": [ZONE + "int daylight = 6; int six(void) { zone(); return daylight; }"],
     "a weak exp2": [
         "__attribute__((weak)) double exp2(double x) { return 0; } int six() { return 3 * exp2(1); }"
+    ],
+    "a weak strnlen in another library": [
+        'long strnlen(char *, long); int six(void) { return strnlen("abcdef", 9); }',
+        "__attribute__((weak)) long strnlen(char *s, long n) { return 0; }",
+    ],
+    "a pointer to a weak exp2": [WEAK_EXP2 + "double (*f)(double) = exp2; int six() { return 3 * f(1); }"],
+    "one that a constructor changes": [WEAK_EXP2 + CHOOSES],
+    "a daylight that a constructor clears": [
+        ZONE + "int daylight = 1; int six(void) { return 6 + daylight; }"
+        "__attribute__((constructor)) static void clear(void) { daylight = 0; }"
     ],
     "a weak y1": ["__attribute__((weak)) double y1(double x) { return 2 * x; } int six() { return y1(3); }"],
     "its own exp2": ["double exp2(double x) { return 6; } int six(void) { return exp2(1); }"],
@@ -121,8 +136,43 @@ def test_so_does_one_without_start_up_code_on_a_fleet(lab):
 
 
 @pytest.mark.parametrize("kind", ["C", "Python"])
-def test_a_variable_that_may_be_either_is_refused(lab, kind):
-    model(lab, kind, IN_DOUBT)
+def test_a_standard_function_of_another_library_is_used_if_it_is_not_weak(lab, kind):
+    model(lab, kind, STRNLEN + '; int six(void) { return strnlen("", 6); }', STRNLEN + "{ return n; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_c_models_own_call_passes_over_a_stand_in_in_its_library(lab):
+    a = lab.compile("__attribute__((weak)) long strnlen(char *s, long n) { return 0; }", "a.so")
+    link = ["-fno-builtin", "-L.", "-l:a.so", "-Wl,-rpath,$ORIGIN"]
+    lab.fmu("m", [Y], step='R[2] = strnlen("abcdef", 9);', link=link, files={"binaries/linux64/a.so": a})
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 579: the start-up hook clears dlerror")
+def test_the_loaders_message_outlasts_a_library_that_libc_loads(lab):
+    text = """void *dlopen(char *, int), *iconv_open(char *, char *); char *dlerror(void);
+        int six(void) { dlopen("absent.so", 2); iconv_open("UTF-8", "KOI8-R"); return 6 * !!dlerror(); }"""
+    model(lab, "Python", text)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_c_model_keeps_an_environ_that_it_gives_a_value(lab):
+    model(lab, "C", "double environ = 6; int six(void) { return environ; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("options", [[], ["-nostartfiles"]], ids=["usual", "no start-up code"])
+def test_a_constructors_choice_is_kept_on_a_fleet(lab, options):
+    lab.fmu("m", [Y], top=WEAK_EXP2 + CHOOSES, step="R[2] = six();", link=["-fno-builtin", *options])
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize(
+    "libraries", [[IN_DOUBT], [IN_DOUBT.replace(ZONE, "void zone(void);"), ZONE]], ids=["itself", "another"]
+)
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_variable_that_may_be_either_is_refused(lab, kind, libraries):
+    model(lab, kind, *libraries)
     assert "declare it extern" in refusal(lab)
 
 

@@ -28,16 +28,17 @@ static const struct Variable {
     size_t bytes;
     const char *functions;
     bool is_plain_word; /* so a model may well mean its own */
+    bool is_preset;     /* by libc as the process starts, so one that starts at 0 is libc's without any such call */
 } VARIABLES[] = {
     {"signgam", sizeof(int), "?(__)?(l)gamma?([fl])?(_finite)"},
     {"optarg", sizeof(char *), GETOPT},
     {"optind", sizeof(int), GETOPT},
     {"opterr", sizeof(int), GETOPT},
     {"optopt", sizeof(int), GETOPT},
-    {"stdin", sizeof(void *), STDIO},
-    {"stdout", sizeof(void *), STDIO},
-    {"stderr", sizeof(void *), STDIO},
-    {"environ", sizeof(char **), "@(@(get|set|put|unset)env|exec[lv]*|posix_spawn?(p))"},
+    {"stdin", sizeof(void *), STDIO, .is_preset = true},
+    {"stdout", sizeof(void *), STDIO, .is_preset = true},
+    {"stderr", sizeof(void *), STDIO, .is_preset = true},
+    {"environ", sizeof(char **), "@(@(get|set|put|unset)env|exec[lv]*|posix_spawn?(p))", .is_preset = true},
     {"program_invocation_name", sizeof(char *), "*"},
     {"program_invocation_short_name", sizeof(char *), "*"},
     {"tzname", sizeof(char *[2]), TZSET},
@@ -120,12 +121,14 @@ static bool is_libcs_variable(const Object *object, const struct Variable *varia
     if (bound == dlsym(libm_handle, variable->name)) return true; /* libc itself uses the executable's copy */
     if (!dladdr1(bound, &info, (void **)&own, RTLD_DL_SYMENT) || !own) return false;
     if (ELF64_ST_TYPE(own->st_info) != STT_OBJECT || own->st_size != variable->bytes) return false;
+    bool is_zero = !memcmp(bound, &(long[2]){0}, variable->bytes), is_libcs = false;
+    if (variable->is_preset && is_zero) return true;
+    if (variable->is_plain_word && !is_zero) return false;
     Objects family = family_of(object);
-    bool is_libcs = false;
-    if (!variable->is_plain_word) {
-        EACH(each, &family) is_libcs |= takes_from_libc(each, &family, variable->functions);
-    } else if (!memcmp(bound, &(long){0}, variable->bytes) && takes_from_libc(object, &family, variable->functions)) {
-        object_refuse(object->path, variable->name, "calls a function that sets libc's; declare it extern, or rename it", "");
+    EACH(each, &family) if (takes_from_libc(each, &family, variable->functions)) {
+        if (variable->is_plain_word)
+            object_refuse(object->path, variable->name, "libc's may be meant; declare it extern, or rename it. It is set by a call in ", each->path);
+        is_libcs = true;
     }
     free(family.items);
     return is_libcs;
@@ -138,6 +141,18 @@ static bool has_rival(const Object *object, const char *name) {
         const Elf64_Sym *entry = each->entries == object->entries ? NULL : object_find(each, name, NULL);
         has |= entry && ELF64_ST_BIND(entry->st_info) != STB_WEAK;
     }
+    free(family.items);
+    return has;
+}
+
+static bool is_weak_function(const Elf64_Sym *entry) {
+    return entry && ELF64_ST_BIND(entry->st_info) == STB_WEAK && ELF64_ST_TYPE(entry->st_info) == STT_FUNC;
+}
+
+static bool has_stand_in(const Object *object, const char *name) {
+    Objects family = family_of(object);
+    bool has = false;
+    EACH(each, &family) has |= is_weak_function(object_find(each, name, NULL));
     free(family.items);
     return has;
 }
@@ -185,10 +200,21 @@ static void *meant(const Object *object, const Elf64_Sym *symbol, const void *bo
     if (ELF64_ST_TYPE(symbol->st_info) != STT_FUNC)
         for (const struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
             if (!strcmp(name, each->name)) return is_libcs_variable(object, each, bound) ? dlsym(RTLD_DEFAULT, name) : NULL;
-    if (symbol->st_shndx == SHN_UNDEF)
-        return !strcmp(name, "dlsym") && (!object_needs(object, &libm) || is_behind_libc(object)) ? dlsym_with_libm : NULL;
-    if (ELF64_ST_BIND(symbol->st_info) != STB_WEAK || ELF64_ST_TYPE(symbol->st_info) != STT_FUNC || *name == '_') return NULL;
-    return libc_name_is_standard(name) && !has_rival(object, name) ? dlsym(libm_handle, name) : NULL; /* or libc's */
+    bool is_import = symbol->st_shndx == SHN_UNDEF;
+    if (is_import && !strcmp(name, "dlsym")) return !object_needs(object, &libm) || is_behind_libc(object) ? dlsym_with_libm : NULL;
+    if (!*name || *name == '_' || !(is_import || is_weak_function(symbol))) return NULL;
+    if (is_import && !object_find(&libc, name, NULL) && !object_find(&libm, name, NULL)) return NULL;
+    if (!libc_name_is_standard(name) || (is_import && !has_stand_in(object, name)) || has_rival(object, name)) return NULL;
+    const char *version = is_import ? object_version(object, symbol) : NULL;
+    return version ? dlvsym(libm_handle, name, version) : dlsym(libm_handle, name); /* or libc's */
+}
+
+static bool is_definition_of(const char *name, const void *address) {
+    Object owner;
+    if (object_at(address, &owner))
+        for (const Elf64_Sym *entry = NULL; (entry = object_find(&owner, name, entry));)
+            if (owner.base + entry->st_value == (uintptr_t)address) return true;
+    return false;
 }
 
 void libc_names_restore(const Object *object) {
@@ -196,8 +222,12 @@ void libc_names_restore(const Object *object) {
     EACH_RELOCATION(each, object) {
         if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info))) continue;
         char **slot = (char **)(object->base + each->r_offset);
-        char *address = meant(object, object->symbols + ELF64_R_SYM(each->r_info), *slot - each->r_addend);
-        if (address && *slot != address + each->r_addend) object_write(object, slot, (uintptr_t)(address + each->r_addend));
+        const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
+        char *bound = *slot - each->r_addend, *address = meant(object, symbol, bound);
+        if (!address || address == bound) continue;
+        /* A call may not be bound yet. A pointer may have been changed by a constructor. */
+        if (IS_CALL(ELF64_R_TYPE(each->r_info)) || is_definition_of(object->names + symbol->st_name, bound))
+            object_write(object, slot, (uintptr_t)(address + each->r_addend));
     }
     dlerror();
 }

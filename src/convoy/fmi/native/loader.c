@@ -134,13 +134,14 @@ static void rebind_from(void *library) {
     if (!dlinfo(library, RTLD_DI_LINKMAP, &next)) dl_iterate_phdr(rebind_if_next, &next);
 }
 
-/* Start-up code has seen to this already, in each library that has it. */
+/* For libraries without start-up code. The others were put right before their constructors ran. */
 static void restore_from(void *library) {
     struct link_map *map;
     Object object;
     if (dlinfo(library, RTLD_DI_LINKMAP, &map)) return;
     for (; map; map = map->l_next)
-        if (path_is_brought(map->l_name) && object_at(map->l_ld, &object)) libc_names_restore(&object);
+        if (path_is_brought(map->l_name) && object_at(map->l_ld, &object) && !own_names_saw_start_up(&object))
+            libc_names_restore(&object);
 }
 
 /* From its own folder, as FMPy loads it: some libraries name those that they bring by a relative path. */

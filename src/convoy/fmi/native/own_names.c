@@ -51,8 +51,10 @@ static Objects list_others(void) {
 }
 
 /* The mark is in a word that the loader ignores, so a library that is closed and loaded again has none. */
-static bool is_new(const Object *object) { return object->last_entry->d_un.d_val != (uintptr_t)&process; }
-static void mark(const Object *object) { object_write(object, &object->last_entry->d_un, (uintptr_t)&process); }
+static const char SEEN, STARTED;
+bool own_names_saw_start_up(const Object *object) { return object->last_entry->d_un.d_val == (uintptr_t)&STARTED; }
+static bool is_new(const Object *object) { return object->last_entry->d_un.d_val != (uintptr_t)&SEEN && !own_names_saw_start_up(object); }
+static void mark(const Object *object, const char *as) { object_write(object, &object->last_entry->d_un, (uintptr_t)as); }
 
 /* Whether dlopen was asked for this new library, which then leads those that were loaded with it. */
 static bool leads(const Objects *others, const Object *object) {
@@ -158,7 +160,7 @@ static void rebind_new(bool is_loading) {
         if (!leader || leads(&others, each)) leader = each; /* libraries that need each other have no other */
         rebind(&others, each, leader, !is_loading || (last_leader && leader != last_leader));
     }
-    EACH(each, &others) if (is_new(each)) mark(each);
+    EACH(each, &others) if (is_new(each)) mark(each, &SEEN);
     free(others.items);
     dlerror();
 }
@@ -180,7 +182,10 @@ EXPORTED void __gmon_start__(void) {
     Object caller;
     if (!object_at(__builtin_return_address(0), &caller)) return;
     note_start_up(&caller);
-    if (!own_names_come_first && path_is_brought(caller.path)) libc_names_put_last(&caller, NULL), mark(&caller);
+    if (path_is_brought(caller.path)) {
+        if (!own_names_come_first) libc_names_put_last(&caller, NULL);
+        mark(&caller, &STARTED);
+    }
     libc_names_restore(&caller);
 }
 
@@ -199,7 +204,7 @@ EXPORTED void convoy_look_for_awaited(void) __attribute__((ifunc("look_for_await
 
 static void (*look_for_unstarted(void))(void) {
     Objects all = objects_loaded();
-    EACH(each, &all) if (path_is_a_models(each->path) && is_new(each)) libc_names_put_last(each, TOO_LATE), mark(each);
+    EACH(each, &all) if (path_is_a_models(each->path) && is_new(each)) libc_names_put_last(each, TOO_LATE), mark(each, &SEEN);
     free(all.items);
     return __gmon_start__;
 }
@@ -229,7 +234,7 @@ void own_names_begin(const char *never_own_pattern, const char *allocating_patte
     Objects before = list_others();
     EACH(each, &before) {
         if (object_is_global(each)) objects_add(&process, *each);
-        else mark(each);
+        else if (is_new(each)) mark(each, &SEEN);
     }
     free(before.items);
     if (regcomp(&never_own, never_own_pattern, REG_EXTENDED | REG_NOSUB)) abort();

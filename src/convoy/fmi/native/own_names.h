@@ -2,11 +2,12 @@
 #ifndef CONVOY_OWN_NAMES_H
 #define CONVOY_OWN_NAMES_H
 
-#include <stdbool.h>
+#include "object.h"
 
 extern bool own_names_come_first;
 
 void own_names_hook_start_up(void); /* of each library that is loaded from now on */
+bool own_names_saw_start_up(const Object *object); /* of a library that a model brings */
 
 /* For good. The POSIX patterns are of the names that stay the process's: always, and in a library that defines malloc. */
 void own_names_begin(const char *never_own, const char *allocating);
