@@ -12,7 +12,7 @@ from asammdf.blocks.utils import load_can_database
 from support.scenario import floats
 
 from convoy.errors import Refused
-from convoy.scenario import table_file
+from convoy.scenario import dbc_text, table_file
 
 EXTENDED = 1 << 31
 J1939 = """BA_DEF_ BO_ "VFrameFormat" ENUM "StandardCAN","ExtendedCAN","reserved","J1939PG";
@@ -211,6 +211,28 @@ def test_an_unreadable_statement_costs_only_its_signal(tmp_path, line):  # bug 5
     assert by_time(tmp_path, *log, "w") == {0: 5}
     with pytest.raises(Refused, match='for "v" that cannot be read'):
         read(tmp_path, *log)
+
+
+@pytest.mark.parametrize("about", ["", "BO_ 256", "SG_ 256 v"])
+@pytest.mark.parametrize(
+    "text",
+    ["see\nVAL_ 256 v below", "see; VAL_ 256 v below", "was\nSIG_VALTYPE_ 256 v : 1;\nonce",
+     "like\nBO_ 257 Next: 8 ESP", 'was\nVAL_ 256 v 5 \\"SNA\\";\nonce'],
+)  # fmt: skip
+def test_a_comment_holds_no_statement(tmp_path, about, text):  # bug 507
+    database = message("v : 0|8@1+ (2,0) [0|0]") + f'CM_ {about} "{text}";\nVAL_ 256 v 255 "SNA";\n'
+    assert by_time(tmp_path, database, [(256, [5]), (256, [255])]) == {0: 10}
+
+
+def test_a_comment_over_several_lines_is_kept():  # bug 507
+    assert dbc_text.tidied(b'CM_ SG_ 256 v "speed;\nin mph";') == b'CM_ SG_ 256 v "speed; in mph";'
+
+
+@pytest.mark.xfail(strict=True, reason="bug 507: the comment's end is not known")
+def test_a_comment_with_bare_quotes_holds_no_statement(tmp_path):
+    comment = 'CM_ SG_ 256 v "for "SNA" see\nVAL_ 256 v below";\n'
+    database = message("v : 0|8@1+ (2,0) [0|0]") + comment + 'VAL_ 256 v 255 "SNA";\n'
+    assert by_time(tmp_path, database, [(256, [5]), (256, [255])]) == {0: 10}
 
 
 def test_a_messages_signals_do_not_join_the_one_before(tmp_path):  # bug 507

@@ -8,6 +8,10 @@ import re
 UNREAD = "ConvoyUnread"
 """An attribute that marks a signal about which a statement could not be read."""
 
+_COMMENT = re.compile(
+    r'(?ms)(?:^|(?<=;))[ \t]*+CM_\s*+(?:(?:BU|BO|SG|EV)_(?:\s++\w++){1,2}\s*+)?"(?:[^"\\]|\\.)*+"\s*+;'
+)
+_BEFORE_A_STATEMENT = re.compile(r"[\r\n]|;(?=\s*+[A-Z]+_)")
 _MESSAGE = re.compile(r"(?m)^[ \t]*+BO_[ \t].*((?:\s*+SG_[ \t].*)*+)")
 _HEAD = re.compile(r"\s*BO_\s+(\d{1,10})\s+([^\s:]+)\s*:\s*(\d{1,9})\b")
 _WIDE_BUT_UNMARKED = range(1 << 11, 1 << 31)  # the highest of 32 bits marks an extended id
@@ -27,8 +31,13 @@ _STATEMENT = re.compile(
 
 
 def tidied(content: bytes) -> bytes:
-    text = content.decode("latin-1")  # as canmatrix reads it
+    text = _COMMENT.sub(_comment, content.decode("latin-1"))  # as canmatrix reads it
     return _STATEMENT.sub(_statement, _MESSAGE.sub(_message, text)).encode("latin-1")
+
+
+def _comment(found: re.Match[str]) -> str:
+    """On one line, so that none of its text is taken for a statement."""
+    return _BEFORE_A_STATEMENT.sub(" ", found[0])
 
 
 def _message(found: re.Match[str]) -> str:
