@@ -9,12 +9,12 @@ DRIVEN = vehicle('[tables.c]\nfile = "c.xlsx"\nextend = true\n' + wire("c.v", "i
 SWEPT = vehicle('[sweep]\ncases = "c.xlsx"')
 
 
-def save(folder, notes=(), form="General", heading="v", rows=None):
+def save(folder, notes=(), form="General", heading="v", rows=None, author="author"):
     book = openpyxl.Workbook()
     for row in rows or (["Winter cycle"], ["time", heading, "wind"], [0, 30, 1], [1, 30, 1]):
         book.active.append(row)
     for cell, text in dict(notes).items():
-        book.active[cell].comment = Comment(text, "author")
+        book.active[cell].comment = Comment(text, author)
     book.active["B2"].number_format = form
     book.save(folder / "c.xlsx")
 
@@ -29,7 +29,23 @@ def test_a_note_may_name_a_unit(tmp_path, notes):
     assert " may be " in refusal(tmp_path, DRIVEN)
 
 
-@pytest.mark.parametrize("form", ['@" km/h"', '@" [mph]"', '0;-0;0;@" (km/h)"'])
+@pytest.mark.parametrize(
+    "notes",
+    [{"A2": "min"}, {"A2": "Minutes."}, {"A2": "hours"}, {"A2": "author:\nminutes since start"},
+     {"A2": "logger 2\nhours (decimal)"}, {"B2": "knots"}, {"A3": "author:\nmin"}],
+)  # fmt: skip
+def test_a_headings_note_may_be_a_unit_that_is_also_a_word(tmp_path, notes):
+    save(tmp_path, notes)
+    assert " may be " in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize(("author", "cell"), [("Kim, Min", "A1"), ("Ms Jones", "A2")])
+def test_an_authors_name_is_no_unit(tmp_path, author, cell):
+    save(tmp_path, {cell: f"{author}:\nchecked"}, author=author)
+    assert plans(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize("form", ['@" km/h"', '@" knots"', '@" [mph]"', '0;-0;0;@" (km/h)"'])
 def test_a_headings_format_may_show_a_unit(tmp_path, form):
     save(tmp_path, form=form)
     assert "in line 2 may be" in refusal(tmp_path, DRIVEN)
@@ -40,7 +56,9 @@ def test_a_headings_format_may_show_a_unit(tmp_path, form):
     [{"notes": {"B2": "in m/s"}}, {"notes": {"C2": "in km/h"}}, {"notes": {"B3": "limit of 50 km/h"}},
      {"notes": {"A2": "sampled every 10 ms", "B2": "Test lab:\nsee [report 7], it's filtered"}},
      {"notes": {"B2": "converted from mph"}, "heading": "v [m/s]"}, {"form": "@"},
-     {"notes": {"B3": "town (10 mph)"}},
+     {"notes": {"B3": "town (10 mph)"}}, {"notes": {"A3": "min", "B2": "min", "C2": "knots"}},
+     {"notes": {"A2": "seconds since start"}}, {"notes": {"A2": "second attempt\nmin: 0"}},
+     {"notes": {"A2": "copied from the log", "B2": "filtered"}},
      {"form": '_(* #,##0_);_(* (#,##0);_(* "-"_);_(@_)'}],
 )  # fmt: skip
 def test_other_notes_and_formats_pass(tmp_path, options):
@@ -63,3 +81,9 @@ def test_a_unit_in_the_printed_header_is_not_passed_over(tmp_path):
     book.active.oddHeader.center.text = "Speed in km/h"
     book.save(tmp_path / "c.xlsx")
     assert "km/h" in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 508: it is not told from a note such as 'converted from mph'")
+def test_a_note_that_contradicts_its_heading_is_not_passed_over(tmp_path):
+    save(tmp_path, {"B2": "actually in mph"}, heading="v [m/s]")
+    assert "mph" in refusal(tmp_path, DRIVEN)

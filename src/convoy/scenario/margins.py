@@ -14,6 +14,7 @@ _ANNOUNCES = re.compile(r"(?i)\bin\b|[\[(]")
 _LEADS_TO_A_UNIT = ("unit", "units", "all", "given", "measured", "is", "are", "angaben", "werte")
 _WORDY = re.compile(r"[^\W\d_].|.[^\W\d_]|%")
 _ROUND_FIGURE = re.compile(r"(?<!\w)(\w+)( in | ?\()(10+) ?(?=[^\d.,])(?=(\w*))")
+_LONE_WORD = re.compile(r"(?im)^[ \t]*+([a-z]++)(?=\.?[ \t\r]*+(?:$|[,(]|(?:since|from|after|elapsed)\b))")
 _DESIGNATION = re.compile(r"[A-Z](-[A-Z]{2}|[ -]\d)")  # such as F-EDU or C 200, under "drive unit"
 
 
@@ -36,11 +37,19 @@ def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row,
 
 
 def cell_notes(sheet: Sheet) -> list[Note]:
-    """A workbook's own notes, whose figures are read like those of a remark."""
-    return [
-        note._replace(text=with_plain_figures(Row(note.line, [note.text]), sheet.header).cells[0])
-        for note in sheet.notes
-    ]
+    """A workbook's own notes, whose figures are read like those of a remark.
+
+    On a heading, "min" or "hours since start" is a unit, though in running text it would need an "in".
+    """
+    found = []
+    for line, place, text in sheet.notes:
+        said = _LONE_WORD.sub(_announced, text) if line == sheet.header.line else text
+        found.append(Note(line, place, with_plain_figures(Row(line, [said]), sheet.header).cells[0]))
+    return found
+
+
+def _announced(word: re.Match[str]) -> str:
+    return word[0] if unit_words.quantity(word[1]) is None else f"in {word[1]}"
 
 
 def with_plain_figures(remark: Row, header: Row) -> Row:

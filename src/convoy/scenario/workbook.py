@@ -212,11 +212,16 @@ def _elements(source: IO[bytes], *tags: str) -> Iterator[tuple[str, dict[str, st
 
 
 def _notes(source: IO[bytes]) -> Iterator[Note]:
-    """The library drops them where it reads row by row."""
-    for _, element in etree.iterparse(source, tag="{*}comment", resolve_entities=False):
-        block = _block(element.attrib["ref"])
-        text = "".join(each.text or "" for each in element.iter("{*}t"))
-        yield Note(block.top, block.left - 1, text)
+    """The library drops them where it reads row by row. Excel starts each with a name, as in "Ms Jones:"."""
+    authors: set[str | None] = set()
+    for _, element in etree.iterparse(source, tag=("{*}author", "{*}comment"), resolve_entities=False):
+        if str(element.tag).endswith("author"):
+            authors.add(element.text)
+        else:
+            block = _block(element.attrib["ref"])
+            text = "".join(each.text or "" for each in element.iter("{*}t"))
+            name, colon, rest = text.partition(":")
+            yield Note(block.top, block.left - 1, colon + rest if colon and name in authors else text)
         element.clear()
 
 
