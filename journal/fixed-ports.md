@@ -26,7 +26,8 @@ The lock of a TCP port that the instance did not start with goes sooner, once th
 It adopts orphans, as Yama lets only an ancestor look into a process. The test machine has no Yama, so that rests on the kernel's documentation.
 
 A clash ends the instance, and the nursery's later workers for that unit of that run lock the address before they load it ([348](bugs/348-one-clash-limited-a-build.md)).
-Outside a probe, only the kernel tells a model that its port is in use. The `bind` of one whose probe did without is let through once a unit of its own run serves there ([470](bugs/470-a-port-was-said-to-be-in-use.md)).
+Outside a probe, only the kernel tells a model that its port is in use. The `bind` of one whose probe did without is let through once a unit of its own run serves there ([470](bugs/470-a-port-was-said-to-be-in-use.md)),
+or still has a connection there after 2 s ([477](bugs/477-a-port-that-was-kept-without-listening.md)). It then holds a share, which other runs take for a lock ([479](bugs/479-a-bind-without-a-lock.md)).
 `convoy reference` probes a model when it first binds a fixed address, and starts the scenario again.
 
 **Datagrams** are watched only in a probe, which is short, and must neither reach a run's solver nor take its own port for unused. A run locks what its probe needed before it starts,

@@ -8,7 +8,7 @@ also failed a run in which another model needed that number. Found by a tester (
 **Fix.** An instance only waits until no other run has such a port, and locks it when it binds it. And outside a probe the watch makes up no error. Where another unit of the run has the lock and serves there,
 the kernel answers. Where that unit does not serve within 2 s, the instance is ended and then counts as needing the port, so the run moves it or fails.
 
-**Cost.** Two units of a run now fail, and say why, if each only checks one optional UDP port, or keeps an optional TCP port without listening. One of them used to be told that it was in use.
+**Cost.** Two units of a run now fail, and say why, if each only checks one optional UDP port, or keeps an optional TCP port without listening (but see [477](477-a-port-that-was-kept-without-listening.md)). One of them used to be told that it was in use.
 
 **Considered.** Letting the kernel answer at once. The second unit could then bind before the lock's holder, which would go on to ask the second unit's solver.
 

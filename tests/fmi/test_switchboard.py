@@ -291,5 +291,26 @@ def test_a_hidden_bind_of_getaddrinfo_waits_for_no_other_run(port, monkeypatch):
         raise sockets.Hidden
 
     monkeypatch.setattr(calls.Call, "sockaddrs", hidden)
-    with addresses.Holder("another", "a").share_hidden():
+    with addresses.Holder("another", "a").share(addresses.HIDDEN):
         assert status_of("socket.socket(socket.AF_NETLINK, socket.SOCK_RAW).bind((0, 0))", port) == 0
+
+
+def test_a_port_stays_a_runs_while_a_unit_that_bound_it_without_the_lock_lives(port):
+    """Unit b has the lock, and ends. Unit a serves at another of the machine's addresses."""
+    as_one = JOIN.replace("Ports()", "Ports(are_optional=True)").replace(
+        "switchboard.join", "switchboard.work_for('one'); switchboard.join"
+    )
+    code = "kept = socket.create_server(('127.0.0.3', HERE[1])); print(flush=True); input()"
+    address, dial = f"port {port}", "socket.socket().connect(('127.0.0.3', HERE[1]))"
+    of_b = [addresses.lock(address), *addresses.Holder("one", "b").sign(address)]
+    with Switchboard().serving() as line, socket.create_server(("127.0.0.2", port)) as server:
+        command = [sys.executable, "-c", as_one + code, str(line), str(port), "False"]
+        with subprocess.Popen(command, pass_fds=[line], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as a:
+            assert a.stdout.readline()
+            for each in server, *of_b:
+                each.close()
+            assert status_of(dial, port) == KILLED
+            with pytest.raises(addresses.Taken):
+                addresses.take(address, addresses.Holder("two", "a"))
+            a.communicate(b"\n")
+    assert status_of("asking.bind(HERE)", port) == 0

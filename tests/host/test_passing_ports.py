@@ -44,7 +44,11 @@ def test_a_unit_asks_the_server_of_another_unit_of_its_run(lab, port):
     assert set(lab.columns(run)["b.y"][1:]) == {5}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 462: it is limited to one instance")
+class Refused(Exception):
+    """At submission, for a limit of one instance."""
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 462: it is limited to one instance")
 @pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])
 def test_two_units_that_each_have_one_port_for_a_moment_finish(lab, port, kind):
     start = (
@@ -53,7 +57,10 @@ def test_two_units_that_each_have_one_port_for_a_moment_finish(lab, port, kind):
     top = PARTS.replace("SOCK_STREAM", kind).replace("!listen(l, 9)", "(listen(l, 9), 1)")
     lab.fmu("m", [Y, GAIN], top=top, leave=start)
     lab.up(more="cores = 4")
-    assert not lab.convoy("submit", lab.scenario("run", {"a": "m", "b": "m"}), "--wait").returncode
+    done = lab.convoy("submit", lab.scenario("run", {"a": "m", "b": "m"}), "--wait")
+    if done.returncode and "could never start" in done.stderr:
+        raise Refused(done.stderr)
+    assert not done.returncode, done.stderr
 
 
 @pytest.mark.parametrize("trials", [2, 99])

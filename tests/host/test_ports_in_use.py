@@ -173,3 +173,29 @@ def test_a_run_does_not_fail_however_often_it_is_ended_for_another_instances_por
         with held:
             until(lambda name=name: name in log.read_text() or lab.status(run)["state"] == "failed")
     assert lab.wait(run)["state"] == "finished"
+
+
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])
+def test_two_units_finish_that_keep_an_optional_port_for_a_connection(lab, free_port, server, kind):
+    peer = server(lambda asker: asker.recv(1))
+    start = f"int l = bound({free_port}, {kind}); if (l >= 0) dial(l, {peer});"
+    lab.fmu("m", [U, Y, GAIN], top=PLAIN, leave=start, step="R[2] = R[3];")
+    lab.up(more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("m", "parameters.gain = 7")}
+    assert last_values(lab, lab.submit(lab.scenario("run", units, LOOP))) == [2, 7]
+
+
+@pytest.mark.parametrize("use", ["dial(bound(0, SOCK_STREAM), {})", "bound({}, SOCK_STREAM)"])
+def test_a_run_fails_if_a_unit_that_picks_by_chance_always_meets_another(lab, free_port, use):
+    lab.fmu("m", [U, Y, GAIN], top=PLAIN, leave=f"if (R[3] > 1) listen(bound({free_port}, SOCK_STREAM), 9);")
+    step = f"""if (R[3] > 1 && m->s.k == 3) {{
+        for (int i = 0; i < 50; i++) {{
+            struct sockaddr_in a; int n = sizeof a, l = bound(0, SOCK_STREAM);
+            getsockname(l, &a, &n), close(l), close(bound(ntohs(a.sin_port), SOCK_STREAM));
+        }}
+        usleep(500000), {use.format(free_port)};
+    }}"""
+    lab.fmu("n", [U, Y, GAIN], top=PLAIN, step=step)
+    lab.up(more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("n", "parameters.gain = 2")}
+    assert "needs a fixed port" in lab.wait(lab.submit(lab.scenario("run", units, LOOP)))["error"]

@@ -16,8 +16,8 @@ from convoy.fmi import offspring, sockets
 
 LOOK_S = 0.02
 PATIENCE_S = 2.0  # for an instance that is ending, or has just closed its socket
+SHARE_SEEN_S = 0.1  # after this long, `may_be_shared` knows of a share
 HIDDEN = "addresses that cannot be seen"  # whatever undumpable programs bind. One run at a time has them all.
-_SHARE = b"convoy/hidden/"
 
 
 class Taken(ValueError):
@@ -42,19 +42,16 @@ class Holder(NamedTuple):
         of_run, of_unit = map(is_locked, self._signs(address))
         return bool(self.run) and of_run and not of_unit
 
-    def share_hidden(self) -> socket.socket:
-        """Keeps other runs from HIDDEN, also once the unit that has its lock has ended."""
+    def share(self, address: str) -> socket.socket:
+        """Keeps other runs from it, also once the unit that has its lock has ended."""
         share = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        share.bind(b"\0" + self._share_prefix() + secrets.token_hex(8).encode())
+        share.bind(b"\0" + _share_prefix(address, self.run) + secrets.token_hex(8).encode())
         return share
 
-    def finds_hidden_shared(self) -> bool:
+    def finds_shared(self, address: str) -> bool:
         """By another run."""
-        shares = (name[1:] for name, _ in sockets.at_abstract_names() if name.startswith(_SHARE, 1))
-        return any(not each.startswith(self._share_prefix()) for each in shares)
-
-    def _share_prefix(self) -> bytes:
-        return _SHARE + hashlib.sha256(self.run.encode()).hexdigest().encode()
+        names = sockets.abstract_names_from(_share_prefix(address))
+        return any(not each.startswith(_share_prefix(address, self.run)) for each in names)
 
     def _signs(self, address: str) -> tuple[str, str]:
         return repr((address, self.run)), repr((address, *self))
@@ -132,6 +129,17 @@ def _served_by_others(family: int | None, _second: int) -> dict[str, int | None]
     return listeners() if set(offspring.families().values()) - {family} else {}
 
 
+def may_be_shared(address: str) -> bool:
+    """It answers from a recent look, as a model may dial in each step."""
+    shares = _shares(int(time.monotonic() / SHARE_SEEN_S))
+    return any(each.startswith(_share_prefix(address)) for each in shares)
+
+
+@lru_cache(1)
+def _shares(_period: int) -> list[bytes]:
+    return sockets.abstract_names_from(_share_prefix())
+
+
 def is_vacant(port: int) -> bool:
     """No socket has it, not even one that is yet to listen. It binds it, so no instance may be about to."""
     family = socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF_INET
@@ -174,11 +182,18 @@ def take(address: str, holder: Holder, caller: int | None = None) -> socket.sock
 
     The kernel may have picked that port for the instance whose thread `caller` is.
     """
-    if address == HIDDEN and (held := lock(address)):
-        if not holder.finds_hidden_shared():
-            return held
+    if holder.finds_shared(address):
+        raise Taken(address)
+    held = _take_lock(address, caller)
+    if held and holder.finds_shared(address):  # since the first look
         held.close()
         raise Taken(address)
+    return held
+
+
+def _take_lock(address: str, caller: int | None) -> socket.socket | None:
+    if address == HIDDEN and (held := lock(address)):
+        return held
     if (port := port_of(address)) and (turn := lock(f"a look at {address}")):
         with turn:  # or a look could be in the way of the bind that another's look has allowed
             if not is_locked(address) and is_vacant(port) and (held := lock(address)):
@@ -226,6 +241,11 @@ def abstract(name: bytes) -> str:
 
 def _lock_name(address: str) -> str:
     return "\0convoy/" + hashlib.sha256(address.encode()).hexdigest()  # /proc/net/unix prints it raw
+
+
+def _share_prefix(*address_and_run: str) -> bytes:
+    digests = (hashlib.sha256(each.encode()).hexdigest()[:32] for each in address_and_run)
+    return ("convoy/share/" + "".join(digests)).encode()
 
 
 def _split(sockaddr: bytes) -> tuple[int, bytes]:

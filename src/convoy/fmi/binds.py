@@ -52,6 +52,16 @@ def _protocols(call: Call) -> list[str]:
     return [protocol] if protocol else [UDP] if call.is_notice else [TCP, UDP]
 
 
+def _is_in_use(call: Call, address: str, has_waited: bool) -> bool:
+    """Whether its lock's holder has bound it, so that the caller cannot take it from under that lock.
+
+    A mere connection may be for a moment, and in a plain loop no unit would meet it. So it is waited for.
+    """
+    if has_waited and (port := addresses.port_of(address)):
+        return any(found == port for found, _ in sockets.at_ports(_protocols(call), connected=True))
+    return address == addresses.HIDDEN or addresses.is_served(address, _protocols(call))
+
+
 class Binds:
     """An instance has a lock on each fixed address that it binds, and keeps it for life.
 
@@ -76,7 +86,8 @@ class Binds:
         self._passing: dict[str, set[Descriptor]] = {}  # with those whose bind may be yet to happen
         self._for_datagrams: set[str] = set()  # of those
         self._closed: set[str] = set()
-        self._share: socket.socket | None = None  # of the hidden addresses
+        self._shares: dict[str, socket.socket] = {}  # of what it was let bind under another unit's lock
+        self._shares_seen_s = 0.0  # from then on, every dial finds them
 
     @property
     def has_passing_ports(self) -> bool:
@@ -120,8 +131,8 @@ class Binds:
 
     def close(self) -> None:
         self._let_go(set(self._locks))
-        if self._share:
-            self._share.close()
+        for share in self._shares.values():
+            share.close()
 
     def _bind(self, call: Call, address: str | None) -> int:
         notes = self._notes
@@ -143,16 +154,21 @@ class Binds:
     def _check_unlocked_bind(self, call: Call, address: str, ports: Ports) -> None:
         """Another unit of its run may have the address. Then the kernel answers, as in a plain loop.
 
-        That unit must already serve there, or this one could take the port from under its lock.
+        The bind may succeed, as on another of the machine's addresses, so this unit needs a share.
         """
-        if ports.can_spare(address) and self._holder.has_rival_for(address):
-            if address == addresses.HIDDEN:
-                self._share = self._share or self._holder.share_hidden()
-                if self._holder.has_rival_for(address):  # still, so no other run came in between
-                    return
-            elif addresses.is_served(address, _protocols(call)):
+        is_late = time.monotonic() > call.since_s + addresses.PATIENCE_S
+        is_its_runs = ports.can_spare(address) and self._holder.has_rival_for(address)
+        if is_its_runs and _is_in_use(call, address, has_waited=is_late or address in self._shares):
+            if address not in self._shares:
+                if len(self._shares) >= _MOST_REMEMBERED:
+                    raise self._denied[address]
+                self._shares[address] = self._holder.share(address)
+                self._shares_seen_s = time.monotonic() + addresses.SHARE_SEEN_S
+            if time.monotonic() <= self._shares_seen_s:
+                raise Later
+            if self._holder.has_rival_for(address):  # still, so no other run came in between
                 return
-        if time.monotonic() > call.since_s + addresses.PATIENCE_S:
+        if is_late:
             raise self._denied[address]
         # It may not wait where another run's solver could get its datagrams meanwhile.
         may_wait = self.picks_by_chance or not addresses.is_served(address, [UDP])
@@ -173,7 +189,9 @@ class Binds:
             self._notes.dialled.add(address)
         if address in self._locks or not addresses.is_here(sockaddr):
             return
-        if address in self._denied or addresses.is_locked(address) or addresses.is_left(address, self._pid):
+        is_held = address in self._denied or addresses.is_locked(address)
+        is_shared = addresses.may_be_shared(address) and self._holder.finds_shared(address)
+        if is_held or is_shared or addresses.is_left(address, self._pid):
             if self._serves_itself(call, address):
                 return
             if address in self._denied or not self._take(call, address):
@@ -214,5 +232,5 @@ class Binds:
         self._for_datagrams -= unused
         for address in unused:
             self._passing.pop(address, None)
-            for each in self._locks.pop(address):
+            for each in reversed(self._locks.pop(address)):  # no sign may outlast its lock
                 each.close()

@@ -1,6 +1,7 @@
 """Looks up, in /proc, which sockets serve on this machine and which processes have them."""
 
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
@@ -48,15 +49,15 @@ def of_processes(pids: Iterable[int]) -> dict[str, Descriptor]:
     return found
 
 
-def at_ports(protocols: Iterable[str] = (TCP, UDP)) -> Iterator[tuple[int, str]]:
-    """The port and target of each that anyone can reach."""
+def at_ports(protocols: Iterable[str] = (TCP, UDP), connected: bool = False) -> Iterator[tuple[int, str]]:
+    """The port and target of each that anyone can reach, and of the `connected` ones that are open."""
     for table in (each + version for each in protocols for version in ("", "6")):
         with suppress(FileNotFoundError), open(f"/proc/net/{table}", "rb") as lines:
             next(lines)
             for _, local, remote, *rest in map(bytes.split, lines):
-                if remote.endswith(b":0000"):
+                if remote.endswith(b":0000") or (connected and rest[6] != b"0"):
                     yield int(local[-4:], 16), _target(rest[6])
-                elif table.startswith(TCP):  # its listeners come first
+                elif table.startswith(TCP) and not connected:  # its listeners come first
                     break
 
 
@@ -66,6 +67,12 @@ def at_abstract_names() -> Iterator[tuple[bytes, str]]:
         for fields in (line.removesuffix(b"\n").split(maxsplit=7) for line in lines):
             if len(fields) == 8 and fields[7].startswith(b"@"):
                 yield fields[7], _target(fields[6])
+
+
+def abstract_names_from(prefix: bytes) -> list[bytes]:
+    """Those that begin so, up to a space. It is quicker than `at_abstract_names`."""
+    with open("/proc/net/unix", "rb") as table:
+        return re.findall(b" @(" + re.escape(prefix) + rb"\S*)", table.read())
 
 
 def _target(inode: bytes) -> str:

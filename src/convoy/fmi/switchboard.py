@@ -24,6 +24,7 @@ from convoy.fmi.model import Model, Ports
 _MOST_FILES = 253  # that one message can carry
 _REQUEST_BYTES = 1 << 17
 _SWEEP_S = 0.1
+_MOST_BY_CHANCE = 2  # clashes of one unit with its own run, at one address
 
 line: int | None = None  # from this process to its switchboard, until it has joined
 is_unseen = False  # this process has joined, but its kernel or container tells of no calls
@@ -32,6 +33,7 @@ _run = ""  # whose units this process has
 _kept: list[socket.socket] = []  # the locks of an instance whose calls cannot be seen
 # A fork claims its unit's addresses as it starts. True marks one that it cannot do without.
 _clashes: deque[tuple[addresses.Holder, str, bool]] = deque(maxlen=1024)
+_by_chance: deque[tuple[addresses.Holder, str]] = deque(maxlen=1024)  # clashes within a run
 _serving: set["Switchboard"] = set()  # in threads of this process
 
 
@@ -213,9 +215,7 @@ class Switchboard:
             self._on_kill(request.model, why)
             if isinstance(why, addresses.Taken):
                 self.clashed.add(offspring.member_by_pid(request.pid))
-            if isinstance(why, addresses.Taken) and not binds.picks_by_chance:
-                is_needed = not call.binds or request.holder.has_rival_for(why.address)
-                _clashes.append((request.holder, why.address, is_needed))
+                _learn(request.holder, why.address, call, binds)
             _kill(request)
         return True
 
@@ -223,6 +223,15 @@ class Switchboard:
         self._waiting = [each for each in self._waiting if each[0] != listener]
         self._instances.pop(listener).binds.close()
         os.close(listener)
+
+
+def _learn(holder: addresses.Holder, address: str, call: calls.Call, binds: Binds) -> None:
+    """One that picks by chance may pick better next time. If it never does, its run would never end."""
+    has_rival = holder.has_rival_for(address)
+    if binds.picks_by_chance and has_rival:
+        _by_chance.append((holder, address))
+    if not binds.picks_by_chance or _by_chance.count((holder, address)) > _MOST_BY_CHANCE:
+        _clashes.append((holder, address, has_rival or not call.binds))
 
 
 def _kill(request: _Request) -> None:
