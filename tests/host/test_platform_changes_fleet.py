@@ -287,12 +287,13 @@ def test_only_a_run_that_has_not_begun_and_names_no_platform_gets_a_new_one(lab,
         assert set(client.result(begun, partial=True).table()["a.y"].to_pylist()[1:]) == {1}
 
 
-def update_under_a_run(lab, monkeypatch):
-    """Gives a run that has begun, and one that waits for its seat. The update changes no bit."""
+def update_under_a_run(lab, monkeypatch, density="t"):
+    """Gives a run that has begun, and one that waits for its seat. By default the update changes no bit."""
     old, new = (
-        lab.compile(f"int release = {n}; double density(double t) {{ return t; }}", "libprops.so")
-        for n in (1, 2)
+        lab.compile(f"int release = {n}; double density(double t) {{ return {value}; }}", "libprops.so")
+        for n, value in ((1, "t"), (2, density))
     )
+    lab.write("old", old)
     library = lab.write("system/libprops.so", old)
     monkeypatch.setenv("LD_LIBRARY_PATH", str(library.parent))
     step = f'{STEP} while (R[3] == 2 && t > 0.5 && access("{lab.folder}/go", F_OK)) usleep(10000);'
@@ -316,6 +317,17 @@ def test_a_run_that_has_lost_its_platform_leaves_its_seat_to_the_others(lab, mon
 def test_a_run_that_has_begun_outlasts_an_update_that_changes_no_bit(lab, monkeypatch):
     begun, _ = update_under_a_run(lab, monkeypatch)
     assert lab.wait(begun, seconds=60)["state"] == "finished"
+
+
+@pytest.mark.heavy
+def test_after_one_that_changes_bits_it_stalls_until_the_old_library_is_back(lab, monkeypatch):
+    begun, _ = update_under_a_run(lab, monkeypatch, density="t < 0.75 ? t : -1")
+    status = lab.wait(begun, lambda status: "gives other rows" in str(status["notes"]))
+    assert (status["state"], status["saved_step"]) == ("stalled", status["steps"])
+    (lab.folder / "old").replace(lab.folder / "system/libprops.so")
+    assert min(lab.columns(begun)["a.y"]) >= 0
+    with Client(lab.dir / "profile.toml") as client:
+        assert client.result(begun).manifest().scenario.units["a"].platform in platforms(lab)
 
 
 @pytest.mark.heavy

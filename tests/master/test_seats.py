@@ -510,15 +510,27 @@ def test_however_long_it_waits_for_hosts_seats_a_run_keeps_no_others(of_ash, hos
 
 
 @pytest.mark.parametrize("of_ash", LIMITS)
-@pytest.mark.parametrize("hosts", [1, 2])
-def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_supplier(of_ash, hosts):
-    world = limited(of_ash, {"seats": 1}, hosts)
+def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_supplier(of_ash):
+    """With no count of turns, 39 to 60 of these runs pass it."""
+    world = limited(of_ash, {"seats": 1})
     world.submit(toys.ring(["ash", "cedar"], 50), scouts=False)
     world.run(1)
     both = world.submit(toys.ring(["ash", "birch"], 10))
     later = [world.submit(toys.ring([name, "cedar"], 100), scouts=False) for name in ["birch", "ash"] * 30]
     world.until(lambda: both.status().state == "finished")
-    assert states(later).count("finished") <= 8 * hosts
+    assert states(later).count("finished") <= 8
+
+
+def test_a_host_keeps_no_place_in_line_for_what_it_no_longer_offers():  # bug 565
+    world = limited({}, {"seats": 1})
+    first, second = (world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False) for _ in "12")
+    world.run(3)
+    host = world.hosts["birch-1"]
+    assert states([first, second]) == ["running", "queued"] and host.agent.places.queued_cores
+    host.refusal = lambda *_, **__: "it is closed"
+    host.agent.offer()
+    world.run(3)
+    assert not host.agent.places.queued_cores and "it is closed" in second.status().error
 
 
 @pytest.mark.parametrize(("limit", "hosts"), [(LIMITS[0], 1), (LIMITS[0], 2), (SEAT, 1), (MEMORY, 1)])

@@ -109,6 +109,10 @@ class Agent:
     def offer(self) -> None:
         for broker in self._pulses:
             self._offer_to(broker)
+        for place, broker in list(self._reservations.values()):
+            if not (place.urgent or _finishes(place)) and self._refusal(place, Counter(), Counter()):
+                self._cancel(place)
+                self.shell.send(broker, Lost(place.copy))  # its master looks again, knowing this offer
 
     def _offer_to(self, broker: str) -> None:
         config, models = self.config, self.library.offers()

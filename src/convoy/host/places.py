@@ -107,6 +107,8 @@ class Places:
             if place.customer in at_quota:
                 continue
             forbidden = self.forbids(place, awaited)
+            if forbidden and self._refusal(place, Counter(), Counter()):
+                continue  # no run's end would let it in
             if forbidden and self._refusal(place, Counter(), usage.by_customer[place.customer]):
                 at_quota.add(place.customer)
                 continue
