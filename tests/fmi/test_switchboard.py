@@ -216,15 +216,10 @@ def test_no_process_is_looked_into_for_a_port_that_nobody_serves(port, monkeypat
 
 BY_CHANCE = """
     from convoy.fmi.binds import FEW_PORTS
-    picked = set()
-    while len(picked) <= FEW_PORTS:
-        with socket.socket(type=SOCK_DGRAM) as free:
-            free.bind(("127.0.0.1", 0))
-            at = free.getsockname()
-        if at != HERE and at[1] != port and not addresses.is_locked(f"port {at[1]}"):
-            with socket.socket(type=SOCK_DGRAM) as used:
-                used.bind(at)
-            picked.add(at[1])
+    picked = range(HERE[1] + 16, HERE[1] + 17 + FEW_PORTS)
+    for number in picked:
+        with socket.socket(type=SOCK_DGRAM) as used:
+            used.bind(("127.0.0.1", number))
     assert is_given_up(min(picked), 20)
 """
 

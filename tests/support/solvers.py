@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import random
 import socket
 import subprocess
 import sys
@@ -11,6 +12,7 @@ import psutil
 import pytest
 from support.lab import GAIN, Y
 
+from convoy.fmi import addresses
 from convoy.fmi.describe import unpack
 from convoy.fmi.qualify import probe
 
@@ -65,11 +67,21 @@ def until(holds, seconds=120):
 
 @pytest.fixture
 def port():
-    """It is bound but not listened on, so the kernel gives it to no other test, and a solver can have it."""
-    with socket.socket() as held:
-        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        held.bind(("127.0.0.1", 0))
-        yield held.getsockname()[1]
+    """The first of 64 that no other test has. It is bound but not listened on, so a solver can have it.
+
+    They lie above those that the kernel gives to connections, and to models that pick theirs by chance.
+    """
+    firsts = range(61_000, 65_472, 64)
+    for first in random.sample(firsts, len(firsts)):
+        if not (block := addresses.lock(f"a test's ports from {first}")):
+            continue
+        with block, socket.socket() as held:
+            if addresses.is_vacant(first) and not addresses.is_locked(f"port {first}"):
+                held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                held.bind(("127.0.0.1", first))
+                yield first
+                return
+    pytest.fail("no ports are free")
 
 
 def model(lab, start, name="m", step=""):
