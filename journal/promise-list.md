@@ -2,11 +2,12 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code. Of 99 promises, 69 held, some in part, and 30 are broken in some part.
+The checks were made by testers (models) who wrote none of the code. Of 99 promises, 72 held, some in part, and 27 are broken in some part.
+The open bugs 115, 370, 386, 448 and 499 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to I | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, and I is `ff12f18`. A row that names no later one was not checked again. |
+| A to L | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, and L is from `a9857f2` to `a72f22c`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -20,18 +21,18 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to H); scripts 7 (A, B) |
-| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to H); chaos (C, D, E) |
-| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to H); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 12, 241, 301, 303, 347 | their tests: Python's libraries, and another run's solver. Held in records (A to H) and scripts 12 to 22 (H) |
-| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 464 | test 24: a scout that first differs after the probe. Held in records (A to H) and scripts 7 and 24 (B) |
-| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to H); chaos (C, D, E) |
-| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375 | their tests: input is misread with no word. Held in records (A to H), and scripts 19 and 21 (H) |
-| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to H) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
+| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to L); scripts 7 (A, B) |
+| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to L); chaos (C, D, E) |
+| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to L); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 241, 347, 481, 487, 488 | their tests: another run's solver or port, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to L) and scripts 12 to 22 (H) |
+| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 475 | test 24: a scout that first differs after the probe. Test 475: another run's values. 464 is fixed. Held in records (A to L) and scripts 7 and 24 (B) |
+| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to L); chaos (C, D, E) |
+| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375, 461, 462, 507, 508 | their tests: input is misread with no word, or a run is accepted and then fails over a port. Held in records (A to L), and scripts 19 and 21 (H) |
+| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to L) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
-| B10 | No connection is ever opened into a supplier's host, and no host listens. | held | records (B to F) and chaos (C, D, E): no host listened; scripts 81 (A) and 234 (D). A join still greets each address of its invitation |
-| B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. Records `restores` (G): 6 runs stood during an audit or a replay. Script 113 passes (H) |
-| B12 | Pipelining and batching of steps change no result. | held | records (A to H) |
+| B10 | No connection is ever opened into a supplier's host, and no host listens. | **broken**: 234 | test 234: a join greets each address of its invitation, also a local one. No host listened in records (B to F, J, L) or chaos (C, D, E); scripts 81 (A, K) and 234 (D) pass |
+| B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` and `audits` (J), runs stood during an audit or a replay. Script 113 passes (H) |
+| B12 | Pipelining and batching of steps change no result. | held | records (A to L) |
 | B13 | Snapshots do not swamp a supplier's link. | held | directed (G): at most 17.9 of the 20 Mbit/s allowed, as new bytes in a folder vault |
 | B14 | One crowded host does not stay the straggler of every run that uses it. | held | directed (G): a host whose agent ran a tenth of the time lost its units in 6 s |
 
@@ -39,78 +40,78 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | **broken**: 251 | test 251: a host of an earlier release that has lost its receipts vouches. Held in records (A to H) and script 8 (H) |
-| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to H); script 117 (B) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241, 464 | test 241: rows from another run's solver are saved. The manual admits wrong saved rows from a model that does not repeat itself. Held in records (A to H) |
-| G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | **broken**: 251 | as G1. Held in records (A to H) |
-| G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | **broken**: 251 | as G1. Held in records (A to H) |
-| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to H); chaos (C, D, E) |
-| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to H); chaos (C, D, E) |
-| G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | **broken**: 251 | as G1. Held in records (A to H) and scripts 6 (H) |
+| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to L) and script 8 (H) |
+| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469) |
+| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241, 475 | tests 241 and 475: rows from another run's solver are saved. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to L) |
+| G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | held | as G1 |
+| G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | held | as G1 |
+| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to L); chaos (C, D, E) |
+| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to L); chaos (C, D, E) |
+| G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | held | as G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G); directed (G), for the retention through paused brokers |
-| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to H); script 7 (A) |
-| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to H), and scripts 7, 107 and 108 (H) |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | held | records (A to H); scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt, which were not tried |
-| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to H) |
-| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to H); scripts 6 and 58 (B) |
-| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to H); script 232 (C) |
-| G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | After the update of a library that no probe saw, a rerun still gets other bits, though it now fails and says so. Held in records (A to H) |
-| G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | held | record `clocks` and script 4 (H); a lone broker's retention across a reboot |
+| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to L); script 7 (A) |
+| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to L), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529) |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 463 | test 463: a sound instance that picks ports by chance is ended and started again. Held in records (A to L) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt |
+| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to L). A key from before the upgrade is refused, with that reason (496) |
+| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to L); scripts 6 and 58 (B) |
+| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to L); script 232 (C) |
+| G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | By that bug's fix, a rerun that gets other bits, after the update of a library that no probe saw, fails and says so. Held in records (A to L) and script 53 (L) |
+| G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | held | records `clocks` (H, J) and script 4 (H); a lone broker's retention across a reboot |
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed |
-| G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to H); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389) |
+| G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to L); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 
 ## Faults
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 276, 302, 352, 402, 438 | their tests: stalls for ever. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record |
-| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 239, 118, 206 | Script 239 fails (C): a pause beside a dead broker. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to H), and scripts 152 and 206 (C) |
-| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to H); chaos (C, D, E) |
-| F4 | After all brokers lose power and return, runs go on with nothing lost. | held | record `power` (C); script 85 (A). With only two of three back, runs wait: script 117 fails (B) |
-| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | **broken**: 402 | test 402: a backup with a removal that a restore undid. Held in records `wipes` (G), `five` and `members` (H) |
-| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | **broken**: 251 | test 251. Held in records `two-disks` (G, H) and scripts 8 and 85 (H) |
-| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | record `write-off` (C); scripts 3, 85 and 98 (A, B) |
-| F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` and `io` (G) |
-| F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | record `full` (G), by the checker's rules; directed (G), for `delete` on full disks |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542 and 543 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record |
+| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 239, 118, 206 | Script 239 fails (C): a pause beside a dead broker. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to L), and scripts 152 and 206 (C) |
+| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to L); chaos (C, D, E) |
+| F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
+| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | held | 402 is fixed: its tests pass (L). Records `wipes` (G, J), `five` (H, J) and `members` (H, J, L) |
+| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L) and scripts 8 and 85 (H) |
+| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | records `write-off` (C, J, L); scripts 3, 85 and 98 (A, B). 540, 542 and 543 are fixed |
+| F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` and `io` (G, J) |
+| F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
-| F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G) |
-| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | held | records (A to H). At G an agent that froze in a dial lost four units, which is fixed (429) |
+| F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J) |
+| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | held | records (A to L). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L) |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 111, 118 | Record `slow` (H): runs stood 15 times while their own slow model started; the others went on. `heavy` was clean (G). Test 118 |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476 | their tests. 111, 526 and 530 are fixed. In records `slow` (H, J, L) runs stood while their own slow model started, and the others went on. For four other records at J and L, see [below](#what-the-checks-found) |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
-| F16 | A model that is slow to start runs, and faults during its start cost time only. | held | record `slow` (B); scripts 111 (A, C) |
+| F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
-| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F); scripts 1, 2, 84 (B) and 153 (C) |
+| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F, J, L); scripts 1, 2, 84 (B) and 153 (C) |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | held | records (A, B) |
-| F20 | A drained host's units move with no change of result, and it takes no new ones. | held | records (A to H) |
+| F20 | A drained host's units move with no change of result, and it takes no new ones. | held | records (A to L) |
 | F21 | A changed round trip costs time only: no promise depends on clocks or timing. | held | records, for round trips; record `clocks` and scripts 4 and 74 (H) |
-| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to H); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
+| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to L); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | record `write-off` (C); scripts 9 and 231 (C) |
-| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 402 | as F5. Scripts 8 and 74 pass (H) |
-| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279 | By that bug's fix, a run that has not begun gets another platform once no host has its own. A run that has begun kept its build and platform in records (A to H) |
+| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | held | as F5. Scripts 8 and 74 pass (H) |
+| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to L) |
 
 ## What a run means
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | records (A to H) |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 343, 481, 487, 579 | their tests: a call is interrupted, a name is bound otherwise than in a plain loop, or `dlerror` loses its message. Held in records (A to L) |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | record `endings` (B) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213, 294, 375 | their tests. Held in records `tables` (B, C, H) and scripts 36 to 45 (A, B, C) |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213, 294, 375, 507, 508 | their tests. Held in records `tables` (B, C, H, J) and scripts 36 to 45 (A, B, C) |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B); scripts 27 and 35 (A) |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B) |
-| R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 276, 438 | their tests: a run that can never pass stalls, and does not fail. Held in records (B, G, H), and script 28 (H) |
-| R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B) |
+| R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J), and script 28 (H) |
+| R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B). A passing crash in step 1 changed a start at J, which is fixed (529) |
 | R9 | Units that share a process or a host do not see each other's globals or files. | **broken**: 241 | test 241, for a solver that units share. Scripts 13, 16 and 17 pass (A, B) |
 | R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B) |
-| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to H) |
-| R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to H); scripts 11, 59 and 60 (A, B). The formats were not compared |
+| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to L) |
+| R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to L); scripts 11, 59 and 60 (A, B). The formats were not compared |
 | R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | **broken**: 136 | test 136: a unit in a constant's name. Held in records (B, C) and script 29 (A) |
 | R14 | `passed` is given only to a finished run whose every check passed; `report` and `--wait` exit with 1 otherwise. | **broken**: 136 | as R13, since such a check can pass. Held in records (B, C) and script 6 (B) |
 | R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C); script 30 (B) |
-| R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A) |
+| R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A, K). An empty id passed for `last` at J, which is fixed (501) |
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | held in part | script 114 (H), and script 50 (A, B) |
 
 ## Scouts, snapshots and seats
@@ -120,46 +121,52 @@ Neither the independent checker nor the scripts are part of the project.
 | S1 | Scouts change no bit, and a scout that dies, hangs or gives NaN never fails or stops a run. | **broken**: 118 | test 118: a fork that is kept waiting holds up real steps. No bit changed in records, or in scripts 15 and 94 (A, B) |
 | S2 | With `--no-scouts`, or without the owner's leave, no model code sees a guess. | held in part | records and chaos (C, D, E), by status only |
 | S3 | A scout can change nothing outside its own memory. | held in part | script 15 (B), for signals only |
-| S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | record `flawed` (B), with 6 restores; scripts 7 (A, B). Such rows now count as saved only once confirmed |
-| S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); record `flawed` (B), in which no run finished in time |
-| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to H): no restore without `exact_state`. The deletion was not checked |
-| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H), chaos (G) and script 109 (H) |
-| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 424 | test 424: a lowered limit. Two more stalls at G are fixed (420, 422). Held in record `seats` and script 110 (H) |
-| S9 | Places go by priority and then by time of submission. | held | chaos (C, D, E) |
+| S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L) and `audits` (J, L); scripts 7 (A, B). Such rows now count as saved only once confirmed |
+| S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L) |
+| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to L): no restore without `exact_state`. The deletion was not checked |
+| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L), chaos (G, J, L) and script 109 (H) |
+| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528 and 533 are fixed. Held in records `seats` (H, J, L) and script 110 (H) |
+| S9 | Places go by priority and then by time of submission. | **broken**: 525 | as S8. Held in chaos (C, D, E, J, L) |
 
 ## Who sees and may do what
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
 | T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | held | record `endings` (B), with a second customer |
-| T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | held | scripts 76 and 82 (B) |
+| T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | **broken**: 547 | test 547: a closed build can open again after its host has forgotten it. 467, 541 and 545 are fixed. Scripts 76 and 82 pass (B) |
 | T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | **broken**: 175, 252 | their tests: a pinned build that was replaced before the upgrade, or whose hosts have all lost their disks. Held in searches of brokers' disks, and script 77 (B) |
 | T4 | A supplier gets only the signals wired to its own units, and learns no other supplier's model. | held in part | directed (G): the model saw only its wired input, and its host's files had nothing of the other supplier. Not the wire |
 | T5 | Where a supplier's hosts disagree, the strictest policy holds, also while that host is down. | held | directed (G): with the strict host down, and after all other nodes restarted |
-| T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. | held | directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s |
+| T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. | held | directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s. At J a refusal outlasted its policy, which is fixed (524) |
 | T7 | Each party proves who it is and can do only what its role allows; a viewer changes nothing. | held in part | directed (G): a viewer is refused nine changes, and a customer five. A host's role was not tried |
 | T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | held in part | scripts 6 and 74 (H) |
 | T9 | No message makes a host give out a file, a binary or a state, or run code that its owner did not install. | held in part | script 73 (B) only |
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
-| T11 | A malformed or oversized message closes only its own connection. | **broken**: 83 | test 83: a host's message takes many times its size once decoded. For the scripts of 88 to 96, see [below](#the-scripts) |
+| T11 | A malformed or oversized message closes only its own connection. | held in part | 83 is fixed: its tests pass (L). Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
 
 ## Upgrades
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut |
+| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J) |
 
 ## What the checks found
 
 | Commits | Bugs |
 | --- | --- |
 | A to F | 282: a wide run's second computation took its master to 3.8 GB. 283: a port's lock crashed the chaos. 284: a finished run showed `repeated_step` 0. All are fixed. |
-| G | 420, 422 and 424: waits for seats. 423: a stopped worker. 428: a refusal during a probe. 429: a frozen dial. 431 and 432, from its leads. All but 424 are fixed. |
+| G | 420, 422 and 424: waits for seats. 423: a stopped worker. 428: a refusal during a probe. 429: a frozen dial. 431 and 432, from its leads. All are fixed. |
 | H | 438, which is open. |
-| I | 464, which is open. After I, only the checker changed. |
+| I | 464, which is fixed. |
+| J | 469: a stall that named nobody. 524 to 530, 532 and 533: seats, cores, refusals and starts. 467, 468, 480, 495, 496, 541 to 544 and 560, from operators' and clients' tools. All but a part of 525 are fixed. |
+| K, L | A probe's wait for a dead host's seats, which is described below. |
 
 In `endings-loops` at G, second computations stood for 6 to 13 s just after the machine's disk had stalled. That was not traced, and the record at H did not repeat it.
+At J, five runs of `endings-defaults` stood for 6 s before row 0, and one of `restores` after a hand-over. Crowded cores are the likely cause of both, but that was not proved. The same goes for two runs of `restores` at L, which took over 5 s to row 0 as three fleets started on the same cores.
+
+At L, chaos with seats found a wait that has no number yet. A host came back with an empty disk, and the other, which held all seats, then died. The first had to probe its models
+before it could take the units, and a probe gets a silent host's seats only after 15 s. In a script the run stalled for 18 s, and for 5 s if the disk was kept. No row was wrong or lost.
 
 ## The records
 
@@ -225,6 +232,49 @@ Nearly all were made on five to nine cores that other fleets shared, so they are
 | `power` | 91104 | I | 16 | 154,748 | None |
 | `storm` | 91105 | I | 30 | 637,795 | None |
 | chaos, 5 brokers, 4 seats | 91106 | I | 13 | 216,947 | None |
+| `members` | 91201 | J | 28 | 585,724 | None |
+| `seats` | 91202 | J | 35 | 586,499 | None |
+| chaos, `production` | 91203 | J | 13 | 360,214 | None |
+| `flawed` | 91204 | J | 25 | 3,859,434 | A run stands while a unit replays, twice: 113 |
+| `slow` | 91205 | J | 14 | 941,163 | A run stands while its slow model starts, 7 times |
+| `audits` | 91206 | J | 67 | 1,924,425 | A run stands during the replay that judges a wrong snapshot: 113 |
+| `endings` | 91207 | J | 35 | 833,826 | None |
+| chaos, 5 brokers, 5 replicas, 6 seats | 91208 | J | 15 | 284,173 | None |
+| `storm` | 91209 | J | 39 | 1,047,315 | None |
+| `restores` | 91210 | J | 22 | 6,291,809 | Others go on, once |
+| `seats-links` | 91211 | J | 27 | 399,103 | None |
+| `endings-defaults` | 91214 | J | 36 | 129,113 | Others go on, 5 times |
+| `solo` | 91215 | J | 6 | 1,679,516 | None |
+| chaos, `production`, 40 seats | 91216 | J | 23 | 171,479 | None |
+| `clocks` | 91221 | J | 23 | 411,422 | Two stalls name nobody: 469. One traceback on a broker whose disk fails |
+| `io` | 91222 | J | 32 | 377,648 | None |
+| `write-off` | 91223 | J | 13 | 600,428 | None |
+| `late` | 91224 | J | 26 | 237,659 | None |
+| `two-disks` | 91225 | J | 10 | 686,674 | None |
+| `thin` | 91226 | J | 27 | 346,472 | None |
+| `power` | 91227 | J | 25 | 308,189 | None |
+| `tables` | 91228 | J | 21 | 592,272 | None |
+| `links` | 91229 | J | 32 | 567,244 | None |
+| `wipes` | 91230 | J | 21 | 314,687 | None |
+| chaos, no witness | 91231 | J | 13 | 439,271 | None |
+| `disks` | 91233 | J | 23 | 355,002 | None |
+| `five` | 91234 | J | 54 | 693,724 | Two stalls name nobody: 469 |
+| `long` | 91240 | J | 64 | 1,055,092 | None |
+| `full` | 91241 | J | 24 | 526,216 | None |
+| `seats` | 93101 | L | 42 | 495,366 | None |
+| `write-off` | 93102 | L | 13 | 533,014 | None |
+| `members` | 93103 | L | 26 | 582,307 | None |
+| `slow` | 93104 | L | 17 | 966,672 | A run stands while its slow model starts, 11 times |
+| chaos, 5 brokers, 4 seats | 93105 | L | 13 | 195,329 | Others go on, 18 times: a probe waits for a dead host's seats |
+| `flawed` | 93106 | L | 24 | 3,171,566 | None |
+| `two-disks` | 93107 | L | 11 | 881,266 | None |
+| chaos, `production`, 10 scenarios | 93108 | L | 13 | 307,232 | None |
+| `audits` | 93109 | L | 75 | 3,403,280 | None |
+| `restores` | 93110 | L | 22 | 10,807,456 | Others go on, twice |
+| `seats-links` | 93111 | L | 35 | 991,112 | None |
+| chaos, 6 seats | 93112 | L | 25 | 328,374 | None |
+| `storm` | 93113 | L | 58 | 1,402,936 | None |
+| `seats` | 93114 | L | 50 | 723,389 | None |
 
 ## The scripts
 
@@ -244,3 +294,17 @@ All 159 scripts of bugs 1 to 118 were run at A, B or C, and 149 passed at once. 
 Of the scripts of later bugs, 26 were run at C or D. Those of 177, 239 and 245 fail, as their entries admit. That of 173 ran out of time while its run was being computed again.
 
 At H, the 75 scripts of bugs 1 to 28, 74, 84, 85, 97, 98 and 107 to 114 were run again. All passed but one of 97, on crowded cores: bug 438.
+
+At K, 84 further scripts were run on crowded cores, and 75 passed. These did not:
+
+| Bug | What was seen | At fault |
+| --- | --- | --- |
+| 115, 117 | As above. | Convoy: open |
+| 86 | All runs finished and no unit was rebuilt, but five looks showed a stall. It passes at L. | Crowded cores |
+| 53 | Its control got the old build just after a restart, probably while the new one was probed. It passes at L. | Probably the script |
+| 88 | Its 50 s end during the second computation (K, L). It passes with 100 s (L). | Time limits |
+| 101 | As above, also without its fault (L). It passes if the host offers four cores (L). | The script |
+| 87 | It got 1,036 MB ahead, as above. It was not run again. | The script |
+| 95 (600 runs, and a wide run's recovery) | Out of time, as above. They were not run again. | Time limits |
+
+At `114000d`, within L, all 52 tests that were then expected to fail did fail.
