@@ -275,6 +275,7 @@ Nearly all were made on five to nine cores that other fleets shared, so they are
 | chaos, 6 seats | 93112 | L | 25 | 328,374 | None |
 | `storm` | 93113 | L | 58 | 1,402,936 | None |
 | `seats` | 93114 | L | 50 | 723,389 | None |
+| chaos, `production`, 10 scenarios, 40 seats | 93115 | L | 16 | 369,957 | None |
 
 ## The scripts
 
