@@ -2,7 +2,7 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code. Of 99 promises, 72 held, some in part, and 27 are broken in some part.
+The checks were made by testers (models) who wrote none of the code. Of 99 promises, 71 held, some in part, and 28 are broken in some part.
 The open bugs 115, 370, 386, 448 and 499 break none of them.
 
 | Evidence | Meaning |
@@ -76,7 +76,7 @@ Neither the independent checker nor the scripts are part of the project.
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
 | F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J) |
-| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | held | records (A to L). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L) |
+| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567 | records (A to L). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L) |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
 | F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476 | their tests. 111, 526 and 530 are fixed. In records `slow` (H, J, L) runs stood while their own slow model started, and the others went on. For four other records at J and L, see [below](#what-the-checks-found) |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
@@ -165,7 +165,7 @@ Neither the independent checker nor the scripts are part of the project.
 In `endings-loops` at G, second computations stood for 6 to 13 s just after the machine's disk had stalled. That was not traced, and the record at H did not repeat it.
 At J, five runs of `endings-defaults` stood for 6 s before row 0, and one of `restores` after a hand-over. Crowded cores are the likely cause of both, but that was not proved. The same goes for two runs of `restores` at L, which took over 5 s to row 0 as three fleets started on the same cores.
 
-At L, chaos with seats found a wait that has no number yet. A host came back with an empty disk, and the other, which held all seats, then died. The first had to probe its models
+At L, chaos with seats found a wait, which is bug 567. A host came back with an empty disk, and the other, which held all seats, then died. The first had to probe its models
 before it could take the units, and a probe gets a silent host's seats only after 15 s. In a script the run stalled for 18 s, and for 5 s if the disk was kept. No row was wrong or lost.
 
 ## The records

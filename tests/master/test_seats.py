@@ -12,6 +12,7 @@ from support import toys
 from support.stepping import Host, Worker, World
 
 from convoy.fmi.group import ModelError
+from convoy.host import probe_seats
 from convoy.host.config import Policy
 from convoy.host.seats import _foremost
 from convoy.master.placement.seat_queue import SeatQueue, Wish
@@ -556,3 +557,26 @@ def test_a_second_computation_keeps_its_seat_through_one_trouble(limit, hosts, g
             host.make_group, host.goodbye_s = partial(make_group, host), goodbye_s
         world.until(lambda first=first: first.status().state == "finished", limit_s=20)
         assert not troubles and later.status().saved_step < 30
+
+
+@pytest.mark.parametrize(
+    "after_s",
+    [20, pytest.param(8, marks=pytest.mark.xfail(strict=True, reason="bug 567: it must queue"))],
+)
+def test_a_probe_gets_a_dead_hosts_seat_as_soon_as_a_recovery_would(after_s):
+    """The recovery needs that probe, if the host that is left has lost its disk."""
+    world = World()
+    world.supplier("ash", hosts=2, **LIMITS[0])
+    world.supplier("birch")
+    world.run(8)
+    log = world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False)
+    world.until(lambda: log.status().saved_step > 0)
+    dead, left = sorted((world.hosts[f"ash-{n}"] for n in "12"), key=lambda host: not host.agent.tenants)
+    (tenant,) = dead.agent.tenants.values()
+    probe = replace(tenant.place, copy="probe", run="", customer="", rank=(probe_seats._RANK, 0.0, "probe"))
+    left.seats = 0  # so that it offers the run nothing
+    left.agent.offer()
+    dead.kill()
+    left.agent.seats.wait(probe)
+    world.run(after_s)
+    assert left.agent.seats.is_due_everywhere(probe)
