@@ -7,8 +7,12 @@ import sqlite3
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 from support.brokers import Cluster, until
 
+from convoy.client import profile
+from convoy.client.session import Session
+from convoy.errors import Refused, Unavailable
 from convoy.log.model import Ledger
 from convoy.wire import requests as rq
 
@@ -252,3 +256,35 @@ def test_moved_brokers_that_go_back_to_their_old_machines_find_each_other(lab): 
         restore(cluster, BROKERS[:2])
         assert until(lambda: not cluster.operator("override", "--accept-loss", timeout=60).returncode, 60)
         assert until(lambda: cluster.states(run) == {run: "finished"}, 60), cluster.states(run)
+
+
+def test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss(lab):  # bug 640
+    def accept_at(name):
+        operator = profile.load(cluster.fleet.operator_profile)
+        session = Session(replace(operator, brokers={name: addresses[name]}), 3)
+        with contextlib.closing(session):
+            session.ask(rq.Override([], accept_loss=True), rq.Done)
+
+    cluster = Cluster(lab)
+    back_up(cluster, "data")
+    added = cluster.fleet.add_broker()
+    addresses = {name: each.address for name, each in cluster.brokers().items()}
+    cluster.ask(rq.RemoveBroker("broker-2"))
+    assert until(lambda: "broker-2" not in cluster.brokers(), 60)
+    cluster.finish()
+    cluster.fleet.kill(*BROKERS, added)
+    for name in (later := ["broker-1", "broker-3", added]):
+        shutil.copytree(cluster.data(name), lab.folder / "later" / name / "data")
+    restore(cluster)
+    assert halts(cluster)
+    assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+    cluster.finish()
+    assert until(lambda: ledger(cluster, "broker-2").settled, 60)
+    restore(cluster, later, "later")  # broker-2 runs on, and has never heard of the added one
+    assert halts(cluster)
+    assert until(lambda: ledger(cluster, "broker-1").settled, 60)  # it has heard from broker-2
+    with pytest.raises(Unavailable, match="cannot ask what broker-2 holds"):
+        accept_at(added)
+    with pytest.raises(Refused, match=f"left only on broker-1, broker-3, {added},"):
+        accept_at("broker-1")
+    assert halts(cluster)

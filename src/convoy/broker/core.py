@@ -353,7 +353,7 @@ class Broker:
             case peer_wire.Vouch():
                 return self._probation.answer(question)
             case peer_wire.GetHistory():
-                return self.cluster.logs.history(DIRECTORY)
+                return self.operators.holding()
             case peer_wire.AtRisk():
                 return self.operators.at_risk(question)
 

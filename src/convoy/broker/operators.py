@@ -5,7 +5,7 @@ import math
 import secrets
 from collections.abc import Callable
 
-from msgspec import structs
+from msgspec import Struct, structs
 
 from convoy.broker import entries, halt
 from convoy.broker.cluster import Cluster
@@ -38,6 +38,13 @@ _HOW_TO_PROVE = (
 _WITH_CODE = rq.Override, rq.Revoke
 _STORING_S = 5.0
 _POLL_S = 0.02
+
+
+class _Holding(Struct, array_like=True):
+    """A broker's answer to `GetHistory`."""
+
+    history: forks.History
+    heard: list[str]
 
 
 class OperatorRequests:
@@ -181,6 +188,9 @@ class OperatorRequests:
         logs = self._cluster.logs
         return Risks(logs.at_risk(question.lost), heard, self._directory.version, logs.unended())
 
+    def holding(self) -> _Holding:
+        return _Holding(self._cluster.logs.history(DIRECTORY), list(self._cluster.peers.beats))
+
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Gives the action. Until that is called, nothing is given up and no doubt ends."""
         cluster, lost = self._cluster, sorted(set(request.lost))
@@ -237,15 +247,18 @@ class OperatorRequests:
             await tasks.sleep(_POLL_S)
 
     async def _outranked(self) -> list[str]:
+        """An acceptance spreads to every broker that any hears, so the best copy may be on any of those."""
         cluster, histories = self._cluster, {}
         asked = {
-            peer: cluster.tasks.spawn(cluster.peers.ask(peer, GetHistory(), forks.History, 5.0))
+            peer: cluster.tasks.spawn(cluster.peers.ask(peer, GetHistory(), _Holding, 5.0))
             for peer in sorted({*cluster.peers.beats, cluster.name})
         }
         for peer, answer in asked.items():
-            if (history := await answer) is None:
+            if (holding := await answer) is None:
                 raise Unavailable(f"{peer} did not say what its directory holds")
-            histories[peer] = history
+            if unasked := sorted(set(holding.heard).difference(asked)):
+                raise Unavailable(f"it cannot ask what {listed(unasked)} holds, whom {peer} hears")
+            histories[peer] = holding.history
         return forks.outranked(histories)
 
     async def _accept_losses(self, accept: bool) -> Callable[[], str]:

@@ -122,7 +122,7 @@ class AtRisk(Part):
 
 
 class GetHistory(Part):
-    """Answer: the `History` of this broker's directory."""
+    """Answer: the `History` of this broker's directory, and the brokers that it hears."""
 
 
 class Risks(Struct, array_like=True):
