@@ -13,7 +13,7 @@ have its own `/tmp`. See [the options](../confinement.md).
 45 public FMUs gave the same bits on a fleet and in the reference, as root, as an ordinary user and with Landlock alone. The 39 of them that ran as
 a pair before gave the bits that they gave then.
 
-**What remains.** With neither namespaces nor Landlock a fixed path is still shared. `host check` says so.
+**What remains.** With neither namespaces nor Landlock a fixed path is still shared. `host check` says so. That is [590](590-without-namespaces-instances-still-share.md).
 
 **What failed.** A probe could at first write to the folder above its own, where its states lay, and so a model that wrote to `../../..` did not repeat itself.
 

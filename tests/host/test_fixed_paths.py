@@ -1,5 +1,6 @@
 """On a real fleet and in the reference, what a model writes at a fixed path stays with its instance."""
 
+import ctypes
 import json
 import os
 import secrets
@@ -134,6 +135,34 @@ def test_with_neither_models_still_run_and_the_check_says_what_is_not_enforced(l
     grower(lab, ["own"])
     assert lab.run({"a": "m"})["a.y0"] == COUNTS
     assert "instances that write to a fixed path share it" in findings(lab)
+
+
+@pytest.fixture
+def key():
+    """Of a System V segment that no other test uses."""
+    key, libc = secrets.randbits(30) + 1, ctypes.CDLL(None)
+    yield key
+    libc.shmctl(libc.shmget(key, 0, 0), 0, None)  # 0 is IPC_RMID
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 590: without namespaces, instances share")
+@pytest.mark.parametrize("place", ["file", "memory"])
+def test_without_namespaces_no_run_finishes_on_what_another_has_left(lab, name, key, place):
+    """The model stores its gain unless one is stored already, so both computations of a run agree."""
+    refused, cell = {
+        "file": (["unshare", "landlock"], f'mapped(open("/tmp/{name}", O_RDWR | O_CREAT, 0600))'),
+        "memory": (["unshare"], f"shmat(shmget({key}, 8, IPC_CREAT | 0600), 0, 0)"),
+    }[place]
+    lab.prefix = refusing.prefix(*refused)
+    mapped = """#include <sys/mman.h>
+    static void *mapped(int file) {
+        return ftruncate(file, 8) ? NULL : mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    }"""
+    step = f"if (R[3] > 1) {{ double *kept = {cell}; R[2] = *kept = *kept ? *kept : R[3]; }}"
+    lab.fmu("m", [Y, GAIN], top=f"{GROW}\n{mapped}", step=step)
+    lab.shares_folder = False
+    found = [lab.run({"a": ("m", f"parameters.gain = {gain}")})["a.y"][-1] for gain in (7, 2)]
+    assert found == [7, 2]
 
 
 @pytest.mark.skipif(bool(namespaces.refusal()) and not landlock.version(), reason="nothing confines here")

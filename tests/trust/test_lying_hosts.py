@@ -12,9 +12,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from support import fmus
-from support.net import on_uvloop
+from support.net import on_uvloop, until
 from support.trust import fleet_of, playing, scenario, still_model, wait_for
 
+from convoy.broker.links import INBOX_BYTES
 from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.scenario.interface import Variable
@@ -174,3 +175,17 @@ async def test_no_lie_harms_another_run_or_the_broker(night):
     async with AsyncExitStack() as stack:
         await asyncio.gather(*(tell(night, supplier, lie, stack) for supplier, lie in LIES.items()))
         await asyncio.to_thread(check_unharmed, night)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 591: a host's message is decoded whole")
+@on_uvloop
+async def test_one_message_takes_less_memory_than_all_hosts_may_have_waiting(night):
+    (broker,) = night.fleet.status("broker-1")
+
+    def peak_bytes():
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{broker.pids[0]}/status").read_text())[1]) << 10
+
+    before, widened = peak_bytes(), describing(outputs=(Variable(""),) * 2_000_000)  # 18 MB as sent
+    async with playing(night, "elm", lambda message: LIES["no-cores"](widened(message))) as host:
+        await until(lambda: host.lost)  # the cores come after the models, so those have been decoded
+    assert peak_bytes() - before < INBOX_BYTES
