@@ -1,8 +1,10 @@
 """An MDF channel gives the values that its conversion states, or is refused."""
 
+import io
 import struct
 from pathlib import Path
 
+import canmatrix.formats
 import numpy as np
 import pytest
 from asammdf import MDF, Signal
@@ -218,7 +220,7 @@ BO_ 256 Wheels: 8 ESP
 """
 
 
-def can_log(folder, formula=None, is_embedded=True, plain=None):
+def can_log(folder, formula=None, is_embedded=True, plain=None, database=(DBC, "car.dbc")):
     """Raw frames with their database. The formula is that of their times. `plain` names a channel."""
     fields = {
         "BusChannel": "u1",
@@ -231,9 +233,9 @@ def can_log(folder, formula=None, is_embedded=True, plain=None):
     kind = [(f"CAN_DataFrame.{name}", each) for name, each in fields.items()]
     frames = np.array([(1, 256, 0, 8, 8, list(code.to_bytes(8, "little"))) for code in (0, 500)], kind)
     bus = Source("CAN1", "CAN1", "", v4_constants.SOURCE_BUS, v4_constants.BUS_TYPE_CAN)
-    database = (DBC, Path("car.dbc"), None)
+    attached = database[0], Path(database[1]), None
     with MDF(version="4.10") as mdf:
-        signal = Signal(frames, np.array([0.0, 5.0]), name="CAN_DataFrame", source=bus, attachment=database)
+        signal = Signal(frames, np.array([0.0, 5.0]), name="CAN_DataFrame", source=bus, attachment=attached)
         mdf.append([signal], acq_source=bus)
         [group] = mdf.groups
         group.channel_group.flags = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
@@ -251,6 +253,15 @@ def can_log(folder, formula=None, is_embedded=True, plain=None):
 def test_a_can_log_is_decoded_by_its_own_database(tmp_path, formula, end_s):  # bug 440
     [table] = plans(tmp_path, can_log(tmp_path, formula))[0].tables
     assert (floats(table.times_s), floats(table.values)) == ([0, end_s], [0, 5])
+
+
+def test_an_arxml_decodes_no_frames(tmp_path):  # bug 642
+    exported = io.BytesIO()
+    canmatrix.formats.dump({"Can": canmatrix.formats.loads_flat(DBC, "dbc")}, exported, "arxml")
+    database = exported.getvalue(), "car.arxml"
+    assert 'not decoded by "car.arxml"' in refusal(tmp_path, can_log(tmp_path, database=database))
+    [table] = plans(tmp_path, can_log(tmp_path, plain="v", database=database))[0].tables
+    assert floats(table.values) == [70, 80]
 
 
 def test_a_can_log_runs_no_formula_and_reads_no_other_file(tmp_path, monkeypatch):  # bug 440

@@ -1,7 +1,8 @@
 """The signals in an MDF file's raw CAN or LIN frames.
 
 The library's own decoding misreads some signs, mixes frames that only look alike, hides its errors, and looks
-for a database by its name. So `bus_frames` decodes, and only by a database that is embedded.
+for a database by its name. So `bus_frames` decodes, and only by a DBC that is embedded. The parser of
+ARXML drops what it does not model, such as further buses, ranges of codes and update bits.
 """
 
 import logging
@@ -18,6 +19,7 @@ from canmatrix.formats import dbc
 
 from convoy.scenario import bus_frames, dbc_text, limits, mdf_records
 from convoy.scenario.bus_frames import Frames
+from convoy.scenario.wording import listed, quoted
 
 _RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
 _NEEDS = {"CAN_DataFrame": _RAW_FRAMES, "LIN_Frame": v4_constants.FLAG_CG_BUS_EVENT}  # of its group's flags
@@ -43,11 +45,20 @@ class Buses:
 
     def __init__(self, mdf: Any) -> None:
         self._mdf = mdf
-        self._logs = list(_logs(mdf))
+        logs = list(_logs(mdf))
+        self._logs = [(group, kind, database) for group, kind, _, database in logs if database is not None]
+        self._unused = sorted({file for _, _, file, database in logs if database is None})
         self._frames: dict[int, dict[str, Frames]] = {}
 
     def names(self) -> list[str]:
         return [each.name for *_, database in self._logs for message in database.frames for each in message]
+
+    def shortfall(self) -> str:
+        """The end of a message about a signal that was not found."""
+        if not self._unused:
+            return ""
+        files = listed(map(quoted, self._unused))
+        return f". Its frames are not decoded by {files}, only by a sound, embedded DBC; {bus_frames.ADVICE}"
 
     def decode(self, name: str) -> Iterator[Decoded]:
         """The recorded signals of a name, which may begin with their bus and their message."""
@@ -79,13 +90,13 @@ def _signal(signal: Any, times_s: Any, codes: Any) -> Signal:
         signal.values = {
             code - 2 * half * (half <= code < 2 * half): name for code, name in signal.values.items()
         }
-    ranges = getattr(signal, "scale_ranges", None)
-    unit = (ranges[0]["unit"] if ranges else signal.unit) or ""
-    return Signal(codes, times_s, unit, signal.name, get_conversion(signal), signal.comment or "")
+    return Signal(
+        codes, times_s, signal.unit or "", signal.name, get_conversion(signal), signal.comment or ""
+    )
 
 
-def _logs(mdf: Any) -> Iterator[tuple[int, str, Any]]:
-    """Each group of frames that has a database: its index, its kind and that database."""
+def _logs(mdf: Any) -> Iterator[tuple[int, str, str, Any]]:
+    """Each group of frames that names a database: its index, its kind, that file, and what is used of it."""
     databases: dict[int, Any] = {}
     for index, group in enumerate(mdf.groups if mdf.version >= "4" else ()):
         for channel in group.channels:
@@ -93,18 +104,16 @@ def _logs(mdf: Any) -> Iterator[tuple[int, str, Any]]:
             if needed and group.channel_group.flags & needed == needed and channel.attachment is not None:
                 if channel.attachment not in databases:
                     databases[channel.attachment] = _database(mdf, channel.attachment)
-                if databases[channel.attachment] is not None:
-                    yield index, channel.name, databases[channel.attachment]
+                file = mdf.attachments[channel.attachment].file_name
+                yield index, channel.name, file, databases[channel.attachment]
 
 
 def _database(mdf: Any, index: int) -> Any:
     attached = mdf.attachments[index]
-    is_known = attached.file_name.lower().endswith((".dbc", ".arxml"))
-    if is_known and attached.flags & v4_constants.FLAG_AT_EMBEDDED:
+    if attached.file_name.lower().endswith(".dbc") and attached.flags & v4_constants.FLAG_AT_EMBEDDED:
         with suppress(Exception):  # a damaged one has no signals, and the file's channels can still be read
             content, path, _ = mdf.extract_attachment(index=index)
-            if attached.file_name.lower().endswith(".dbc"):
-                content = dbc_text.tidied(content)
+            content = dbc_text.tidied(content)
             return load_can_database(path, contents=content) if content else None
     return None
 

@@ -143,7 +143,7 @@ def _channel(
         known = [*mdf.channels_db, *buses.names()]
         if name in known:
             raise Refused(f"no frame holds a value of {quoted(name)}")
-        raise Refused(f"has no channel {quoted(name)}{suggestion(name, known)}")
+        raise Refused(f"has no channel {quoted(name)}{buses.shortfall() or suggestion(name, known)}")
     return found[0]
 
 
