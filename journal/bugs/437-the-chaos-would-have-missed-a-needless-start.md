@@ -25,7 +25,11 @@ so there any kill or long silence of the unit's host counts as a loss. It does n
 A second copy that is rightly lost and takes long to regain its highest step can raise a false alarm.
 
 A third review found that cuts of 1 s, a drain before row 0, a worker's pause on another host and queueing again each still earned a start. They no longer do.
-Every kill of a worker on the unit's host still does, as a record does not say whose worker it was.
+A fourth, with 36 planted records, found every run without a slow model judged no looser than at `86f7b32`. But a worker's pause of 1 s, a one-way cut of 1 s and a drain in mid-run each still earned a start.
+They no longer do, by that tester's change.
+
+Every kill of a worker on the unit's host still does, as a record does not say whose worker it was. Noting which models the killed process had loaded would close that. We did not build it:
+a group may span several processes, and one that is killed before it loads its model would raise a false alarm.
 
 **Records.** Seeds 52001 to 52005 of `production`, with `--runs 10` so that they have the slow model, made 111 faults on three cores and compared 1.4 million rows. All keep this rule.
 The first broke another, by a flaw of the checker ([520](520-damaged-terms-were-taken-for-a-secret.md)).

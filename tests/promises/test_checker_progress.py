@@ -122,9 +122,9 @@ def test_an_excuse_lapses_once_the_run_has_saved_again(tmp_path, stands_from_s, 
     assert keeps_the_rule(tmp_path, status_at, [cut]) == kept
 
 
-def outage(node, from_s, to_s, what="kill"):
+def outage(node, from_s, to_s, what="kill", effect="outage"):
     times = {"began_s": from_s, "held_s": from_s, "lifted_s": to_s, "ended_s": to_s}
-    return Fault(effect="outage", what=what, nodes=[node], **times)
+    return Fault(effect=effect, what=what, nodes=[node], **times)
 
 
 def standing(from_s, seconds):
@@ -200,10 +200,27 @@ def test_the_audit_of_a_restore_is_a_start_of_its_own(tmp_path, until_s, kept):
     assert keeps_the_rule(tmp_path, status_at, [outage("ash-1", 30, 31)]) == kept
 
 
-@pytest.mark.parametrize(("what", "kept"), [("kill", True), ("cut", False), ("pause", False)])
-def test_a_host_that_is_silent_for_a_second_loses_no_copy(tmp_path, what, kept):
-    faults = [outage("ash-1", 20, 21, what)]
+@pytest.mark.parametrize(
+    ("effect", "what", "kept"),
+    [
+        ("outage", "kill", True),
+        ("outage", "cut", False),
+        ("outage", "pause", False),
+        ("partial", "one way", False),
+        ("worker", "kill worker 7", True),
+        ("worker", "pause worker 7", False),
+    ],
+)
+def test_a_second_of_silence_costs_no_copy(tmp_path, effect, what, kept):
+    faults = [outage("ash-1", 20, 21, what, effect)]
     assert keeps_the_rule(tmp_path, lambda at_s: {"saved_step": -1 if at_s < 60 else at_s}, faults) == kept
+
+
+def test_a_move_excuses_no_start(tmp_path):
+    def status_at(at_s):
+        return {"saved_step": standing(30, 30)(at_s), "moves": [REPLAYED] * (at_s >= 60)}
+
+    assert not keeps_the_rule(tmp_path, status_at, [outage("ash-1", 30, 31, "drain", "drain")])
 
 
 def test_a_run_that_queues_again_earns_no_second_start(tmp_path):

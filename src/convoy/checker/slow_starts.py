@@ -10,8 +10,9 @@ from itertools import pairwise
 from convoy.checker.events import NEVER_S, Call, Fault, Run
 from convoy.checker.record import Record
 
-_COSTLY = ("outage", "partial", "worker", "drain")
+_COSTLY = ("outage", "partial", "worker")  # not a drain, whose new copy starts beside the old one
 _GIVEN_UP_S = 3.0  # a host that is silent for less keeps its copies
+_HUNG_S = 55.0  # likewise a worker, with the default `hang_timeout_s`
 _NOTICED_S = 5.0  # what is seen so soon after a start was due may have kept it from beginning
 
 Span = tuple[float, float]
@@ -69,9 +70,9 @@ class Starts:
             )
         for fault in self._faults:
             if _may_cost_copy(fault) and (hit := self._hit(fault, run.units[unit].model)):
-                if (repeats or audits) and fault.effect != "drain":  # status hides where those copies are
+                if repeats or audits:  # status hides where those copies are
                     yield fault.held_s
-                if fault.effect != "drain" if opens else self._awaits_rebuild(run, unit):
+                if opens or self._awaits_rebuild(run, unit):
                     yield from self._loss(unit, fault, hit)
 
     def _hit(self, fault: Fault, model: str) -> set[str]:
@@ -93,8 +94,9 @@ class Starts:
 
 
 def _may_cost_copy(fault: Fault) -> bool:
-    brief = fault.what in ("cut", "pause") and fault.ended_s - fault.began_s < _GIVEN_UP_S
-    return fault.effect in _COSTLY and not brief
+    silent = fault.effect == "partial" or fault.what.partition(" ")[0] in ("cut", "pause")
+    patience_s = _HUNG_S if fault.effect == "worker" else _GIVEN_UP_S
+    return fault.effect in _COSTLY and not (silent and fault.ended_s - fault.began_s < patience_s)
 
 
 def _reach(run: Run) -> tuple[int, int]:
