@@ -199,6 +199,25 @@ def test_or_that_it_is_zero(tmp_path, name, unit):  # bug 213
     assert channel(tmp_path, [4, 0, 5], {0: name}, unit) == [4, 0, 5]
 
 
+@pytest.mark.parametrize(
+    ("raw", "names"),
+    [([4, 0, 5], {0: "SNA"}), ([4, 1, 5], {1: "not available"}), ([4, 0, 5], {0: "Sensor error"}),
+     ([3, 0, 7], {0: "Invalid", 7: "Reverse"})],
+)  # fmt: skip
+def test_a_low_code_for_no_value_is_not_fed_among_plain_numbers(tmp_path, raw, names):  # bug 580
+    with pytest.raises(Refused, match="named_values"):
+        channel(tmp_path, raw, names)
+
+
+@pytest.mark.parametrize(
+    ("raw", "names"),
+    [([1, 0, 1], {0: "invalid"}), ([0, 1, 0], {1: "Error"}), ([0, 1, 3], {0: "OK", 1: "Fault"}),
+     ([0, 1, 2], {0: "Invalid", 1: "Park", 2: "Drive"})],
+)  # fmt: skip
+def test_but_it_is_in_a_flag_or_a_list_of_states(tmp_path, raw, names):  # bug 580
+    assert channel(tmp_path, raw, names) == raw
+
+
 @pytest.mark.xfail(strict=True, reason="bug 213: a code 0 is a value unless its name is known to deny that")
 def test_a_zero_with_an_unknown_name_is_not_taken_for_a_value(tmp_path):
     with suppress(Refused):

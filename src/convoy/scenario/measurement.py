@@ -255,7 +255,9 @@ def _physical(
             is_state = (
                 bool(states) and not may_be_gap and (not stands_apart or bool(_SELECTOR.fullmatch(text)))
             )
-            is_value = is_state or (is_flag and (unitless or not unnamed))
+            # Beside other plain numbers, the channel is no flag, so such a name may well mark a gap.
+            breaks_numbers = code_names.is_gap(text) and any(each not in (0, 1) for each in unnamed)
+            is_value = is_state or (is_flag and (unitless or not unnamed) and not breaks_numbers)
         if is_gap:
             left_out.add(code)
         elif not is_value or code in doubtful:
