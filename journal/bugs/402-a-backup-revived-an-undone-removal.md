@@ -8,7 +8,7 @@ The others' had rested since the restore, so no later era outranked those moves.
 
 **Fix.** While its directory [may be undone](394-a-backup-spread-an-undone-deletion.md), a broker dismisses nobody whom a peer lists, and reports neither brokers nor the moves of ended logs in a merge.
 Peers ignore its list of brokers. Once it has the present directory, it takes back every ended log's move to a broker that this directory never had, and merges again (`forks.undo_move`).
-That drops no job, row or end. A move among brokers that the cluster does have may stand, as they can serve it.
+That drops no job, row or end. A move among brokers that the cluster does have was left to stand, which became [643](643-a-backups-moves-cost-sound-copies.md).
 
 **Second fix.** Another tester (a model) replaced two brokers. The backup then had all its peers as removed, admitted none, and so never heard that it was old. Its refusals made both sound brokers
 turn callers away, and writing off those that it showed as down then lost a finished run. Now a broker's greeting says how many overrides it knows to be settled, and one that knows of a later one is admitted.

@@ -4,6 +4,7 @@ import pytest
 from support.front import OPERATOR, ring
 from support.restores import back_up, cut, reboot, restore_past_later_runs, with_known_hosts
 
+from convoy.broker import rehoming
 from convoy.broker.entries import Stated
 from convoy.host.receipts import KeptReceipts
 from convoy.wire import requests as rq
@@ -228,6 +229,32 @@ def test_a_backup_from_before_an_override_keeps_the_moves_that_stand(seed):  # b
     for name in backups:
         copy = cluster[name].logs.copy_of(run)
         assert cluster[name].broker.state == "up" and copy.sound and {*copy.members} == backups.keys()
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("cause", ["removal", "outage"])
+def test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy(cause, seed, monkeypatch):  # bug 643
+    monkeypatch.setattr(rehoming, "_LOST_S", 10.0)
+    cluster, _ = with_known_hosts(seed, brokers=5)
+    cluster.finish(runs := cluster.submit([ring(2)] * 25))
+    cluster.run(3)
+    monday, left = back_up(cluster), ["b2", "b3"]
+    for name in left:
+        if cause == "removal":
+            cluster.demand(rq.RemoveBroker(name), who=OPERATOR)
+            cluster.until(lambda name=name: name in cluster["b1"].broker.cluster.directory.removed)
+        cluster[name].kill()
+        cluster.run(20)
+    tuesday = back_up(cluster)
+    reboot(cluster, list(monday), monday)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(15)
+    for name, images in ("b1", tuesday), ("b2", None), ("b3", None):
+        reboot(cluster, [name], images)
+        cluster.run(12)
+    assert min(sum(cluster[name].logs.copy_of(run).sound for name in monday) for run in runs) == 3
+    assert_serve(cluster, runs)
 
 
 @pytest.mark.parametrize("disks", ["old", "empty"])

@@ -272,7 +272,8 @@ class Broker:
                     self.held.discard([*batch.run_ids(), *batch.table_ids()])
                 elif entry.index is not None:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
-        self._logs.note_settled(directory.settled_overrides, directory.brokers.keys() | directory.removed)
+        known = directory.brokers.keys() | directory.removed
+        self._logs.note_settled(directory.settled_overrides, known, directory.removed)
         kinds = {type(entry) for entry in applied}
         if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
             self.membership.discard_what_was_sent(self._hosts)

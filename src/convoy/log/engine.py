@@ -95,17 +95,18 @@ class Engine:
             self._state.removed = self._state.removed.union(removed)
         self._review_all()
 
-    def note_settled(self, overrides: int, brokers: Set[str]) -> None:
+    def note_settled(self, overrides: int, brokers: Set[str], removed: Set[str]) -> None:
         """This broker's directory says that all brokers have told what they hold after so many overrides.
 
-        It names these `brokers`, removed ones included.
+        It names these `brokers`, the `removed` ones included.
         """
         self._raise_settled(overrides)
         ledger = self._state.ledger
         if ledger.predates_override and overrides >= ledger.settled:
             ledger.predates_override = False
             self._state.outbox.store_ledger(ledger)
-            if undone := [each for each in self._state.replicas.values() if forks.undo_move(each, brokers)]:
+            gone, replicas = {*removed, *ledger.written_off}, self._state.replicas.values()
+            if undone := [each for each in replicas if forks.undo_move(each, brokers, gone)]:
                 self._merge.begin_life(ledger.lives[self._state.name])
                 self._void(self._state.name)
                 for replica in undone:

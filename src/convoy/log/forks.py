@@ -6,6 +6,7 @@ that part begins.
 """
 
 from collections.abc import Set
+from itertools import pairwise
 
 from msgspec import Struct
 
@@ -49,16 +50,22 @@ def give_way(state: LogState, replica: Replica, saved: Position) -> None:
         replica.give_up(replica.head.in_doubt)
 
 
-def undo_move(replica: Replica, brokers: Set[str]) -> bool:
-    """Takes back an ended log's move to a broker that the cluster never had, as a restore has undone that.
+def undo_move(replica: Replica, brokers: Set[str], gone: Set[str]) -> bool:
+    """Takes back a backup's moves of an ended log that a restore may have undone.
 
-    The others' copies have rested since, so no later era outranks this one. Only the log's own records go.
+    The others' copies have rested since, so no later era outranks this one. A move surely stands only if it
+    led away from a broker that is `gone`, to some that the cluster has had. Only the log's own records go,
+    as on an older disk, and a merge brings back the moves that do stand.
     """
     head = replica.head
-    if head.successors and not brokers >= {*head.successors.everyone}:
+    if head.successors:
         head.successors = None
     else:
-        moves = (index for index, members in head.members if not brokers >= {*members.everyone})
+        moves = (
+            index
+            for (_, before), (index, after) in pairwise(head.members)
+            if not brokers >= {*after.everyone} or (index > head.end and gone.isdisjoint(before.everyone))
+        )
         if not 0 < head.end < (first := next(moves, 0)):
             return False
         replica.give_up(first)

@@ -23,6 +23,8 @@ _NONCE_BITS = 32
 def _summary(replica: Replica, predates_override: bool) -> Summary:
     """A backup keeps quiet about an ended log's moves until it knows that they stand: see `undo_move`."""
     head, floor = replica.head, max(replica.position, replica.head.floor)
+    if predates_override and head.successors:
+        return Summary(replica.log, head.promised, START, START, head.involved, None)
     if predates_override and 0 < head.end <= head.saved and head.end < head.members[-1][0]:
         end = replica.position_at(head.end)
         members = [each for index, each in head.members if index < head.end][-1]
