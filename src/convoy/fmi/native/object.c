@@ -130,6 +130,7 @@ bool object_is_global(const Object *object) {
     for (uint32_t bucket = 0; bucket < count_buckets(object); bucket++)
         for (uint32_t index = buckets(object)[bucket]; index; index = next_in_bucket(object, index)) {
             const Elf64_Sym *symbol = object->symbols + index;
+            if (ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) continue; /* looking it up would run its resolver */
             void *address = (void *)(object->base + symbol->st_value);
             if (symbol->st_value && dlsym(program, object->names + symbol->st_name) == address) return true;
         }
