@@ -427,12 +427,12 @@ def test_an_emptied_host_states_again_that_it_closed_a_build(tmp_path, trouble):
     async def main():
         library = await opened(config)
         before = stated_by(config, library, 5)
-        wide = library.former[label]
+        wide = library.former.terms[label]
         await change(library, config, NARROW)
-        narrow = library.former[label]
+        narrow = library.former.terms[label]
         if "many" in trouble:  # their labels sort after any other
             earlier = {f"lag/z{number}": narrow if "closed" in trouble else wide for number in range(8)}
-            library.former = earlier | library.former
+            library.former.terms = earlier | library.former.terms
         put(config, "new")
         if trouble != "many closed builds":
             await settle(library)

@@ -5,11 +5,15 @@ The host states them to its supplier's other hosts, which may have been down whe
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
+from functools import partial
 from itertools import accumulate
+from pathlib import Path
 
 from msgspec import msgpack
 
+from convoy.host import shelf
 from convoy.host.version import Version, unlimited
+from convoy.vault.access import in_thread
 from convoy.wire.offers import MAX_STATEMENT_BYTES
 from convoy.wire.terms import Names, Statement, Terms
 
@@ -20,6 +24,39 @@ Sources = dict[str, int]
 """By label, for terms that were taken back from a broker: the revision of that statement. It is stored."""
 
 _DELETED_BUILDS = 8  # that are remembered of each model on its newest build's terms, and as many on others
+
+
+class FormerBuilds:
+    """What the host remembers of its builds, and the two files on its shelf that keep it."""
+
+    def __init__(self, folder: Path) -> None:
+        self.terms: Former = {}
+        self._sources: Sources = {}
+        self._stored: tuple[Former, Sources] = {}, {}  # those two, as the disk has them
+        self._terms_file, self._sources_file = folder / "former", folder / "sources"
+
+    def load(self) -> None:
+        """Raises OSError if a file may be there, but cannot be read."""
+        self.terms = shelf.read_surely(self._terms_file, Former) or {}
+        self._sources = shelf.read_surely(self._sources_file, Sources) or {}
+
+    def follow(self, versions: Collection[Version]) -> None:
+        """Takes the terms of these versions, which are all that are on the shelf."""
+        self.terms = updated(self.terms, versions)
+        self._sources = _second_hand(self._sources, self.terms, versions)
+
+    def recall(self, stated: Statement, versions: Collection[Version], files: Collection[str]) -> bool:
+        """Takes this host's earlier statement back from a broker. True if that changes any terms."""
+        before = self.terms
+        self.terms = updated(_recalled(before, self._sources, stated, versions, files), versions)
+        return self.terms != before
+
+    async def store(self) -> None:
+        terms, sources = self.terms, dict(self._sources)
+        if (terms, sources) != self._stored:
+            await in_thread(partial(shelf.write, self._sources_file, sources))
+            await in_thread(partial(shelf.write, self._terms_file, terms))
+            self._stored = terms, sources
 
 
 def _held(versions: Iterable[Version]) -> Former:
@@ -41,7 +78,7 @@ def updated(former: Former, versions: Iterable[Version]) -> Former:
     return {label: former[label] for label in reversed(deleted)} | held
 
 
-def second_hand(sources: Sources, former: Former, versions: Iterable[Version]) -> Sources:
+def _second_hand(sources: Sources, former: Former, versions: Iterable[Version]) -> Sources:
     """Without the builds that are forgotten, or that the host has since seen as its owner's file."""
     return {label: sources[label] for label in (sources.keys() & former.keys()) - _held(versions).keys()}
 
@@ -64,7 +101,7 @@ def to_state(former: Former, present: Mapping[str, Terms]) -> Former:
     return stated
 
 
-def recalled(
+def _recalled(
     former: Former, sources: Sources, stated: Statement, versions: Collection[Version], files: Collection[str]
 ) -> Former:
     """With what this host had stated before it lost its disk, or was given an old one.

@@ -15,9 +15,10 @@ from msgspec import structs
 from convoy.errors import Refused
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
-from convoy.host import former, policy, shelf
+from convoy.host import policy, shelf
 from convoy.host.config import HostConfig, Rules, least
 from convoy.host.depot import Depot, Stock
+from convoy.host.former import FormerBuilds
 from convoy.host.model_folder import TWINS, Files, is_alike, is_in, scan
 from convoy.host.offering import offer_of
 from convoy.host.pins import Key, Pinned
@@ -47,7 +48,6 @@ _LONGEST_PINNED_RETRY_S = 60
 # From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
 # refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
 _PARTING_REFRESHES = 300
-_FORMER, _SOURCES = "former", "sources"
 
 
 class Library:
@@ -71,9 +71,7 @@ class Library:
         self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
         self._untidy = False
         self._versions: dict[Key, Version] = {}  # all that are on the shelf
-        self.former: former.Former = {}
-        self._sources: former.Sources = {}
-        self._stored: tuple[former.Former, former.Sources] = {}, {}  # those two, as the disk has them
+        self.former = FormerBuilds(self._shelf.folder)
         self.revision = 0  # of this host's latest statement
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
@@ -140,16 +138,14 @@ class Library:
         return self._prepared.get((name, sha256)) or self._last_prepared[name, sha256]
 
     def _stated(self, version: Version) -> frozenset[Terms]:
-        own = self.former.get(version.label) if version.borrowers is not None else None
+        own = self.former.terms.get(version.label) if version.borrowers is not None else None
         return self._config.elsewhere.get(version.label, frozenset()) | ({own} if own else set())
 
     def recall(self, stated: Statement) -> None:
         """Takes what the brokers have of this host's earlier word."""
         versions = self._versions.values()
         files = {each.label for each in versions if is_in(self._seen or {}, each)}
-        known = former.updated(former.recalled(self.former, self._sources, stated, versions, files), versions)
-        self._offers_stale |= known != self.former
-        self.former = known
+        self._offers_stale |= self.former.recall(stated, versions, files)
 
     def held(self) -> set[str] | None:
         """The models in the folder or still on offer. None until the folder has been read."""
@@ -362,8 +358,7 @@ class Library:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = await in_thread(lambda: scan(self._config.models))
-        self.former = shelf.read_surely(self._index.with_name(_FORMER), former.Former) or {}
-        self._sources = shelf.read_surely(self._index.with_name(_SOURCES), former.Sources) or {}
+        self.former.load()
         for version in shelf.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
             # An earlier release stored no terms. The present ones may be meant for a successor only.
@@ -462,8 +457,7 @@ class Library:
         wanted = {
             key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
         }
-        self.former = former.updated(self.former, self._versions.values())
-        self._sources = former.second_hand(self._sources, self.former, self._versions.values())
+        self.former.follow(self._versions.values())
         files = self._seen or {}
         ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
         fetched = self._missing() if self._config.models_in_vault else set()
@@ -477,10 +471,7 @@ class Library:
             self._make_offers()
             self._on_change()
         known = [structs.replace(version) for version in self._versions.values()]
-        if (remembered := (self.former, dict(self._sources))) != self._stored:
-            await in_thread(partial(shelf.write, self._index.with_name(_SOURCES), remembered[1]))
-            await in_thread(partial(shelf.write, self._index.with_name(_FORMER), remembered[0]))
-            self._stored = remembered
+        await self.former.store()
         if known != self._indexed:
             await in_thread(partial(shelf.write, self._index, known))
             self._indexed = known

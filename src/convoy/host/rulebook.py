@@ -101,12 +101,12 @@ class Rulebook:
             self._earlier = None
         own = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
         absent = tuple(sorted(own.keys() - held))
-        terms = offers.stated(former.to_state(self._agent.library.former, own) | own, absent)
+        terms = offers.stated(former.to_state(self._agent.library.former.terms, own) | own, absent)
         unstated = {model: _TOO_LONG for model in own if terms[model] is not own[model]}
         for model in sorted(unstated.keys() - self.unstated.keys()):
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
-        builds = offers.named(former.in_order(self._agent.library.former, terms), terms, absent)
+        builds = offers.named(former.in_order(self._agent.library.former.terms, terms), terms, absent)
         if before is None or (before.terms, before.absent, before.builds) != (terms, absent, builds):
             self._revision += 1
             self._agent.statement = Statement(self._revision, terms, absent, builds)
