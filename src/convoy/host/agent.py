@@ -109,10 +109,23 @@ class Agent:
     def offer(self) -> None:
         for broker in self._pulses:
             self._offer_to(broker)
+        self._turn_away(self._lost_if_refused)
+
+    def _turn_away(self, answer_to: Callable[[Reserve], Lost | Declined | None]) -> None:
+        """Cancels each reservation for which there is an answer, and sends that to its master."""
         for place, broker in list(self._reservations.values()):
-            if not (place.urgent or _finishes(place)) and self._refusal(place, Counter(), Counter()):
+            if answer := answer_to(place):
                 self._cancel(place)
-                self.shell.send(broker, Lost(place.copy))  # its master looks again, knowing this offer
+                self.shell.send(broker, answer)
+
+    def _lost_if_refused(self, place: Reserve) -> Lost | None:
+        """Its master looks again, knowing the latest offer."""
+        is_queued = not (place.urgent or _finishes(place))
+        return Lost(place.copy) if is_queued and self._refusal(place, Counter(), Counter()) else None
+
+    def _declined_if_refused(self, place: Reserve) -> Declined | None:
+        reason = self._refusal(place, Counter(), Counter())
+        return self._decline(place, reason) if reason else None
 
     def _offer_to(self, broker: str) -> None:
         config, models = self.config, self.library.offers()
@@ -141,10 +154,7 @@ class Agent:
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
         self.meter.limit_scouts(self.config.scout_cores)
-        for place, broker in list(self._reservations.values()):
-            if reason := self._refusal(place, Counter(), Counter()):
-                self._cancel(place)
-                self._refuse(broker, place, reason)
+        self._turn_away(self._declined_if_refused)
         for tenant in list(self.tenants.values()):
             place, master = tenant.place, tenant.master
             tenant.follow_policy()
@@ -168,9 +178,10 @@ class Agent:
             for feed in unit.feeds
         )
 
-    def _refuse(self, broker: str, place: Reserve, reason: str) -> None:
+    def _decline(self, place: Reserve, reason: str) -> Declined:
+        """Notes the refusal in the audit log."""
         self.shell.record("refused", customer=place.customer, run=place.run, reason=reason)
-        self.shell.send(broker, Declined(place.copy, reason))
+        return Declined(place.copy, reason)
 
     def connected(self, broker: str) -> None:
         self.disconnected(broker)
@@ -279,7 +290,7 @@ class Agent:
             if self.library.awaits_pin(place.customer, place.spec):
                 self.shell.send(broker, Lost(place.copy))  # its master asks again, where a refusal is final
             else:
-                self._refuse(broker, place, reason)
+                self.shell.send(broker, self._decline(place, reason))
         elif self.draining and not _finishes(place):
             self.shell.send(broker, Lost(place.copy))
         else:
@@ -441,10 +452,7 @@ class Agent:
         self._shed(elapsed_s, crowd)
         take_due([tenant.snapshotting for tenant in self._firsts()], crowd, self.config, now_s)
         if self.draining:
-            for place, broker in list(self._reservations.values()):
-                if not _finishes(place):
-                    self._cancel(place)
-                    self.shell.send(broker, Lost(place.copy))
+            self._turn_away(lambda place: None if _finishes(place) else Lost(place.copy))
         for copy in [copy for copy, until_s in self._masterless.items() if until_s <= now_s]:
             self._cancel(self._reservations[copy][0])
         for model in [model for model, until_s in self._fresh.items() if until_s <= now_s]:
