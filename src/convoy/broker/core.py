@@ -295,7 +295,10 @@ class Broker:
 
     def peer_dialled(self, peer: str, settled: int) -> None:
         """Before it is admitted. A backup with all its peers as removed would hear of no later history."""
-        if peer in self.addresses.removed() and self._logs.hear_of_overrides(peer, settled):
+        if peer not in self.addresses.removed():
+            return
+        self._logs.hear_of_overrides(peer, settled)
+        if self._logs.is_of_later_history(peer, settled):
             self.addresses.readmit(peer)
             if self.addresses.have_changed():
                 self._brokers_changed()

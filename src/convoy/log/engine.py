@@ -116,15 +116,19 @@ class Engine:
     def settled(self) -> int:
         return self._state.ledger.settled
 
-    def hear_of_overrides(self, peer: str, settled: int) -> bool:
-        """Takes a peer's `settled`. True if that peer is of a later history than this broker's directory."""
+    def hear_of_overrides(self, peer: str, settled: int) -> None:
+        """Takes a peer's `settled`."""
         state = self._state
         if peer in state.ledger.written_off:
-            return False
+            return
         if settled > state.overrides:
             self._distrust_ends()
         self._raise_settled(settled)
-        return self.directory_may_be_undone and settled == self.settled
+
+    def is_of_later_history(self, peer: str, settled: int) -> bool:
+        """Than this broker's directory. Ask after `hear_of_overrides` has had that peer's `settled`."""
+        is_heeded = peer not in self._state.ledger.written_off
+        return is_heeded and self.directory_may_be_undone and settled == self.settled
 
     @property
     def directory_may_be_undone(self) -> bool:
