@@ -226,10 +226,13 @@ def test_runs_that_wait_for_a_seat_start_once_the_limit_is_lifted():
     assert states(logs) == ["running", "running"]
 
 
-def three_suppliers(**of_birch):
+LIMITS = [{"defaults": Policy(seats=1)}, {"seats": 1}]
+
+
+def limited(of_ash, of_birch, birch_hosts=1):
     world = World()
-    world.supplier("ash", hosts=1, defaults=Policy(seats=1))
-    world.supplier("birch", hosts=1, **of_birch)
+    world.supplier("ash", hosts=1, **of_ash)
+    world.supplier("birch", hosts=birch_hosts, **of_birch)
     world.supplier("cedar", cores=100.0)
     world.run(4)
     return world
@@ -237,7 +240,7 @@ def three_suppliers(**of_birch):
 
 @pytest.mark.parametrize("of_birch", [{"defaults": Policy(seats=1)}, {"seats": 1}, {"cores": 0.004}])
 def test_a_run_that_waits_for_one_suppliers_seats_holds_nothing_of_anothers(of_birch):
-    world = three_suppliers(**of_birch)
+    world = limited(LIMITS[0], of_birch)
     long = world.submit(toys.ring(["ash", "cedar"], 1000), scouts=False)
     world.run(2)
     waiting = world.submit(toys.ring(["ash", "birch"], 10))
@@ -252,14 +255,18 @@ def test_a_run_that_waits_for_one_suppliers_seats_holds_nothing_of_anothers(of_b
     world.finish()
 
 
-def test_a_run_that_needs_two_suppliers_is_not_starved_by_runs_that_need_one():
-    world = three_suppliers(defaults=Policy(seats=1))
+def overtakers(world, pairs):
+    """How many later runs, each of ash or of birch, finish before a run that needs both."""
     world.submit(toys.ring(["ash", "cedar"], 50), scouts=False)
     world.run(1)
     both = world.submit(toys.ring(["ash", "birch"], 10))
-    later = [world.submit(toys.ring([name, "cedar"], 100), scouts=False) for name in ["birch", "ash"] * 8]
+    later = [world.submit(toys.ring([name, "cedar"], 100), scouts=False) for name in ["birch", "ash"] * pairs]
     world.until(lambda: both.status().state == "finished")
-    assert states(later).count("finished") <= 4
+    return states(later).count("finished")
+
+
+def test_a_run_that_needs_two_suppliers_is_not_starved_by_runs_that_need_one():
+    assert overtakers(limited(LIMITS[0], LIMITS[0]), pairs=8) <= 4
 
 
 @pytest.mark.parametrize("comes_back", [True, False])
@@ -447,7 +454,7 @@ def test_a_run_gets_the_free_seat_of_a_smaller_host():
 
 @pytest.mark.parametrize("cores", [0.004, 0.0001])
 def test_a_stalled_run_leaves_its_cores_to_the_others(cores):
-    world = three_suppliers(cores=cores)
+    world = limited(LIMITS[0], {"cores": cores})
     stalled = world.submit(toys.ring(["ash", "birch"], 300), scouts=False)
     world.run(2)
     other = world.submit(toys.ring(["birch", "cedar"], 10))
@@ -475,7 +482,7 @@ def test_a_host_that_a_new_broker_has_yet_to_meet_may_have_the_seats_that_a_run_
 
 
 def test_a_run_that_waits_for_one_hosts_seat_leaves_its_other_models_seats_to_later_runs():
-    world = three_suppliers(seats=1)
+    world = limited(LIMITS[0], {"seats": 1})
     world.submit(toys.ring(["birch", "cedar"], 3000), scouts=False)
     world.run(2)
     waiting = world.submit(toys.ring(["ash", "birch"], 10))
@@ -483,18 +490,6 @@ def test_a_run_that_waits_for_one_hosts_seat_leaves_its_other_models_seats_to_la
     later = world.submit(toys.ring(["ash", "cedar"], 10))
     world.run(30)
     assert states([waiting, later]) == ["queued", "finished"]
-
-
-LIMITS = [{"defaults": Policy(seats=1)}, {"seats": 1}]
-
-
-def limited(of_ash, of_birch, birch_hosts=1):
-    world = World()
-    world.supplier("ash", hosts=1, **of_ash)
-    world.supplier("birch", hosts=birch_hosts, **of_birch)
-    world.supplier("cedar", cores=100.0)
-    world.run(4)
-    return world
 
 
 @pytest.mark.parametrize("of_ash", LIMITS)
@@ -513,13 +508,7 @@ def test_however_long_it_waits_for_hosts_seats_a_run_keeps_no_others(of_ash, hos
 @pytest.mark.parametrize("of_ash", LIMITS)
 def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_supplier(of_ash):
     """With no count of turns, 39 to 60 of these runs pass it."""
-    world = limited(of_ash, {"seats": 1})
-    world.submit(toys.ring(["ash", "cedar"], 50), scouts=False)
-    world.run(1)
-    both = world.submit(toys.ring(["ash", "birch"], 10))
-    later = [world.submit(toys.ring([name, "cedar"], 100), scouts=False) for name in ["birch", "ash"] * 30]
-    world.until(lambda: both.status().state == "finished")
-    assert states(later).count("finished") <= 8
+    assert overtakers(limited(of_ash, {"seats": 1}), pairs=30) <= 8
 
 
 def test_a_host_keeps_no_place_in_line_for_what_it_no_longer_offers():  # bug 565
