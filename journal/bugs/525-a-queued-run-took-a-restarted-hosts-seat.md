@@ -5,11 +5,13 @@ A queued run got the seat, and the first stalled until that one ended. Found by 
 
 **Cause.** Both were races with the recovery. Nothing kept a host's own seats through its restart, and a silent host's shared seats lapsed after 15 s even if no host could take its groups.
 
-**Fix.** A host grants queued runs no seats of a model in the first 3 s that it offers it. Its memory was lost in the same race, so a host that finds its `status.json` holds back every model so. A silent host's seats count until some host of its supplier has been back for 5.5 s.
+**Fix.** A host grants queued runs no seats of a model in the first 3 s that it offers it. Its memory was lost in the same race, so a host that finds its `status.json` holds back every model so. So does one whose first broker already has a statement of its terms, which covers an empty disk. A silent host's seats count until some host of its supplier has been back for 5.5 s.
 
 **Cost.** The first run of a model with seats waits up to 3 s after a host's start, and any queued run after a restart.
 
-**What remains.** A host that comes back with an empty disk cannot tell that from its first start, and keeps only seats. Holding back runs at every start would cover it, at 3 s for each new fleet's first run, and was not tried.
-Nor is memory kept for a model that is offered over 3 s later than the queued run's.
+On a fleet with eight queued runs, one of them took an emptied host's memory at its fourth restart. With the broker's word, none did in five.
+Holding back runs at every start would do the same, but cost each new fleet's first run 3 s.
 
-**Tests.** `test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`, and the next. The case of memory and an empty disk is expected to fail.
+**What remains.** No memory is kept for a model that is offered over 3 s later than the queued run's. Holding back all runs while any model is unready would let one broken file stop a host, and was not tried.
+
+**Tests.** `test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`, and the next three. One case of `test_a_host_that_starts_again_keeps_memory_for_a_model_that_it_offers_later` is expected to fail.

@@ -14,11 +14,14 @@ from support.stepping import Host, Worker, World
 from convoy.fmi.group import ModelError
 from convoy.host import probe_seats
 from convoy.host.config import Policy
+from convoy.host.rulebook import Rulebook
 from convoy.host.seats import _foremost
 from convoy.master.placement.seat_queue import SeatQueue, Wish
 from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve import resolve
+from convoy.wire.hosting import Elsewhere
 from convoy.wire.seating import MOST_WAITING, Claim, Quota
+from convoy.wire.terms import Statement
 
 
 def world_of(seed=0, hosts=5, **quota):
@@ -402,14 +405,27 @@ def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, see
 
 
 SEAT, MEMORY = {"seats": 1}, {"memory_bytes": 5 << 20}
-FORGETS = pytest.mark.xfail(strict=True, reason="bug 525: a host with an empty disk keeps no memory for runs")
+
+
+def start_emptied(host, brokers_know_it=True):
+    """It hears a broker's first word before it offers anything, as a host's service does."""
+    host.has_data = False
+    host.start()
+    host.held = lambda: None
+    earlier = Statement(1, {}) if brokers_know_it else None
+    Rulebook(host.agent).hear("broker", Elsewhere([], earlier), ["broker"])
 
 
 @pytest.mark.parametrize(
-    ("room", "has_data"),
-    [(SEAT, True), (SEAT, False), (MEMORY, True), pytest.param(MEMORY, False, marks=FORGETS)],
+    ("room", "start"),
+    [
+        (SEAT, Host.start),
+        (SEAT, partial(start_emptied, brokers_know_it=False)),
+        (MEMORY, Host.start),
+        (MEMORY, start_emptied),
+    ],
 )
-def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room, has_data):
+def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room, start):
     for phase_s in 0.0, 0.05, 0.1, 0.15:
         world = World()
         world.supplier("ash", hosts=1, **room)
@@ -419,10 +435,45 @@ def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room, h
         world.run(2)
         world.hosts["ash-1"].kill()
         world.run(2 + phase_s)
-        world.hosts["ash-1"].has_data = has_data
-        world.hosts["ash-1"].start()
+        start(world.hosts["ash-1"])
         world.run(10)
         assert states([first, *later]) == ["running"] + ["queued"] * 8
+
+
+def test_a_host_that_hears_its_own_statement_back_has_not_restarted():  # bug 525
+    agent = Mock(config=Mock(elsewhere={}), library=Mock(held=lambda: None), statement=None)
+    agent.has_restarted, rulebook = False, Rulebook(agent)
+    rulebook.hear("b1", Elsewhere([], None), ["b1"])
+    rulebook.hear("b2", Elsewhere([], Statement(1, {})), ["b2"])
+    assert not agent.has_restarted
+
+
+SLOW_OFFER = pytest.mark.xfail(strict=True, reason="bug 525: no memory is kept for a model that is not ready")
+
+
+@pytest.mark.parametrize("later_s", [1, pytest.param(6, marks=SLOW_OFFER)])
+def test_a_host_that_starts_again_keeps_memory_for_a_model_that_it_offers_later(later_s):
+    world = World()
+    world.supplier("ash", hosts=1, **MEMORY)
+    world.supplier("birch")
+    host = world.hosts["ash-1"]
+    (toy,) = host.offers()
+    quick = replace(toy, interface=replace(toy.interface, name="quick"))
+    host.offers = lambda: [toy, quick]
+    world.run(4)
+    first = world.submit(toys.ring(["ash", "birch"], 1000), scouts=False)
+    world.run(2)
+    queued = toys.ring(["ash", "birch"], 1000)
+    queued.units["u0"] = Unit("ash/quick")
+    later = world.submit(queued, [quick.interface, world.hosts["birch-1"].interface], scouts=False)
+    host.kill()
+    host.offers = lambda: [quick]
+    host.start()
+    world.run(later_s)
+    host.offers = lambda: [toy, quick]
+    host.agent.offer()
+    world.run(3)
+    assert states([first, later]) == ["running", "queued"]
 
 
 @pytest.mark.parametrize("phase_s", [0.0, 0.05, 0.1, 0.15])
@@ -548,24 +599,56 @@ def test_a_second_computation_keeps_its_seat_through_one_trouble(limit, hosts, g
         assert not troubles and later.status().saved_step < 30
 
 
-@pytest.mark.parametrize(
-    "after_s",
-    [20, pytest.param(8, marks=pytest.mark.xfail(strict=True, reason="bug 567: it must queue"))],
-)
-def test_a_probe_gets_a_dead_hosts_seat_as_soon_as_a_recovery_would(after_s):
-    """The recovery needs that probe, if the host that is left has lost its disk."""
+def probe_beside_a_dead_host(hosts, offered):
+    """The only seat's host dies, and another, which now offers only these builds, wants it for a probe."""
     world = World()
-    world.supplier("ash", hosts=2, **LIMITS[0])
+    world.supplier("ash", hosts=hosts, **LIMITS[0])
     world.supplier("birch")
     world.run(8)
-    log = world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False)
-    world.until(lambda: log.status().saved_step > 0)
-    dead, left = sorted((world.hosts[f"ash-{n}"] for n in "12"), key=lambda host: not host.agent.tenants)
-    (tenant,) = dead.agent.tenants.values()
+    first, later = (world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False) for _ in "12")
+    world.until(lambda: first.status().saved_step > 0)
+    of_ash = (host for name, host in world.hosts.items() if name.startswith("ash"))
+    dead, left, *_ = sorted(of_ash, key=lambda host: not host.agent.tenants)
+    (tenant,), (offer,) = dead.agent.tenants.values(), left.offers()
     probe = replace(tenant.place, copy="probe", run="", customer="", rank=(probe_seats._RANK, 0.0, "probe"))
-    left.seats = 0  # so that it offers the run nothing
+    left.offers = lambda: [replace(offer, interface=replace(offer.interface, sha256=sha)) for sha in offered]
     left.agent.offer()
     dead.kill()
     left.agent.seats.wait(probe)
-    world.run(after_s)
+    return world, left, probe, [first, later]
+
+
+OTHER_BUILD = pytest.mark.xfail(strict=True, reason="bug 567: it must queue, as another build is on offer")
+
+
+@pytest.mark.parametrize(
+    ("offered", "after_s"), [([], 4), (["1" * 64], 20), pytest.param(["1" * 64], 8, marks=OTHER_BUILD)]
+)
+def test_a_probe_gets_a_dead_hosts_seat_as_soon_as_a_recovery_would(offered, after_s):
+    """The recovery needs that probe, if the host that is left has lost its disk."""
+    world, left, probe, _ = probe_beside_a_dead_host(2, offered)
+    world.run(2)
+    assert not left.agent.seats.is_due_everywhere(probe)
+    world.run(after_s - 2)
     assert left.agent.seats.is_due_everywhere(probe)
+
+
+@pytest.mark.parametrize("phase_s", [0.0, 0.1, 0.2, 0.3, 0.4])
+def test_a_probe_hands_a_dead_hosts_seat_on_to_the_recovery(phase_s):  # bug 567
+    world, left, probe, logs = probe_beside_a_dead_host(2, [])
+    world.until(lambda: left.agent.seats.is_due_everywhere(probe), limit_s=4)
+    left.agent.seats.take(probe)
+    world.run(1 + phase_s)
+    left.agent.seats.free(probe)
+    del left.offers
+    left.agent.offer()
+    world.run(3)
+    assert states(logs) == ["running", "queued"] and logs[0].status().units["u0"].host == left.name
+
+
+def test_a_probe_keeps_no_seat_from_a_recovery_on_a_third_host():  # bug 567
+    world, left, probe, logs = probe_beside_a_dead_host(3, [])
+    for _ in range(80):
+        world.run(0.1)
+        assert not left.agent.seats.is_due_everywhere(probe)
+    assert states(logs) == ["running", "queued"] and logs[0].status().recoveries

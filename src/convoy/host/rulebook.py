@@ -120,6 +120,8 @@ class Rulebook:
         return self._agent.statement is not before
 
     def hear(self, broker: str, message: Elsewhere, connected: Iterable[str]) -> None:
+        if message.own and not self._heard:  # it has told no broker anything in this life
+            self._agent.has_restarted = True  # which an empty disk does not show
         self._heard = {name: self._heard[name] for name in connected if name in self._heard}
         self._heard[broker] = message
         if message.position >= self._newest.position:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from convoy.master.placement.host import UNREACHABLE_S, Host
-from convoy.master.placement.seat_queue import Held, SeatQueue, Wish
+from convoy.master.placement.seat_queue import Held, Model, SeatQueue, Wish
 from convoy.wire.seating import Holding, Ledger, Tally
 
 _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
@@ -71,13 +71,28 @@ class Seating:
         """The tallies that have changed."""
         self._now_s = now_s
         self._back = {host.supplier for host in self._accounts if host.steady_s >= _BACK_S}
-        basis = [
+        states = [
             (host.steady, host.quiet_s < UNREACHABLE_S, self._keeps(host), now_s < each.former_until_s)
             for host, each in self._accounts.items()
         ]
-        if self._basis != basis:
+        stranded = self._stranded()
+        if self._basis != (basis := (states, stranded)):
             self._basis = basis
-            yield from self._tell()
+            yield from self._tell(stranded)
+
+    def _stranded(self) -> set[Model]:
+        """The models whose seats silent hosts hold, and that no other host offers.
+
+        No run can take such seats, and their groups recover only after a probe, which needs one.
+        """
+        held = {
+            (host.supplier, model)
+            for host, account in self._accounts.items()
+            if host.quiet_s >= UNREACHABLE_S and self._keeps(host)
+            for _, model in self._kept(account)
+        }
+        heard = (host for host in self._accounts if held and host.quiet_s < UNREACHABLE_S)
+        return held - {(host.supplier, model) for host in heard for model, _ in host.models}
 
     def _keeps(self, host: Host) -> bool:
         """No group can recover while its whole supplier is away."""
@@ -87,13 +102,14 @@ class Seating:
         held = _total([account.ledger])
         return held | account.former if self._now_s < account.former_until_s else held
 
-    def _tell(self) -> Iterator[tuple[Host, Tally]]:
+    def _tell(self, stranded: set[Model]) -> Iterator[tuple[Host, Tally]]:
         kept: Held = Counter()
         alive: dict[str, dict[Host, Ledger]] = {}  # by supplier
         wishes: list[Wish] = []
         for host, account in self._accounts.items():
-            if self._keeps(host):
-                kept.update({(who, (host.supplier, m)): n for (who, m), n in self._kept(account).items()})
+            for (customer, name), count in self._kept(account).items() if self._keeps(host) else ():
+                if host.quiet_s < UNREACHABLE_S or (host.supplier, name) not in stranded:
+                    kept[customer, (host.supplier, name)] += count
             if host.quiet_s < UNREACHABLE_S:
                 ledger = alive.setdefault(host.supplier, {})[host] = account.ledger
                 wishes += (Wish(host.supplier, claim, ledger.quotas) for claim in ledger.waiting)
