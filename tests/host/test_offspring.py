@@ -80,3 +80,14 @@ def test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once(lab, solve
     assert solvers.alive()
     lab.fleet(*command)
     wait_for(lambda: not solvers.alive())
+
+
+def test_a_model_can_interrupt_its_solver(lab):  # bug 600
+    """A shell cannot trap a signal that was ignored when it began."""
+    solver = "trap 'exit 7' INT; echo; for n in $(seq 50); do sleep 0.1; done"
+    leave = f"""int ends[2], solver, status; char ready; pipe(ends);
+        if (!(solver = fork())) dup2(ends[1], 1), execl("/bin/sh", "sh", "-c", "{solver}", NULL), _exit(9);
+        read(ends[0], &ready, 1); kill(solver, SIGINT); waitpid(solver, &status, 0);
+        R[5] = WEXITSTATUS(status);"""
+    lab.fmu("m", [Y], top="#include <signal.h>\n#include <sys/wait.h>", leave=leave, step="R[2] = R[5];")
+    assert lab.run({"a": "m"})["a.y"][-1] == lab.reference()["a.y"][-1] == 7

@@ -39,6 +39,7 @@ def _become_worker(
         _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        signal.signal(signal.SIGINT, signal.SIG_DFL)  # or the programs that models start would ignore it too
         if os.getppid() == parent:
             offspring.join(family)
             progress.sign(progress_fd)
