@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from asammdf import MDF, Signal
 from asammdf.blocks import v4_constants
+from asammdf.blocks.conversion_utils import from_dict
 from asammdf.blocks.source_utils import Source
 from asammdf.blocks.utils import load_can_database
 from support.scenario import floats
@@ -15,6 +16,7 @@ from convoy.errors import Refused
 from convoy.scenario import dbc_text, table_file
 
 EXTENDED = 1 << 31
+LENGTHS = [*range(9), 12, 16, 20, 24, 32, 48, 64]
 J1939 = """BA_DEF_ BO_ "VFrameFormat" ENUM "StandardCAN","ExtendedCAN","reserved","J1939PG";
 BA_ "VFrameFormat" BO_ {} 3;
 """
@@ -24,15 +26,19 @@ def message(*signals, number=256, name="Wheels"):
     return f"BO_ {number} {name}: 8 ESP\n" + "".join(f' SG_ {each} "" ESP\n' for each in signals) + "\n"
 
 
-def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), **options):
-    """Each frame is an id, its bytes and perhaps its bus. They are a second apart."""
+def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), fields=(), **options):
+    """Each frame is an id, its bytes and perhaps its bus. They are a second apart.
+
+    `fields` gives some of their channels other attributes.
+    """
+    width = max(8, *(len(each[1]) for each in frames))
     columns = {
         "BusChannel": ("u1", [(*each, 1)[2] for each in frames]),
         "ID": ("<u4", [each[0] if "IDE" in lacks else each[0] & ~EXTENDED for each in frames]),
         "IDE": ("u1", [each[0] >= EXTENDED for each in frames]),
-        "DLC": ("u1", [len(each[1]) for each in frames]),
+        "DLC": ("u1", [LENGTHS.index(len(each[1])) for each in frames]),
         "DataLength": ("u1", [len(each[1]) for each in frames]),
-        "DataBytes": ("8u1", [list(bytes(each[1]).ljust(8, b"\0")) for each in frames]),
+        "DataBytes": (f"{width}u1", [list(bytes(each[1]).ljust(width, b"\0")) for each in frames]),
     }
     columns = {f"{kind}.{name}": each for name, each in columns.items() if name not in lacks}
     rows = list(zip(*(cells for _, cells in columns.values()), strict=True))
@@ -45,6 +51,9 @@ def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), **opt
         mdf.groups[0].channel_group.flags = (
             v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
         )
+        for channel in mdf.groups[0].channels:
+            for key, value in dict(fields).get(channel.name.removeprefix(f"{kind}."), {}).items():
+                setattr(channel, key, from_dict(dict(value)) if key == "conversion" else value)
         mdf.save(folder / "c.mf4", overwrite=True)
     return table_file.read(table_file.TableEntry(folder / "c.mf4", **options), names or ("v",))
 
@@ -108,6 +117,59 @@ def test_a_signal_on_two_buses_needs_its_bus(tmp_path):
         read(tmp_path, *log)
     for name in "CAN2.Wheels.v", "CAN2.CAN_DataFrame_256.v":
         assert by_time(tmp_path, *log, name) == {1: 6}
+
+
+def virtual(**conversion):
+    return {"channel_type": v4_constants.CHANNEL_TYPE_VIRTUAL, "bit_count": 0, "conversion": conversion}
+
+
+@pytest.mark.parametrize("number", [256, 256 | EXTENDED, 4096 | EXTENDED])
+@pytest.mark.parametrize("constants", [("BusChannel", "IDE"), ("ID", "DataLength")])
+def test_a_field_may_be_a_virtual_constant(tmp_path, number, constants):
+    """Bug 680."""
+    values = {"BusChannel": 9, "IDE": number >> 31, "ID": number & ~EXTENDED, "DataLength": 1}
+    fields = {each: virtual(a=0, b=values[each]) for each in constants}
+    log = message("v : 0|8@1+ (1,0) [0|0]", number=number), [(number, [each], 9) for each in (5, 6, 7)]
+    for name in "v", "CAN9.Wheels.v":
+        assert by_time(tmp_path, *log, name, fields=fields) == {0: 5, 1: 6, 2: 7}
+
+
+def test_a_length_may_be_a_table_of_the_length_code(tmp_path):
+    table = {f"raw_{code}": code for code in range(16)} | {
+        f"phys_{n}": each for n, each in enumerate(LENGTHS)
+    }
+    fields = {"DataLength": {"byte_offset": 14, "bit_count": 4, "conversion": table}}  # the DLC's own bits
+    frames = [(256, [each] * each) for each in LENGTHS]
+    for byte in 0, 8, 20, 63:
+        log = message(f"v : {8 * byte}|8@1+ (1,0) [0|0]"), frames
+        assert list(by_time(tmp_path, *log, fields=fields).values()) == [n for n in LENGTHS if n > byte]
+
+
+def test_a_field_may_be_scaled_or_have_names(tmp_path):
+    fields = {
+        "BusChannel": {"conversion": {"a": 1, "b": 1}},
+        "IDE": {"conversion": {"val_0": 0, "text_0": "standard", "val_1": 1, "text_1": "extended"}},
+        "ID": {"conversion": {"val_0": 256, "text_0": "Wheels"}},
+    }
+    log = (
+        message("v : 0|8@1+ (1,0) [0|0]"),
+        [(256, [5], 0), (256, [6], 1), (256 | EXTENDED, [7], 0), (9, [8], 0)],
+    )
+    assert by_time(tmp_path, *log, "CAN1.Wheels.v", fields=fields) == {0: 5}
+
+
+@pytest.mark.parametrize(
+    ("fields", "refusal"),
+    [
+        ({"BusChannel": virtual(a=1, b=0)}, "300 buses are more than the limit"),
+        ({"ID": virtual(a=0.5, b=256)}, "not always a whole number"),
+        ({"IDE": virtual(val_0=0, text_0="standard")}, "not always a whole number"),
+        ({"DataBytes": {"data_type": v4_constants.DATA_TYPE_UNSIGNED_MOTOROLA}}, "not stored as bytes"),
+    ],
+)
+def test_fields_that_make_no_frame_are_refused(tmp_path, fields, refusal):
+    with pytest.raises(Refused, match=refusal):
+        read(tmp_path, message("v : 0|8@1+ (1,0) [0|0]"), [(256, [5])] * 300, fields=fields)
 
 
 def test_lin_frames(tmp_path):

@@ -15,6 +15,7 @@ from asammdf.blocks.v2_v3_blocks import ChannelConversion
 from support.scenario import MODELS, floats, plans, refusal, vehicle, wire
 
 from convoy.errors import Refused
+from convoy.scenario import mdf_records
 from convoy.scenario.enumerations import misnumbered
 from convoy.scenario.interface import Variable
 from convoy.scenario.render import pinned
@@ -44,6 +45,13 @@ def ranges(*entries, key="text"):
         for n, entry in enumerate(entries)
         for name, each in zip(names, entry, strict=True)
     }
+
+
+def test_a_virtual_channel_counts_on_through_a_group_read_in_pieces(tmp_path):  # bug 681
+    recorded(tmp_path, [0] * 300, "u1", channel_type=v4_constants.CHANNEL_TYPE_VIRTUAL, bit_count=0)
+    with MDF(tmp_path / "c.mf4") as mdf:
+        mdf.configure(read_fragment_size=900)
+        assert mdf_records.read(mdf, 0, 1).samples.tolist() == list(range(300))
 
 
 def test_mdf_3_may_list_its_codes_downwards(tmp_path):  # bug 368

@@ -17,6 +17,7 @@ ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows togeth
 HISTORY_CELLS = 32 << 20  # the longest delay_steps + sample_steps, times the width of a row
 TABLES = 100
 BUS_FRAMES = 50_000_000  # in one group of an MDF file
+BUSES = 256  # in one group of an MDF file
 TABLE_CELLS = 1_000_000  # times and values, of all a scenario's tables
 TABLE_MAGNITUDE = 1e300  # so that no difference of two values overflows
 PARAMETER_BYTES = 1 << 20  # of all a scenario's parameters

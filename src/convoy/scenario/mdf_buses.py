@@ -16,14 +16,17 @@ from asammdf.blocks import v4_constants
 from asammdf.blocks.bus_logging_utils import get_conversion
 from asammdf.blocks.utils import load_can_database
 from canmatrix.formats import dbc
+from numpy.typing import NDArray
 
-from convoy.scenario import bus_frames, dbc_text, limits, mdf_records
+from convoy.errors import Refused
+from convoy.scenario import bus_frames, dbc_text, limits, mdf_conversions, mdf_records
 from convoy.scenario.bus_frames import Frames
 from convoy.scenario.wording import listed, quoted
 
 _RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
 _NEEDS = {"CAN_DataFrame": _RAW_FRAMES, "LIN_Frame": v4_constants.FLAG_CG_BUS_EVENT}  # of its group's flags
 _LENGTHS = np.array([*range(9), 12, 16, 20, 24, 32, 48, 64])  # in bytes, by a frame's length code
+_OF_ANY_LENGTH = (v4_constants.CHANNEL_TYPE_VLSD, v4_constants.CHANNEL_TYPE_MLSD)
 _ID_BITS = 0x1FFFFFFF  # the highest of 32 marks an extended id
 
 # The parser prints the lines that it passes over, which would spoil a command's JSON. To redirect stdout
@@ -124,26 +127,62 @@ def _frames(mdf: Any, group: int, kind: str) -> dict[str, Frames]:
     limits.require(count, limits.BUS_FRAMES, "frames", bus_frames.ADVICE)
     if not count:
         return {}
-    present = {channel.name: index for index, channel in enumerate(mdf.groups[group].channels)}
+    channels = mdf.groups[group].channels
+    present = {channel.name: index for index, channel in enumerate(channels)}
     read = {
         field: mdf_records.read(mdf, group, present[f"{kind}.{field}"])
         for field in ("ID", "IDE", "BusChannel", "DataLength", "DLC", "DataBytes")
         if f"{kind}.{field}" in present or field in ("ID", "DataBytes")
     }
-    ids, data = read["ID"].samples.astype(np.int64), read["DataBytes"].samples.reshape(count, -1)
-    are_extended = None
-    if kind == "CAN_DataFrame" and ("IDE" in read or (ids > _ID_BITS).any()):
-        are_extended = (ids > 0x7FF) | (read["IDE"].samples != 0 if "IDE" in read else False)
-    if "DataLength" in read:
-        lengths = read["DataLength"].samples
-    else:
-        lengths = _LENGTHS[read["DLC"].samples & 15] if "DLC" in read else np.full(count, data.shape[1])
-    frames = Frames(read["ID"].timestamps, ids & _ID_BITS, are_extended, lengths.astype(np.int64), data)
     valid = np.ones(count, bool)
     for bits in (each.invalidation_bits for each in read.values() if each.invalidation_bits is not None):
         valid &= ~np.asarray(bits, bool)
-    buses = read["BusChannel"].samples if "BusChannel" in read else np.zeros(count, int)
-    found = np.unique(buses[valid]).tolist()
+    if not valid.any():
+        return {}
+
+    def numbers(field: str) -> NDArray[np.int64]:
+        return _numbers(channels[present[f"{kind}.{field}"]], read[field].samples[valid])
+
+    ids, data = numbers("ID") & 0xFFFFFFFF, read["DataBytes"].samples.reshape(count, -1)[valid]
+    if data.dtype != np.uint8:
+        raise Refused(f"its frames' data is not stored as bytes; {bus_frames.ADVICE}")
+    are_extended = None
+    if kind == "CAN_DataFrame" and ("IDE" in read or (ids > _ID_BITS).any()):
+        are_extended = (ids > 0x7FF) | (numbers("IDE") != 0 if "IDE" in read else False)
+    if "DataLength" in read:
+        lengths = numbers("DataLength")
+    elif "DLC" in read:
+        lengths = _LENGTHS[numbers("DLC") & 15]
+    elif channels[present[f"{kind}.DataBytes"]].channel_type in _OF_ANY_LENGTH:  # the library pads those
+        raise Refused(f"its frames have neither a DataLength nor a DLC; {bus_frames.ADVICE}")
+    else:
+        lengths = np.full(len(ids), data.shape[1])
+    frames = Frames(read["ID"].timestamps[valid], ids & _ID_BITS, are_extended, lengths, data)
+    buses = numbers("BusChannel") if "BusChannel" in read else np.zeros(len(ids), int)
+    found = np.unique(buses).tolist()
+    limits.require(len(found), limits.BUSES, "buses", bus_frames.ADVICE)
     if kind == "LIN_Frame" and len(found) == 1:
-        return {"LIN": frames.where(valid)}
-    return {f"{kind[:3]}{bus}": frames.where(valid & (buses == bus)) for bus in found}
+        return {"LIN": frames}
+    return {f"{kind[:3]}{bus}": frames.where(buses == bus) for bus in found}
+
+
+def _numbers(field: Any, samples: NDArray[Any]) -> NDArray[np.int64]:
+    """What a field of the frames holds, by its conversion. A code with only a name stands for itself.
+
+    A virtual channel's code is the record's index. Loggers store a constant so, as `0 * index + constant`.
+    """
+    if field.conversion is None and samples.dtype.kind in "biu":
+        return samples.astype(np.int64)
+    codes, places = np.unique(samples, return_inverse=True)
+    meanings = mdf_conversions.meanings(field.conversion, codes)
+    if meanings.dtype.kind not in "biuf":
+        own = (
+            np.full(len(codes), np.nan) if field.channel_type == v4_constants.CHANNEL_TYPE_VIRTUAL else codes
+        )
+        meanings = np.array(
+            [code if isinstance(each, bytes) else each for code, each in zip(own, meanings, strict=True)],
+            float,
+        )
+    if not ((meanings >= 0) & (meanings < 1 << 32) & (np.floor(meanings) == meanings)).all():
+        raise Refused(f"its frames' {quoted(field.name)} is not always a whole number; {bus_frames.ADVICE}")
+    return meanings.astype(np.int64)[places]

@@ -2,6 +2,9 @@
 
 from typing import Any
 
+import numpy as np
+from asammdf.blocks import v4_constants
+
 from convoy.errors import Refused
 from convoy.scenario import bus_frames
 
@@ -22,6 +25,9 @@ def read(mdf: Any, group: int, index: int) -> Any:
         raise Refused(
             f"the file holds {len(raw.samples):,} of its records, but states {count:,}; it is cut or damaged"
         )
+    if mdf.version >= "4" and channel.channel_type in v4_constants.VIRTUAL_TYPES:
+        # Its code is the record's index, which the library miscounts after the first piece of a large group.
+        raw.samples = np.arange(count, dtype=raw.samples.dtype)
     if straddles:
         channel.bit_count, is_signed = bits, _SIGNED_BY_MOTOROLA_TYPE[channel.data_type]
         raw.samples = bus_frames.signed(raw.samples, bits) if is_signed else raw.samples & (1 << bits) - 1
