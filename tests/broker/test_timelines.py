@@ -5,7 +5,7 @@ from support.front import OPERATOR, ring
 from support.restores import back_up, cut, reboot, restore_past_later_runs, with_known_hosts
 
 from convoy.broker import rehoming
-from convoy.broker.entries import Stated
+from convoy.broker.entries import Site, Stated
 from convoy.host.receipts import KeptReceipts
 from convoy.wire import requests as rq
 from convoy.wire.terms import Statement, Terms
@@ -255,6 +255,19 @@ def test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy(cause, s
         cluster.run(12)
     assert min(sum(cluster[name].logs.copy_of(run).sound for name in monday) for run in runs) == 3
     assert_serve(cluster, runs)
+
+
+def test_restored_brokers_also_dial_where_their_files_have_a_founder():  # bug 645
+    cluster, _ = with_known_hosts()
+    cluster.demand(rq.AddBroker("b2", "b2:7", "b2"), who=OPERATOR)
+    cluster.run(2)
+    backups = back_up(cluster)
+    cluster.demand(rq.AddBroker("b2", "b2:8", "b2"), who=OPERATOR)
+    cluster.founders["b2"] = Site("b2:8", "b2")
+    reboot(cluster, list(backups), backups)
+    cluster.run(5)
+    addresses = cluster["b1"].broker.addresses
+    assert (addresses.all()["b2"], addresses.others()["b2"]) == ("b2:7", ["b2:8"])
 
 
 @pytest.mark.parametrize("disks", ["old", "empty"])

@@ -41,8 +41,12 @@ class Addresses:
         return {name: at for _, listed in lists for name, at in listed.items() if name not in removed}
 
     def others(self) -> dict[str, list[str]]:
-        """By broker, where older lists have it. It may have gone back there, with its old machine."""
-        lists = [self.own(), *(listed for _, listed in self._heard.values())]
+        """By broker, where other lists have it. It may have gone back there, with its old machine.
+
+        The broker's file counts too, as it alone outlasts a restore of every directory.
+        """
+        in_file = {name: site.address for name, site in self._directory.founders.items()}
+        lists = [in_file, self.own(), *(listed for _, listed in self._heard.values())]
         return {
             name: sorted({each[name] for each in lists if name in each} - {newest})
             for name, newest in self.all().items()

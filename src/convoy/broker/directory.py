@@ -62,14 +62,14 @@ class Directory:
     """The batches, brokers, models, members and settings, after the entries applied so far."""
 
     def __init__(self, founders: Mapping[str, Site]) -> None:
-        self._founders = founders
+        self.founders = founders  # as this broker's file has them
         self.clear()
 
     def clear(self) -> None:
         """Go back to before the first entry."""
         self.version = 0  # the index of the last entry applied
         self.epoch = 0  # of that entry
-        self.brokers = dict(self._founders)
+        self.brokers = dict(self.founders)
         self.brokers_version = 0
         self.leaving: set[str] = set()
         self.removed: set[str] = set()
