@@ -18,6 +18,6 @@ has a budget for each of its members. Pausing the socket in place of turning req
 
 **Hosts' messages.** Those that have lists are encoded again while they wait, so they take what they are counted for. The others are flat, and their bulk is packed rows.
 Counting the first kind 32 times was rejected on paper: a few sound offers would then fill the budget, and a busy broker would take its whole backlog in one pass of its loop.
-Offers, seat ledgers and readings cost one more encoding and decoding, and steps none. One parcel at a time is still whole in memory while it is decoded, which is [591](591-one-hosts-message-takes-a-gigabyte.md).
+Offers, seat ledgers and readings cost one more encoding and decoding, and steps none. What one parcel takes while it is decoded was limited later, in [591](591-one-hosts-message-takes-a-gigabyte.md).
 
 **Test.** `tests/broker/test_party_budget.py`.

@@ -13,14 +13,14 @@ import pytest
 from msgspec.structs import replace
 from support import fmus
 from support.net import on_uvloop, until
-from support.trust import fleet_of, playing, scenario, still_model, wait_for
+from support.trust import fleet_of, offered, playing, scenario, still_model, wait_for
 
 from convoy.broker.links import INBOX_BYTES
 from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.scenario.interface import Variable
 from convoy.wire import stepping as st
-from convoy.wire.hosting import Load, Offer
+from convoy.wire.hosting import Load, Offer, Offered, OfferPart
 
 HUGE = (1 << 63) - 1
 
@@ -177,15 +177,27 @@ async def test_no_lie_harms_another_run_or_the_broker(night):
         await asyncio.to_thread(check_unharmed, night)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 591: a host's message is decoded whole")
+def peak_bytes(night):
+    (broker,) = night.fleet.status("broker-1")
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{broker.pids[0]}/status").read_text())[1]) << 10
+
+
 @on_uvloop
 async def test_one_message_takes_less_memory_than_all_hosts_may_have_waiting(night):
-    (broker,) = night.fleet.status("broker-1")
-
-    def peak_bytes():
-        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{broker.pids[0]}/status").read_text())[1]) << 10
-
-    before, widened = peak_bytes(), describing(outputs=(Variable(""),) * 2_000_000)  # 18 MB as sent
+    before, widened = peak_bytes(night), describing(outputs=(Variable(""),) * 2_000_000)  # 18 MB as sent
     async with playing(night, "elm", lambda message: LIES["no-cores"](widened(message))) as host:
-        await until(lambda: host.lost)  # the cores come after the models, so those have been decoded
-    assert peak_bytes() - before < INBOX_BYTES
+        await until(lambda: host.lost)  # if not for its size, then for its cores, after its models
+    assert peak_bytes(night) - before < INBOX_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 660: an offer is kept decoded")
+@on_uvloop
+async def test_as_does_an_offer_of_many_parts(night):
+    outputs = tuple(Variable(f"{n:x}") for n in range(250_000))  # 3.4 MB as sent
+    before = peak_bytes(night)
+    async with playing(night, "elm") as host:
+        for n in range(6):
+            host.say(OfferPart([Offered(still_model("elm", name=f"m{n}", outputs=outputs), 1e-6, 1)]))
+        host.say(Offer([Offered(still_model("elm", name="last"), 1e-6, 1)], 4.0, 1 << 30))
+        await offered(night, "elm/last")
+    assert peak_bytes(night) - before < INBOX_BYTES

@@ -52,3 +52,5 @@ def pack_changes(cells: int, rows: bytes | memoryview, base: bytes, skip: int, /
     """The rows in few bytes, if they are close to the base's rows after its first `skip`."""
 
 def unpack_changes(cells: int, count: int, packed: bytes, base: bytes, skip: int, /) -> bytes: ...
+def decoded_bytes(encoded: bytes | bytearray, /) -> int:
+    """About the most memory that this MessagePack takes once decoded. What is malformed raises nothing."""

@@ -13,13 +13,14 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from typing import Annotated, Any, Protocol
 
 import msgspec
 from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
 
 from convoy.errors import Refused
+from convoy.wire._native import decoded_bytes
 from convoy.wire.handshake import WriteOff
 from convoy.wire.identity import PEOPLE, Identity
 
@@ -31,6 +32,8 @@ FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
 STRANGER_LIMIT_BYTES = 4096
 # The largest message, by the role of its sender.
 MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "host": 64 * MIB} | dict.fromkeys(PEOPLE, 80 * MIB)
+# Of a host's parcel and its objects. A sound part of an offer has 5 MiB, which grow 40 times at most.
+DECODED_LIMIT_BYTES = 224 * MIB
 BUDGET_BYTES = 4 * MIB  # with more than this queued, a link `is_full`, and those who can must wait
 BACKLOG_LIMIT_BYTES = 1024 * MIB  # the last resort: senders watch `backlog_bytes`
 HANDSHAKE_LIMIT_S = 5.0
@@ -66,6 +69,12 @@ def parcel_decoder(message_type: Any) -> Callable[[Any], list[Any]]:
     """A sender seals a parcel once it passes PIECE_BYTES, so none has more messages than that."""
     most = msgspec.Meta(max_length=PIECE_BYTES)
     return msgspec.msgpack.Decoder(Annotated[list[message_type], most]).decode
+
+
+def _decode_if_it_fits(decode: Callable[[Any], list[Any]], parcel: bytes | bytearray) -> list[Any]:
+    if len(parcel) + decoded_bytes(parcel) > DECODED_LIMIT_BYTES:
+        raise ValueError(f"a message that would take more than {DECODED_LIMIT_BYTES} bytes once decoded")
+    return decode(parcel)
 
 
 class _Lane:
@@ -245,6 +254,8 @@ class Link(WSListener):
         self._proven = True
         self._handler = handler
         self._decode = parcel_decoder(message_type)
+        if peer.role == "host":  # people's requests stay encoded until their budget has room
+            self._decode = partial(_decode_if_it_fits, self._decode)
         self._limit_bytes = MESSAGE_LIMIT_BYTES[peer.role] + PIECE_BYTES
         self._silence_limit_s = silence_limit_s
         self._call(handler.connected)

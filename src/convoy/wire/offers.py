@@ -96,9 +96,9 @@ def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
     models: list[Offered] = []
     size_bytes = 0
     for offered in offer.models:
+        models.append(offered)
+        size_bytes += len(msgspec.msgpack.encode(offered))
         if size_bytes >= _PART_BYTES:
             yield OfferPart(models)
             models, size_bytes = [], 0
-        models.append(offered)
-        size_bytes += len(msgspec.msgpack.encode(offered))
     yield msgspec.structs.replace(offer, models=models)

@@ -239,6 +239,7 @@ static PyMethodDef functions[] = {
     {"unshuffle", unshuffle, METH_VARARGS},
     {"pack_changes", pack_changes, METH_VARARGS},
     {"unpack_changes", unpack_changes, METH_VARARGS},
+    {"decoded_bytes", decoded_bytes, METH_O},
     {NULL},
 };
 

@@ -98,3 +98,4 @@ static inline void gather_column(const Tap *tap, Size first, Size count, Cell *r
 
 PyObject *pack_changes(PyObject *module, PyObject *args);
 PyObject *unpack_changes(PyObject *module, PyObject *args);
+PyObject *decoded_bytes(PyObject *module, PyObject *encoded);
