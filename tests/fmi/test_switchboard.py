@@ -22,7 +22,9 @@ from socket import AF_INET, AF_INET6, AF_UNIX, SOCK_DGRAM
 from convoy.fmi import switchboard
 from convoy.fmi.model import Ports
 switchboard.plug_in(int(sys.argv[1]), sees_datagrams=sys.argv[3] == "True")
-model = types.SimpleNamespace(own_process="y", addresses=(), optional_addresses=(), ports=Ports(), sha256="")
+model = types.SimpleNamespace(
+    own_process="y", addresses=(), optional_addresses=(), ports=Ports(), sha256="", shared_paths=()
+)
 switchboard.join([model], "a")
 HERE = "127.0.0.1", int(sys.argv[2])
 asking = socket.socket(type=SOCK_DGRAM)

@@ -145,13 +145,21 @@ def key():
     libc.shmctl(libc.shmget(key, 0, 0), 0, None)  # 0 is IPC_RMID
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 590: without namespaces, instances share")
-@pytest.mark.parametrize("place", ["file", "memory"])
+SHARED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 590: nothing keeps instances apart"
+)
+
+
+@pytest.mark.parametrize(
+    "place", ["memory", pytest.param("unseen memory", marks=SHARED), pytest.param("file", marks=SHARED)]
+)
 def test_without_namespaces_no_run_finishes_on_what_another_has_left(lab, name, key, place):
     """The model stores its gain unless one is stored already, so both computations of a run agree."""
+    segment = f"shmat(shmget({key}, 8, IPC_CREAT | 0600), 0, 0)"
     refused, cell = {
         "file": (["unshare", "landlock"], f'mapped(open("/tmp/{name}", O_RDWR | O_CREAT, 0600))'),
-        "memory": (["unshare"], f"shmat(shmget({key}, 8, IPC_CREAT | 0600), 0, 0)"),
+        "memory": (["unshare"], segment),
+        "unseen memory": (["unshare", "seccomp"], segment),
     }[place]
     lab.prefix = refusing.prefix(*refused)
     mapped = """#include <sys/mman.h>

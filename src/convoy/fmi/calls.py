@@ -1,4 +1,4 @@
-"""Stops a process's calls that name a socket's address, and lets another process look at them.
+"""Stops a process's calls that name a socket's address or a System V key, for another process to answer.
 
 See seccomp_unotify(2). The filter is inherited by all that the process starts.
 """
@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+from convoy.fmi import namespaces
 from convoy.fmi.namespaces import call
 from convoy.fmi.sockets import Descriptor, Hidden
 
@@ -20,17 +21,30 @@ from convoy.fmi.sockets import Descriptor, Hidden
 _SECCOMP, _WIDE, _NARROW = {
     "x86_64": (
         317,
-        (0xC000003E, {49: "bind", 42: "connect", 44: "sendto", 46: "sendmsg", 307: "sendmmsg"}),
-        (0x40000003, {361: "bind", 362: "connect", 102: "socketcall"}),
+        (
+            0xC000003E,
+            {49: "bind", 42: "connect", 44: "sendto", 46: "sendmsg", 307: "sendmmsg"}
+            | {29: "shmget", 64: "semget", 68: "msgget"},
+        ),
+        (
+            0x40000003,
+            {361: "bind", 362: "connect", 102: "socketcall"}
+            | {395: "shmget", 393: "semget", 399: "msgget", 117: "ipc"},
+        ),
     ),
     "aarch64": (
         277,
-        (0xC00000B7, {200: "bind", 203: "connect", 206: "sendto", 211: "sendmsg", 269: "sendmmsg"}),
-        (0x40000028, {282: "bind", 283: "connect"}),
+        (
+            0xC00000B7,
+            {200: "bind", 203: "connect", 206: "sendto", 211: "sendmsg", 269: "sendmmsg"}
+            | {194: "shmget", 190: "semget", 186: "msgget"},
+        ),
+        (0x40000028, {282: "bind", 283: "connect", 307: "shmget", 299: "semget", 303: "msgget"}),
     ),
 }[os.uname().machine]
 _KINDS = dict((_WIDE, _NARROW))
 _SOCKETCALLS = {2: "bind", 3: "connect"}  # by its first argument. The second points to their arguments.
+_KEYED = {23: "shmget", 2: "semget", 13: "msgget"}  # by the first argument of `ipc`. Their own follow.
 UNSEEN = socket.MSG_PEEK | socket.MSG_WAITALL  # as the flags of a `sendmsg`, where they mean nothing
 
 _NO_NEW_PRIVILEGES, _SET_FILTER = 38, 1
@@ -42,7 +56,7 @@ _NUMBER_AT, _ARCHITECTURE_AT, _ARGUMENTS_AT = 0, 4, 16  # in what a filter is gi
 _RECEIVE, _SEND, _IS_VALID, _CONTINUE = 0xC0502100, 0xC0182101, 0x80082102, 1
 _SET_FLAGS, _WAKE_HERE = 0x40082104, 1
 _NOTICE = struct.Struct("<QI4xiI8x6Q")  # id, thread, call, architecture and arguments
-_RESPONSE = struct.Struct("<Q8xiI")  # id, negated errno, flags
+_RESPONSE = struct.Struct("<QqiI")  # id, result, negated errno, flags
 _NAME = struct.Struct("<QI")  # how a msghdr begins
 _SOCKETCALL = struct.Struct("<3I")
 _MANY_HEADER_BYTES, _MOST_MESSAGES, _SOCKADDR_BYTES = 64, 1024, 128
@@ -56,7 +70,7 @@ def _by(offset: int, cases: dict[int, list[_Rule]], otherwise: _Rule = _ALLOW) -
     return [*rules, otherwise]
 
 
-def _rules(sees_datagrams: bool) -> list[_Rule]:
+def _rules(sees_datagrams: bool, sees_keys: bool) -> list[_Rule]:
     kinds = {"bind": [_NOTIFY], "connect": [_NOTIFY]}
     kinds["socketcall"] = _by(_ARGUMENTS_AT, {number: [_NOTIFY] for number in _SOCKETCALLS})
     if sees_datagrams:
@@ -64,6 +78,11 @@ def _rules(sees_datagrams: bool) -> list[_Rule]:
         kinds["sendto"] = _by(name_at, {0: _by(name_at + 4, {0: [_ALLOW]}, _NOTIFY)}, _NOTIFY)
         kinds["sendmsg"] = _by(_ARGUMENTS_AT + 2 * 8, {UNSEEN: [_ALLOW]}, _NOTIFY)
         kinds["sendmmsg"] = [_NOTIFY]
+    if sees_keys:  # 0 is IPC_PRIVATE
+        kinds |= dict.fromkeys(_KEYED.values(), _by(_ARGUMENTS_AT, {0: [_ALLOW]}, _NOTIFY))
+        kinds["ipc"] = _by(
+            _ARGUMENTS_AT, dict.fromkeys(_KEYED, _by(_ARGUMENTS_AT + 8, {0: [_ALLOW]}, _NOTIFY))
+        )
     architectures = {
         code: _by(_NUMBER_AT, {number: kinds[kind] for number, kind in numbers.items() if kind in kinds})
         for code, numbers in _KINDS.items()
@@ -71,9 +90,9 @@ def _rules(sees_datagrams: bool) -> list[_Rule]:
     return _by(_ARCHITECTURE_AT, architectures)
 
 
-def install_filter(sees_datagrams: bool) -> int:
+def install_filter(sees_datagrams: bool, sees_keys: bool = False) -> int:
     """Gives the descriptor from which calls are received. Raises OSError where that is refused."""
-    rules = _rules(sees_datagrams)
+    rules = _rules(sees_datagrams, sees_keys)
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
     program = struct.pack("HP", len(rules), ctypes.addressof(code))
     call("prctl", _NO_NEW_PRIVILEGES, 1, 0, 0, 0)
@@ -96,8 +115,10 @@ def shortfall() -> str | None:
         try:
             os.close(pool.submit(install_filter, False).result())
         except OSError:
+            keys = ", and instances share System V memory" if namespaces.refusal() else ""
             return (
-                "seccomp's notifications are refused here, so only a port that a probe listens at is guarded"
+                "seccomp's notifications are refused here, so only a port that a probe listens at is "
+                f"guarded{keys}"
             )
     return None
 
@@ -111,6 +132,9 @@ class Call:
         self.since_s = time.monotonic()
         self._id, self.thread, number, architecture, *self._arguments = _NOTICE.unpack(notice)
         self._kind = _KINDS[architecture][number]
+        if self._kind == "ipc":
+            self._kind = _KEYED[self._arguments.pop(0) & 0xFFFFFFFF]
+        self.has_key = self._kind in _KEYED.values()
         self.binds = self._kind == "bind" or (
             self._kind == "socketcall" and _SOCKETCALLS.get(self._arguments[0]) == "bind"
         )
@@ -131,6 +155,11 @@ class Call:
                 raise
             return []
 
+    def keyed(self) -> tuple[str, int, list[int], int]:
+        """Of one that `has_key`: its name, the key, the size if it takes one, and the flags."""
+        key, *sizes, flags = self._arguments[: 2 if self._kind == "msgget" else 3]
+        return self._kind, key & 0xFFFFFFFF, sizes, flags
+
     def descriptor(self) -> Descriptor | None:
         """The one that it acts on, if that can be seen."""
         if self._kind != "socketcall":
@@ -149,8 +178,18 @@ class Call:
 
     def answer(self, error: int) -> None:
         """With 0, the kernel carries it out."""
-        with suppress(OSError):  # its caller has ended
-            fcntl.ioctl(self._listener, _SEND, _RESPONSE.pack(self._id, -error, 0 if error else _CONTINUE))
+        self._respond(0, error, 0 if error else _CONTINUE)
+
+    def give(self, result: int) -> bool:
+        """In the kernel's place. False if its caller waits no longer."""
+        return self._respond(result, 0, 0)
+
+    def _respond(self, result: int, error: int, flags: int) -> bool:
+        try:
+            fcntl.ioctl(self._listener, _SEND, _RESPONSE.pack(self._id, result, -error, flags))
+        except OSError:
+            return False
+        return True
 
     def _places(self) -> list[tuple[int, ...]]:
         """The start and size of each address, in the caller's memory."""

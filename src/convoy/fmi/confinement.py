@@ -41,6 +41,12 @@ def is_private(path: str, model: Model) -> bool:
     return not namespaces.is_within(path, [*_spellings(model.shared_paths), *_left_in_sight([model])])
 
 
+def needs_own_keys(model: Model) -> bool:
+    """Whether `confine` leaves it the machine's System V IPC, though its owner has not shared that."""
+    is_shared = os.path.realpath(namespaces.MEMORY_FOLDER) in _spellings(model.shared_paths)
+    return bool(namespaces.refusal()) and not is_shared
+
+
 def shortfall() -> str | None:
     """What `confine` cannot do on this machine, in words for its owner."""
     if not (refusal := namespaces.refusal()):
@@ -50,7 +56,7 @@ def shortfall() -> str | None:
         return (
             f"{why}, so instances get no /tmp, /var/tmp or /dev/shm of their own, and a model that must "
             "write there fails. Landlock stops writes outside their folders, but not changes of a file's "
-            "mode or times, nor System V shared memory"
+            "mode or times"
         )
     return f"{why} and there is no Landlock, so instances that write to a fixed path share it"
 

@@ -1,6 +1,7 @@
 """Carries the calls of instances that name a socket's address to an ancestor, which answers them by `binds`.
 
-That process holds each instance's locks until the last of the instance's programs has ended.
+That process holds each instance's locks until the last of the instance's programs has ended. So it does with
+the instance's System V objects, where those are made by `keys`.
 """
 
 import os
@@ -13,12 +14,14 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from convoy.fmi import addresses, calls, offspring
+from convoy.fmi import addresses, calls, confinement, offspring
 from convoy.fmi.binds import Binds, Later, Notes
+from convoy.fmi.keys import Keys
 from convoy.fmi.model import Model, Ports
 
 _MOST_FILES = 253  # that one message can carry
@@ -50,6 +53,7 @@ class _Request(msgspec.Struct):
 class _Instance(NamedTuple):
     request: _Request
     binds: Binds
+    keys: Keys
 
 
 def plug_in(fd: int, sees_datagrams: bool = False) -> None:
@@ -90,10 +94,11 @@ def join(models: Sequence[Model], unit: str) -> None:
         return
     holder = addresses.Holder(_run, unit)
     locks = _claim(model, holder)
+    sees_keys = confinement.needs_own_keys(model)
     with socket.socket(fileno=line) as ours:
         line = None
         try:
-            listener = calls.install_filter(_sees_datagrams)
+            listener = calls.install_filter(_sees_datagrams, sees_keys)
         except OSError:
             is_unseen = True
             _kept.extend(locks.values())
@@ -113,11 +118,13 @@ class Switchboard:
         self,
         on_kill: Callable[[str, Exception], object] = lambda *_: None,
         notes: Notes | None = None,
+        key_register: Path | None = None,
     ) -> None:
         """`on_kill` is told whose instance is killed, and why. Models are named by their SHA-256."""
         self.clashed: set[int] = set()  # the members of a family that it killed for a taken address
         self._on_kill = on_kill
         self._notes = notes
+        self._key_register = key_register
         self._ours, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._ready = select.epoll()
         self._ready.register(self._ours, select.EPOLLIN)
@@ -199,15 +206,19 @@ class Switchboard:
         listener, *locks = fds
         held = {name: socket.socket(fileno=fd) for name, fd in zip(request.addresses, locks, strict=True)}
         self._instances[listener] = _Instance(
-            request, Binds(self._notes, request.ports, request.holder, request.pid, held)
+            request,
+            Binds(self._notes, request.ports, request.holder, request.pid, held),
+            Keys(self._key_register),
         )
         calls.wake_on_one_core(listener)
         self._ready.register(listener, select.EPOLLIN)
 
     def _answer(self, listener: int, call: calls.Call) -> bool:
-        request, binds = self._instances[listener]
+        request, binds, keys = self._instances[listener]
         try:
-            if call.is_waiting():
+            if call.has_key:
+                keys.answer(call)
+            elif call.is_waiting():
                 call.answer(binds.error_for(call))
         except Later:
             return False
@@ -221,7 +232,9 @@ class Switchboard:
 
     def _release(self, listener: int) -> None:
         self._waiting = [each for each in self._waiting if each[0] != listener]
-        self._instances.pop(listener).binds.close()
+        instance = self._instances.pop(listener)
+        instance.binds.close()
+        instance.keys.close()
         os.close(listener)
 
 

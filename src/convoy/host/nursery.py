@@ -58,7 +58,7 @@ def _become_worker(
         os._exit(status)
 
 
-def _serve(family: int) -> None:
+def _serve(family: int, key_register: Path) -> None:
     agent = socket.socket(fileno=sys.stdin.fileno())
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
@@ -71,7 +71,9 @@ def _serve(family: int) -> None:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # some for each instance
     offspring.adopt_orphans()
-    board = switchboard.Switchboard(lambda _, why: print(f"a worker is ended: {why}", file=sys.stderr))
+    board = switchboard.Switchboard(
+        lambda _, why: print(f"a worker is ended: {why}", file=sys.stderr), key_register=key_register
+    )
     gc.freeze()  # or a collection would copy every shared page into each worker
     while True:
         ready = select.select([agent.fileno(), woken, board.fileno()], [], [], board.timeout_s)[0]
@@ -120,7 +122,7 @@ def _serve(family: int) -> None:
 def main() -> None:
     family = int(sys.argv[1])
     try:
-        _serve(family)
+        _serve(family, Path(sys.argv[2]))
     finally:
         offspring.end(family)
 

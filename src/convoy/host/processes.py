@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import environment, offspring, progress
+from convoy.fmi import environment, keys, offspring, progress
 from convoy.host.pipe import OUTPUT, FromWorker, Reader, ToWorker, frame
 from convoy.host.shell import DISK_FULL, WorkerEvents
 from convoy.vault.access import discard, remove
@@ -147,6 +147,8 @@ class Nursery:
         folder.parent.mkdir(parents=True, exist_ok=True)
         self._family = offspring.family_of(folder)
         offspring.end(self._family)  # what an earlier life left
+        self._key_register = folder.absolute() / f"keys-{self._family}"  # a copy of the folder has another
+        keys.remove_left(self._key_register)
         remove(folder)
         folder.mkdir(mode=0o700, exist_ok=True)
         self._folder = folder
@@ -163,7 +165,8 @@ class Nursery:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             try:
-                command = [sys.executable, "-P", "-m", "convoy.host.nursery", str(self._family)]
+                arguments = str(self._family), str(self._key_register)
+                command = [sys.executable, "-P", "-m", "convoy.host.nursery", *arguments]
                 self._process = subprocess.Popen(command, stdin=theirs.fileno(), env=environment.for_models())
             except OSError:
                 ours.close()
@@ -273,3 +276,4 @@ class Nursery:
         self._process.send_signal(signal.SIGKILL)
         self._process.wait()
         offspring.end(self._family)
+        keys.remove_left(self._key_register)

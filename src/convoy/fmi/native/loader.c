@@ -7,7 +7,7 @@
  *
  * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
- * The same edit gives a model the socket calls of steady.h.
+ * The same edit gives a model the calls of steady.h.
  *
  * What a Python model loads is bound in another way: see own_names.c. For the names that stay libc's, see libc_names.c.
  */
@@ -76,6 +76,9 @@ static void *steadied(const void *call) {
     if (call == plain_dlclose) return watchful_dlclose;
     if (call == plain_bind) return steady_bind;
     if (call == plain_connect) return steady_connect;
+    if (call == plain_shmget) return steady_shmget;
+    if (call == plain_semget) return steady_semget;
+    if (call == plain_msgget) return steady_msgget;
     if (call == plain_sendto) return steady_sendto;
     return call == plain_sendmsg ? steady_sendmsg : NULL;
 }
@@ -101,6 +104,9 @@ static void divert_libc(void) {
     divert(plain_connect = dlsym(libc, "connect"), steady_connect);
     divert(plain_sendto = dlsym(libc, "sendto"), steady_sendto);
     divert(plain_sendmsg = dlsym(libc, "sendmsg"), steady_sendmsg);
+    divert(plain_shmget = dlsym(libc, "shmget"), steady_shmget);
+    divert(plain_semget = dlsym(libc, "semget"), steady_semget);
+    divert(plain_msgget = dlsym(libc, "msgget"), steady_msgget);
     dl_iterate_phdr(steady_earlier, NULL);
     own_names_hook_start_up();
 }

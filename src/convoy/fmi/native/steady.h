@@ -14,13 +14,18 @@
 #include <netinet/tcp.h>
 #include <stdbool.h>
 #include <stdint.h>
+#include <sys/ipc.h>
 #include <sys/socket.h>
 #include <time.h>
+#include <unistd.h>
 
 static int (*plain_bind)(int, const struct sockaddr *, socklen_t);
 static int (*plain_connect)(int, const struct sockaddr *, socklen_t);
 static ssize_t (*plain_sendto)(int, const void *, size_t, int, const struct sockaddr *, socklen_t);
 static ssize_t (*plain_sendmsg)(int, const struct msghdr *, int);
+static int (*plain_shmget)(key_t, size_t, int);
+static int (*plain_semget)(key_t, int, int);
+static int (*plain_msgget)(key_t, int);
 
 /* Linux itself interrupts one that waits for a TCP peer, and a model may rely on that for a timeout. */
 static bool must_repeat(int fd) {
@@ -76,5 +81,9 @@ static ssize_t steady_sendmsg(int fd, const struct msghdr *message, int flags) {
     while ((result = plain_sendmsg(fd, message, flags)) < 0 && to && must_repeat(fd)) {}
     return result;
 }
+
+static int steady_shmget(key_t key, size_t size, int flags) { return TEMP_FAILURE_RETRY(plain_shmget(key, size, flags)); }
+static int steady_semget(key_t key, int count, int flags) { return TEMP_FAILURE_RETRY(plain_semget(key, count, flags)); }
+static int steady_msgget(key_t key, int flags) { return TEMP_FAILURE_RETRY(plain_msgget(key, flags)); }
 
 #endif
