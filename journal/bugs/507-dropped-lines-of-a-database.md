@@ -13,8 +13,8 @@ The parser's `print` goes to the log.
 of codes, and seven lose signals that lay in a wrong message or in none, mostly under a 29-bit id that lacks its mark. canmatrix is now a direct dependency; asammdf brought it already.
 
 **Comments.** A comment's line that began `VAL_ 256 v` was respelled too, which cut off the comment's end and lost the real `VAL_` after it. Each comment
-is now put on one line first. It cannot be dropped, since it may name its signal's unit. Still open: the same in a comment with unescaped quotes, whose
-end cannot be told from that of a comment with no semicolon.
+is now put on one line first. It cannot be dropped, since it may name its signal's unit. In a comment with unescaped quotes, whose
+end cannot be told, such a line loses no statement since bug 682, but gets the signal that it names refused.
 
 **Rejected.** Capturing stdout to learn what was dropped: most of these print nothing, and it would take stdout from a program's other threads.
 Refusing the whole database would refuse sound signals for a stale line about another.

@@ -44,7 +44,7 @@ def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), field
     rows = list(zip(*(cells for _, cells in columns.values()), strict=True))
     rows = np.array(rows, [(name, form) for name, (form, _) in columns.items()])
     bus = Source("bus", "bus", "", v4_constants.SOURCE_BUS, v4_constants.BUS_TYPE_OTHER)
-    attached = (f'VERSION ""\nBU_: ESP\n{database}'.encode(), Path("car.dbc"), None)
+    attached = (f'VERSION ""\nBU_: ESP\n{database}'.encode(errors="surrogateescape"), Path("car.dbc"), None)
     with MDF(version="4.10") as mdf:
         mdf.append([Signal(rows, np.arange(float(len(rows))), name=kind, source=bus, attachment=attached)])
         mdf.groups[0].channel_group.acq_source = mdf.groups[0].channels[1].source
@@ -290,11 +290,53 @@ def test_a_comment_over_several_lines_is_kept():  # bug 507
     assert dbc_text.tidied(b'CM_ SG_ 256 v "speed;\nin mph";') == b'CM_ SG_ 256 v "speed; in mph";'
 
 
-@pytest.mark.xfail(strict=True, reason="bug 507: the comment's end is not known")
-def test_a_comment_with_bare_quotes_holds_no_statement(tmp_path):
-    comment = 'CM_ SG_ 256 v "for "SNA" see\nVAL_ 256 v below";\n'
-    database = message("v : 0|8@1+ (2,0) [0|0]") + comment + 'VAL_ 256 v 255 "SNA";\n'
+def test_a_comment_with_bare_quotes_loses_no_statement(tmp_path):  # bug 507
+    def log(mentioned):
+        comment = f'CM_ SG_ 256 v "for "SNA" see\nVAL_ 256 {mentioned} below";\n'
+        database = message("v : 0|8@1+ (2,0) [0|0]") + comment + 'VAL_ 256 v 255 "SNA";\n'
+        return database, [(256, [5]), (256, [255])]
+
+    assert by_time(tmp_path, *log("w")) == {0: 10}
+    with pytest.raises(Refused, match='for "v" that cannot be read'):
+        read(tmp_path, *log("v"))
+
+
+SCALED = message("v : 0|8@1+ (2,0) [0|0]")
+SNA = 'VAL_ 256 v 255 "SNA";\n'
+
+
+@pytest.mark.parametrize(
+    "database",
+    [SNA + SCALED, f'{SCALED}CM_ SG_ 256 v "speed"\n{SNA}', f'{SCALED}CM_ SG_ 256 v "a "fast" one"\n{SNA}',
+     SCALED + message("w : 8|8@1+ (1,0) [0|0]", name="Variant") + SNA,
+     SCALED.replace(" SG_", "// measured\n SG_") + SNA, (SCALED + SNA).replace("\n", "\r\n")],
+)  # fmt: skip
+def test_a_statement_reaches_its_signal_from_anywhere(tmp_path, database):  # bug 682
     assert by_time(tmp_path, database, [(256, [5]), (256, [255])]) == {0: 10}
+
+
+def test_a_statement_may_lack_the_mark_of_an_extended_id(tmp_path):  # bug 682
+    database = SCALED.replace("256", str(4096 | EXTENDED)) + SNA.replace("256", "4096")
+    assert by_time(tmp_path, database, [(4096 | EXTENDED, [5]), (4096 | EXTENDED, [255])]) == {0: 10}
+
+
+def test_a_statement_that_fits_two_messages_is_refused(tmp_path):  # bug 682
+    database = SCALED + message("v : 8|8@1+ (1,0) [0|0]", name="Variant") + SNA
+    with pytest.raises(Refused, match="fits several messages"):
+        read(tmp_path, database, [(256, [5, 6])], "Wheels.v")
+
+
+def test_a_comment_without_a_semicolon_ends_with_its_line():  # bug 682
+    assert dbc_text.tidied(b'CM_ BO_ 256 "fast"\r\nBA_ "a" 1;') == b'CM_ BO_ 256 "fast";\r\nBA_ "a" 1;'
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp1252"])
+def test_a_databases_text_in_either_encoding(tmp_path, encoding):  # bug 682
+    database = SCALED.replace('""', '"°C"') + SNA.replace("SNA", "ungültig")
+    table = read(
+        tmp_path, database.encode(encoding).decode(errors="surrogateescape"), [(256, [5]), (256, [255])]
+    )
+    assert (table.column_units, floats(table.values)) == (("°C",), [10])
 
 
 def test_a_messages_signals_do_not_join_the_one_before(tmp_path):  # bug 507

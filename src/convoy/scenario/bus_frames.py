@@ -78,7 +78,7 @@ def _holding(frames: Frames, message: Any, signal: Any, depth: int) -> Frames:
     if dbc_text.UNREAD in signal.attributes:
         raise Refused(
             f"its database has a VAL_, SIG_VALTYPE_ or SG_MUL_VAL_ for {quoted(signal.name)} that cannot be "
-            f"read; correct that, or {ADVICE}"
+            f"read, or that fits several messages; correct that, or {ADVICE}"
         )
     frames = frames.where(np.minimum(frames.lengths, frames.data.shape[1]) * 8 >= _places(signal).stop)
     if signal.mux_val is None and not signal.mux_val_grp:

@@ -1,20 +1,27 @@
 """A DBC database, respelled so that canmatrix drops nothing that a signal's values depend on.
 
 canmatrix wants each statement on one line and in one spelling. It passes over any other and carries on.
+It also drops a statement that precedes its signal, or follows a second message with the same id.
 """
 
 import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from convoy.scenario import spreadsheet
 
 UNREAD = "ConvoyUnread"
 """An attribute that marks a signal about which a statement could not be read."""
 
 _COMMENT = re.compile(
-    r'(?ms)(?:^|(?<=;))[ \t]*+CM_\s*+(?:(?:BU|BO|SG|EV)_(?:\s++\w++){1,2}\s*+)?"(?:[^"\\]|\\.)*+"\s*+;'
+    r'(?ms)(?:^|(?<=;))[ \t]*+CM_\s*+(?:(?:BU|BO|SG|EV)_(?:\s++\w++){1,2}\s*+)?"(?:[^"\\]|\\.)*+"'
+    r"(?:\s*+;|(?P<unended>)(?=[ \t\r]*+\n\s*+[A-Z]+_))"
 )
 _BEFORE_A_STATEMENT = re.compile(r"[\r\n]|;(?=\s*+[A-Z]+_)")
 _MESSAGE = re.compile(r"(?m)^[ \t]*+BO_[ \t].*((?:\s*+SG_[ \t].*)*+)")
 _HEAD = re.compile(r"\s*BO_\s+(\d{1,10})\s+([^\s:]+)\s*:\s*(\d{1,9})\b")
 _WIDE_BUT_UNMARKED = range(1 << 11, 1 << 31)  # the highest of 32 bits marks an extended id
+_DEFINITION = re.compile(r"(?m)^(?:BO_ (?P<id>\d{1,10}) |[^\S\n]*+SG_ ++(?P<signal>\w++)).*")
 _NAMED = r'\s*+(-?(?:0[xX][\da-fA-F]{1,16}|\d{1,20}))(?:\.0*)?\s*+"((?:[^"\\]|\\.)*+)"'
 _RANGE = r"[\s,]*+(\d{1,20})\s*+-\s*+(\d{1,20})"
 _BODIES = {
@@ -30,14 +37,50 @@ _STATEMENT = re.compile(
 )
 
 
+_Signal = tuple[int, str]  # its message's id, and its name
+
+
 def tidied(content: bytes) -> bytes:
-    text = _COMMENT.sub(_comment, content.decode("latin-1"))  # as canmatrix reads it
-    return _STATEMENT.sub(_statement, _MESSAGE.sub(_message, text)).encode("latin-1")
+    """In UTF-8, with each statement about a signal right under that signal."""
+    text = _MESSAGE.sub(_message, _COMMENT.sub(_comment, spreadsheet.decoded(content) or ""))
+    statements: dict[_Signal, list[str | None]] = defaultdict(list)
+
+    def take(found: re.Match[str]) -> str:
+        statements[_signal(found["id"], found["signal"])].append(found["whole"] and _respelled(found))
+        return "\n" if found["whole"] else found[0]  # what cannot be read may be the end of a comment
+
+    text = _STATEMENT.sub(take, text)
+    definitions = list(_definitions(text))
+    counts = Counter(_signal(number, name) for _, number, name in definitions)
+    parts, start = [], 0
+    for end, number, name in definitions:
+        own = statements.get(_signal(number, name), [])
+        parts.append(text[start:end])
+        if own and (counts[_signal(number, name)] > 1 or None in own):
+            parts.append(f'\nBA_ "{UNREAD}" SG_ {number} {name} 1;')
+        else:
+            parts += (each.replace(" ", f" {number} {name} ", 1) for each in own if each)
+        start = end
+    return "".join([*parts, text[start:]]).encode()
+
+
+def _signal(number: str, name: str) -> _Signal:
+    """A statement may leave out the mark of an id that can only be an extended one."""
+    return int(number) | (int(number) in _WIDE_BUT_UNMARKED) << 31, name
+
+
+def _definitions(text: str) -> Iterator[tuple[int, str, str]]:
+    """Where each signal's line ends, its message's id, and its name."""
+    number = None
+    for found in _DEFINITION.finditer(text):
+        number = found["id"] or number
+        if number and found["signal"]:
+            yield found.end(), number, found["signal"]
 
 
 def _comment(found: re.Match[str]) -> str:
-    """On one line, so that none of its text is taken for a statement."""
-    return _BEFORE_A_STATEMENT.sub(" ", found[0])
+    """On one line and ended, so that none of its text is taken for a statement, nor the other way round."""
+    return _BEFORE_A_STATEMENT.sub(" ", found[0]) + ";" * (found["unended"] is not None)
 
 
 def _message(found: re.Match[str]) -> str:
@@ -48,10 +91,9 @@ def _message(found: re.Match[str]) -> str:
     return f"BO_ {head[1]} {head[2]}: {head[3]} Vector__XXX{found[1]}"
 
 
-def _statement(found: re.Match[str]) -> str:
-    kind, signal = found["kind"], f"{found['id']} {found['signal']}"
-    if not found["whole"]:
-        return f'\nBA_ "{UNREAD}" SG_ {signal} 1;\n'
+def _respelled(found: re.Match[str]) -> str:
+    """A statement's kind and body, without its signal."""
+    kind = found["kind"]
     body = found.string[found.end("signal") : found.end("whole")]
     if kind == "VAL_":
         pairs = re.findall(_NAMED, body)
@@ -65,4 +107,4 @@ def _statement(found: re.Match[str]) -> str:
         return ""
     else:
         body = f": {body[-1]}"
-    return f"\n{kind} {signal} {body};\n"
+    return f"\n{kind} {body};"

@@ -117,7 +117,7 @@ def _database(mdf: Any, index: int) -> Any:
         with suppress(Exception):  # a damaged one has no signals, and the file's channels can still be read
             content, path, _ = mdf.extract_attachment(index=index)
             content = dbc_text.tidied(content)
-            return load_can_database(path, contents=content) if content else None
+            return load_can_database(path, contents=content, dbcImportEncoding="utf-8") if content else None
     return None
 
 
