@@ -352,6 +352,23 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
 
 
+def test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_the_successor(lab):  # bug 641
+    old = build(lab, 7)
+    lab.up(hosts=2)
+    lab.fleet("kill", "s-2")
+    file = lab.dir / "nodes/s-1/host.toml"
+    file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", file.read_text()))
+    wait_for(lambda: not current(lab))
+    new = build(lab, 1)
+    wait_for(lambda: any(new.encode() in path.read_bytes() for path in lab.dir.glob("nodes/b*/data/logs.*")))
+    lab.fleet("kill", "s-1")
+    lab.convoy("revoke", "s", "s-1", "--profile", Fleet(lab.dir).operator_profile).check_returncode()
+    lab.fleet("start", "s-2")
+    wait_for(lambda: current(lab) == [(new, 1)])
+    assert lab.convoy("submit", lab.scenario("old", {"a": ("lag", f'version = "{old}"')})).returncode == 2
+    assert lab.run({"a": "lag"})["a.y"][1] == 0.1
+
+
 def test_what_another_host_stated_of_a_build_ends_if_the_file_here_outlives_it(tmp_path):
     """As when a model is opened in the middle of a roll-out, and runs then pin the build that is left."""
     config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)

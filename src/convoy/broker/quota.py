@@ -35,8 +35,9 @@ def fitting(models: Iterable[tuple[str, Versions]]) -> Iterator[tuple[str, Versi
 
 def bequeathed(before: list[Shared], host: str, statement: Statement) -> list[Shared]:
     """With a revoked host's terms for replaced builds. The newest are kept, as many as fill a statement."""
-    left = [Shared(label, terms, (f"{host} (revoked)",)) for label, terms in statement.of_builds.items()]
-    older = (each for each in before if statement.terms.get(each.model) != each.terms)
+    replaced = statement.of_replaced_builds
+    left = [Shared(label, terms, (f"{host} (revoked)",)) for label, terms in replaced.items()]
+    older = (each for each in before if replaced.get(each.model) != each.terms)
     kept = [*reversed(left), *older]
     totals = accumulate(len(msgpack.encode(each)) for each in kept)
     return [each for each, total in zip(kept, totals, strict=True) if total <= MAX_STATEMENT_BYTES]

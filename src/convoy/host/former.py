@@ -12,10 +12,10 @@ from pathlib import Path
 from msgspec import msgpack
 
 from convoy.host import shelf
-from convoy.host.version import Version, unlimited
+from convoy.host.version import Version
 from convoy.vault.access import in_thread
 from convoy.wire.offers import MAX_STATEMENT_BYTES
-from convoy.wire.terms import Names, Statement, Terms
+from convoy.wire.terms import Names, Statement, Terms, model_of, unlimited
 
 Former = dict[str, Terms]
 """By `Version.label`, oldest first. It is stored."""
@@ -68,10 +68,10 @@ def _held(versions: Iterable[Version]) -> Former:
 def updated(former: Former, versions: Iterable[Version]) -> Former:
     """With the terms of these versions, which are on the shelf, and without the oldest of the others."""
     held = _held(versions)
-    newest = {_model(label): terms for label, terms in (*former.items(), *held.items())}
+    newest = {model_of(label): terms for label, terms in (*former.items(), *held.items())}
     counts, deleted = Counter[tuple[str, bool]](), []
     for label in reversed([label for label in former if label not in held]):
-        kind = _model(label), former[label] == newest[_model(label)]
+        kind = model_of(label), former[label] == newest[model_of(label)]
         counts[kind] += 1
         if counts[kind] <= _DELETED_BUILDS:
             deleted.append(label)
@@ -91,9 +91,9 @@ def to_state(former: Former, present: Mapping[str, Terms]) -> Former:
     stated = {
         label: terms
         for label, terms in former.items()
-        if _model(label) in present and terms != unlimited(present[_model(label)])
+        if model_of(label) in present and terms != unlimited(present[model_of(label)])
     }
-    if gone := [each for each in reversed(former.items()) if _model(each[0]) not in present]:
+    if gone := [each for each in reversed(former.items()) if model_of(each[0]) not in present]:
         room_bytes = (MAX_STATEMENT_BYTES - len(msgpack.encode((stated, present)))) // 2
         totals = accumulate(len(msgpack.encode(each)) for each in gone)
         fitting = [each for each, total in zip(gone, totals, strict=True) if total <= room_bytes]
@@ -109,8 +109,7 @@ def _recalled(
     `files` are the labels of the owner's files. It notes in `sources` what it takes, and marks a version
     whose stored terms prove outdated as one whose terms are lost.
     """
-    models = {label: stated.terms.get(_model(label)) for label in stated.builds}
-    earlier = {label: unlimited(terms) for label, terms in models.items() if terms} | stated.of_builds
+    earlier = stated.of_all_builds
     disk = max((each.revision for each in versions), default=0)
     newer = [label for label in former if sources.get(label, disk) >= stated.revision]
     older = [label for label in former if label not in earlier]
@@ -135,8 +134,4 @@ def _recalled(
 
 def in_order(former: Former, stated: Mapping[str, Terms]) -> Names:
     """The builds that `stated` has terms for, their own or their model's, oldest first."""
-    return tuple(label for label in former if label in stated or _model(label) in stated)
-
-
-def _model(label: str) -> str:
-    return label.rpartition("/")[0]
+    return tuple(label for label in former if label in stated or model_of(label) in stated)

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import Struct, structs
 
 from convoy.host.config import Rules
-from convoy.wire.terms import Names, Terms
+from convoy.wire.terms import Names, Terms, unlimited
 
 Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modification and change
 
@@ -67,7 +67,3 @@ def lasting(rules: Rules) -> tuple[Terms, ...]:
     """
     own, *others = map(unlimited, rules.terms)
     return own, *sorted(set(others) - {own}, key=repr)
-
-
-def unlimited(terms: Terms) -> Terms:
-    return structs.replace(terms, seats=None, instances=None)

@@ -41,6 +41,15 @@ class Terms(Struct, frozen=True, omit_defaults=True):
         return [v for v in parameters if (v.name in named if v.local else fits(v.name))]
 
 
+def unlimited(terms: Terms) -> Terms:
+    """What stays with a build. Its model's present limits hold for all builds together."""
+    return structs.replace(terms, seats=None, instances=None)
+
+
+def model_of(label: str) -> str:
+    return label.rpartition("/")[0]
+
+
 class Statement(Struct, frozen=True):
     """A host's terms for every model that it holds or names. The highest `revision` is the newest.
 
@@ -55,6 +64,19 @@ class Statement(Struct, frozen=True):
     @property
     def of_builds(self) -> dict[str, Terms]:
         return {label: terms for label, terms in self.terms.items() if "/" in label}
+
+    @property
+    def of_all_builds(self) -> dict[str, Terms]:
+        """With those that were last held on their model's terms."""
+        models = {label: self.terms.get(model_of(label)) for label in self.builds}
+        return {label: unlimited(terms) for label, terms in models.items() if terms} | self.of_builds
+
+    @property
+    def of_replaced_builds(self) -> dict[str, Terms]:
+        """All but the newest of each model that the host holds, unless that has terms of its own."""
+        newest = {model_of(label): label for label in self.builds}
+        current = {newest[model] for model in self.held & newest.keys()} - self.terms.keys()
+        return {label: terms for label, terms in self.of_all_builds.items() if label not in current}
 
     @property
     def held(self) -> set[str]:
