@@ -3,14 +3,16 @@
 import openpyxl
 import pytest
 from openpyxl.comments import Comment
+from openpyxl.worksheet.datavalidation import DataValidation
 from support.scenario import plans, refusal, vehicle, wire
 
 DRIVEN = vehicle('[tables.c]\nfile = "c.xlsx"\nextend = true\n' + wire("c.v", "inverter.speed"))
 SWEPT = vehicle('[sweep]\ncases = "c.xlsx"')
 
 
-def save(folder, notes=(), form="General", heading="v", rows=None, author="author"):
+def save(folder, notes=(), form="General", heading="v", rows=None, author="author", name="Sheet"):
     book = openpyxl.Workbook()
+    book.active.title = name
     for row in rows or (["Winter cycle"], ["time", heading, "wind"], [0, 30, 1], [1, 30, 1]):
         book.active.append(row)
     for cell, text in dict(notes).items():
@@ -37,6 +39,32 @@ def test_a_note_may_name_a_unit(tmp_path, notes):
 def test_a_headings_note_may_be_a_unit_that_is_also_a_word(tmp_path, notes):
     save(tmp_path, notes)
     assert " may be " in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize(
+    "note", ["elapsed minutes", "values are minutes", "minutes of driving", "decimal hours", "ganze Minuten"]
+)
+def test_the_times_note_may_name_its_unit_anywhere(tmp_path, note):  # bug 683
+    save(tmp_path, {"A2": note})
+    assert " may be " in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize("note", ["first 20 minutes", "cut after two hours", "of a 1.5-hours drive"])
+def test_counted_minutes_are_no_unit(tmp_path, note):  # bug 683
+    save(tmp_path, {"A2": note, "B2": "averaged over whole minutes"})
+    assert plans(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize("name", ["Speed in mph", "Highway (mph)", "cycle_kmh", "time in ms"])
+def test_a_sheets_name_counts_as_a_title(tmp_path, name):  # bug 683
+    save(tmp_path, name=name)
+    assert "the sheet's name" in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.parametrize("name", ["h", "Sheet1 (2)", "US06", "Brake 100 kph", "Log 10 ms", "Min", "Tabelle1"])
+def test_other_names_of_sheets_pass(tmp_path, name):  # bug 683
+    save(tmp_path, name=name)
+    assert plans(tmp_path, DRIVEN)
 
 
 @pytest.mark.parametrize(("author", "cell"), [("Kim, Min", "A1"), ("Ms Jones", "A2")])
@@ -79,6 +107,15 @@ def test_a_unit_in_the_printed_header_is_not_passed_over(tmp_path):
     save(tmp_path)
     book = openpyxl.load_workbook(tmp_path / "c.xlsx")
     book.active.oddHeader.center.text = "Speed in km/h"
+    book.save(tmp_path / "c.xlsx")
+    assert "km/h" in refusal(tmp_path, DRIVEN)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 508: only cells and their notes are read")
+def test_a_unit_in_a_validations_prompt_is_not_passed_over(tmp_path):
+    save(tmp_path)
+    book = openpyxl.load_workbook(tmp_path / "c.xlsx")
+    book.active.add_data_validation(DataValidation("decimal", sqref="B3:B4", prompt="Speed in km/h"))
     book.save(tmp_path / "c.xlsx")
     assert "km/h" in refusal(tmp_path, DRIVEN)
 

@@ -197,6 +197,12 @@ def test_times_of_day_do_not_leave_a_run_only_the_first_row(tmp_path):  # bug 37
     assert plans(tmp_path, extended(600, 601))
 
 
+def test_extend_is_not_advised_for_a_table_that_the_run_never_reaches(tmp_path):  # bug 684
+    said = refusal(tmp_path, driven(tmp_path, "time,speed\n2345,0\n2350,20"))
+    assert "after the run's end" in said
+    assert "extend = true" not in said
+
+
 @pytest.mark.parametrize("other", ["time_s", "Elapsed [s]"])
 def test_a_time_without_a_unit_is_held_against_one_that_has_it(tmp_path, other):  # bug 379
     csv = f"time,{other},speed\n0,0,0\n20000,20,20"

@@ -163,8 +163,8 @@ def stray_units(
             for mention in said[place] if kind == "resolution" else ():
                 if mention.by_name or mention.unit not in shown:
                     raise Refused(
-                        f"line {mention.line}: {quoted(mention.unit)} may be the unit of {quoted(heading)}, "
-                        "but a resolution is in its input's own unit; take the unit out of that line"
+                        f"{mention.place}: {quoted(mention.unit)} may be the unit of {quoted(heading)}, "
+                        "but a resolution is in its input's own unit; take the unit out of that text"
                     )
     return found
 

@@ -13,7 +13,7 @@ from convoy.errors import Refused
 from convoy.scenario import measures, unit_words
 from convoy.scenario.definition import Mention, at
 from convoy.scenario.interface import Variable
-from convoy.scenario.plan import IN_A_COMMENT, IN_A_LIST
+from convoy.scenario.plan import IN_A_LIST
 from convoy.scenario.wording import quoted
 
 SECONDS = Variable("time", unit="s")
@@ -75,9 +75,8 @@ def require_agreement(mentions: Sequence[Mention], name: str | None, target: Var
     for mention in mentions:
         if (mention.by_name or not name) and is_other_unit(mention.unit, taken, mention.by_name):
             _refuse_mixed_list(mention)
-            place = "its comment" if mention.line == IN_A_COMMENT else f"line {mention.line}"
             raise Refused(
-                f"{quoted(mention.unit)} in {place} may be the column's unit"
+                f"{quoted(mention.unit)} in {mention.place} may be the column's unit"
                 if mention.line
                 else f"its vehicle gives it in {quoted(mention.unit)}, but the sweep as a plain number"
             )
@@ -90,7 +89,7 @@ def require_plain(heading: str, said: Sequence[Mention], target: Variable) -> No
             with at(heading):
                 _refuse_mixed_list(mention)
             raise Refused(
-                f"line {mention.line}: {quoted(mention.unit)} may be the unit of {quoted(heading)}; put "
+                f"{mention.place}: {quoted(mention.unit)} may be the unit of {quoted(heading)}; put "
                 f"{quoted(f'[{mention.unit}]')} or {quoted(f'[{target.unit}]')} after its heading"
             )
 

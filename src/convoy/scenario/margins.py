@@ -15,6 +15,8 @@ _LEADS_TO_A_UNIT = ("unit", "units", "all", "given", "measured", "is", "are", "a
 _WORDY = re.compile(r"[^\W\d_].|.[^\W\d_]|%")
 _ROUND_FIGURE = re.compile(r"(?<!\w)(\w+)( in | ?\()(10+) ?(?=[^\d.,])(?=(\w*))")
 _LONE_WORD = re.compile(r"(?im)^[ \t]*+([a-z]++)(?=\.?[ \t\r]*+(?:$|[,(]|(?:since|from|after|elapsed)\b))")
+_LONG_TIME_UNIT = re.compile(r"(?i)(?<![\w.])(?:([\w.]++)[ \t-]++)?(minutes|hours|minuten|stunden)\b")
+_COUNTS = re.compile(r"(?i)in|[\d.]+|two|three|four|five|six|ten|few|several|some|many|zwei|drei|einige")
 _DESIGNATION = re.compile(r"[A-Z](-[A-Z]{2}|[ -]\d)")  # such as F-EDU or C 200, under "drive unit"
 
 
@@ -36,20 +38,27 @@ def notes(header: Row, rows: Sequence[Row], used: Collection[int]) -> tuple[Row,
     return header._replace(cells=cells), found
 
 
-def cell_notes(sheet: Sheet) -> list[Note]:
+def cell_notes(sheet: Sheet, time_place: int | None = None) -> list[Note]:
     """A workbook's own notes, whose figures are read like those of a remark.
 
     On a heading, "min" or "hours since start" is a unit, though in running text it would need an "in".
+    On the time's, so is "hours" or "minutes" anywhere, unless they are counted.
     """
     found = []
     for line, place, text in sheet.notes:
         said = _LONE_WORD.sub(_announced, text) if line == sheet.header.line else text
+        if line == sheet.header.line and place == time_place:
+            said = _LONG_TIME_UNIT.sub(_uncounted, said)
         found.append(Note(line, place, with_plain_figures(Row(line, [said]), sheet.header).cells[0]))
     return found
 
 
 def _announced(word: re.Match[str]) -> str:
     return word[0] if unit_words.quantity(word[1]) is None else f"in {word[1]}"
+
+
+def _uncounted(found: re.Match[str]) -> str:
+    return found[0] if _COUNTS.fullmatch(found[1] or "") else f"{found[1] or ''}; in {found[2]}"
 
 
 def with_plain_figures(remark: Row, header: Row) -> Row:

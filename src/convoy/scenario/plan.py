@@ -164,6 +164,8 @@ IN_A_COMMENT = -1
 """The line of a `Mention` in the comment of an MDF channel."""
 IN_A_LIST = -2
 """The line of a `Mention` that is the unit of another value of a grid's axis, or of an array."""
+IN_A_TAB = -3
+"""The line of a `Mention` in the name of a workbook's sheet."""
 
 
 class Mention(Struct, frozen=True):
@@ -172,6 +174,11 @@ class Mention(Struct, frozen=True):
     unit: str
     line: int  # 0 for the unit that a vehicle gives to a constant which its sweep replaces
     by_name: bool = False  # the text names the column too
+
+    @property
+    def place(self) -> str:
+        """Where it stands, for messages."""
+        return {IN_A_COMMENT: "its comment", IN_A_TAB: "the sheet's name"}.get(self.line, f"line {self.line}")
 
 
 class Heading(Struct, frozen=True, omit_defaults=True):

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario import (
@@ -123,7 +123,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         around = [*sheet.above, *remarks, *filter(None, [unit_row])]
         columns_only, notes = margins.notes(sheet.header, rows, places)
         said = titles.mentions(
-            [*prose, *notes], columns_only, places, places[1:], around, margins.cell_notes(sheet)
+            [*prose, *notes], columns_only, places, places[1:], around, margins.cell_notes(sheet, places[0])
         )
         for place, unit in zip(places[1:], units[1:], strict=True):
             if unit:
@@ -319,10 +319,10 @@ def _seconds(heading: str, stated: str | None, chosen: str | None, said: tuple[M
     if shown and (chosen or is_stated):
         titles.require_agreement(heading, shown, said)
     else:
-        for unit, line, by_name in map(astuple, said):
-            if headings.is_other_unit(unit, headings.SECONDS, by_name):
+        for mention in said:
+            if headings.is_other_unit(mention.unit, headings.SECONDS, mention.by_name):
                 raise Refused(
-                    f"column {quoted(heading)}: {quoted(unit)} in line {line} may be its unit; "
+                    f"column {quoted(heading)}: {quoted(mention.unit)} in {mention.place} may be its unit; "
                     'add time_unit = "s", "ms", "min" or "h"'
                 )
     return measures.COMMON[shown or "s"].factor

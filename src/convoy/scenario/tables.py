@@ -108,6 +108,11 @@ def _check_cover(
 ) -> None:
     """The last step reads row `steps - 1`, so the table need not reach the stop time itself."""
     slack_s = step_s * _SAME_INSTANT_STEPS
+    if times[0] > steps * step_s:  # as does a later part of a log that was split into files
+        raise Refused(
+            f"starts at {times[0]:g} s, after the run's end; count its times from the run's start, "
+            "or add a row for time 0"
+        )
     if times[0] > slack_s:
         raise Refused(
             f"starts at {times[0]:g} s, after the run does; add extend = true to hold its first row"

@@ -165,7 +165,7 @@ def mentions(
     def add(place: int, mention: Mention) -> None:
         found[place].setdefault((mention.unit, mention.by_name), mention)
         if len(found[place]) > _PER_COLUMN:
-            raise Refused(f"line {mention.line}: titles and comments name over {_PER_COLUMN} units")
+            raise Refused(f"{mention.place}: titles and comments name over {_PER_COLUMN} units")
 
     for row in whole_rows:
         for place, unit in itertools.chain(_spread(row, names), _spans_as_headings(row, found)):
@@ -242,7 +242,7 @@ def require_agreement(heading: str, unit: str, said: Iterable[Mention]) -> None:
     for mention in said:
         comparable = unit_words.quantity(mention.unit) == unit_words.quantity(unit) is not None
         if mention.by_name and comparable and not unit_words.same(unit, mention.unit):
-            both = f"{quoted(unit)} and, in line {mention.line}, {quoted(mention.unit)}"
+            both = f"{quoted(unit)} and, in {mention.place}, {quoted(mention.unit)}"
             raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
 
 

@@ -14,6 +14,7 @@ from lxml import etree
 from convoy.errors import Refused
 from convoy.scenario import limits, measures, number_formats, toml_file
 from convoy.scenario.definition import at
+from convoy.scenario.plan import IN_A_TAB
 from convoy.scenario.wording import printable, quoted
 
 SUFFIXES = (".xlsx", ".xlsm")
@@ -110,10 +111,12 @@ class Workbook:
             yield line, cells
 
     def notes(self, name: str, header_line: int) -> list[Note]:
-        """The cells' notes, and the words that the number formats of headings show beside them."""
+        """The sheet's name, its cells' notes, and the words that the number formats of headings show."""
         from openpyxl.packaging.relationship import get_dependents, get_rels_path
 
         sheet, package, found = self._values[name], self._values._archive, []
+        if len(name) > 1:  # a letter alone numbers the sheets
+            found.append(Note(IN_A_TAB, 0, name))
         with self._reading():
             for row in sheet.iter_rows(header_line, header_line):
                 for place, cell in enumerate(row):
