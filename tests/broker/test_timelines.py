@@ -286,3 +286,33 @@ def test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_t
         assert addresses.own()[other] != addresses.all()[other] == moved[other]
         cluster[name].kill()
         assert addresses.others()[other] == [addresses.own()[other]]  # it may have gone back there: bug 546
+
+
+@pytest.mark.parametrize("restores", [1, 2])
+def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # bug 646
+    def restore():
+        reboot(cluster, list(monday), monday)
+        cluster.run(10)
+        cluster.demand(rq.Override([], True), "b1", OPERATOR)
+        cluster.run(10)
+
+    cluster, run = with_known_hosts()
+    monday = back_up(cluster)
+    cluster.finish(cluster.submit([ring(2)]))
+    if restores == 2:
+        restore()
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+    for _ in range(5):
+        cluster.run(5)
+        reboot(cluster, ["b1"])
+    cluster.run(5)
+    cluster["b4"].kill()
+    restore()
+    cluster["b2"].kill()
+    cluster.run(5)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster["b4"].boot()
+    cluster.run(20)
+    cluster.demand(rq.RemoveBroker("b2"), "b1", OPERATOR)
+    assert_serve(cluster, [run])

@@ -18,6 +18,7 @@ ASK_AGAIN_S = 1.0
 ASK_SOON_S = 0.1
 LISTEN_S = 3.0  # by then every broker that is up has dialled one that has started
 _NONCE_BITS = 32
+_LIVES_AN_ACCEPTANCE = 1 << 16
 
 
 def _summary(replica: Replica, predates_override: bool) -> Summary:
@@ -64,8 +65,12 @@ class Merge:
         self._inquire_at_s: dict[tuple[str, frozenset[str]], float] = {}
 
     def begin_life(self, above: int) -> None:
-        """The nonce tells this life from an earlier one that chose the same count and was forgotten."""
-        life = ((above >> _NONCE_BITS) + 1) << _NONCE_BITS | self._state.random.getrandbits(_NONCE_BITS)
+        """The nonce tells this life from an earlier one that chose the same count and was forgotten.
+
+        After an accepted loss the count jumps, past the lives that a restore has undone.
+        """
+        count = max((above >> _NONCE_BITS) + 1, self._ledger.accepted * _LIVES_AN_ACCEPTANCE)
+        life = count << _NONCE_BITS | self._state.random.getrandbits(_NONCE_BITS)
         self._state.peers.claims.begin(life)
         self._ledger.circles, self._ledger.quorums = [], []
         self._recovered.clear()
