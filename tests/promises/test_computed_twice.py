@@ -62,3 +62,22 @@ def test_a_host_that_dies_late_costs_no_replay_from_step_0(lab):
     lab.fleet("kill", before["units"]["x"]["host"])
     status = lab.wait(run)
     assert (status["state"], len(status["recoveries"]), starts.read_text()) == ("finished", 1, "..")
+
+
+@pytest.mark.parametrize(
+    "top, now",
+    [
+        ("#include <time.h>", "time(0)"),
+        ("#include <sys/time.h>", "({ struct timeval t; gettimeofday(&t, 0); t.tv_sec; })"),
+        ("#include <dlfcn.h>", '((long (*)(long *))dlsym(dlopen("libc.so.6", RTLD_NOW), "time"))(0)'),
+    ],
+    ids=["time", "gettimeofday", "another-library"],
+)
+def test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second(lab, top, now):
+    seed = f"srand(R[3] ? R[3] : {now});"
+    lab.fmu("m", [Y, var("seed", 3, "parameter", 1)], top=top, leave=seed, step="R[2] = rand();")
+    lab.up()
+    for _ in range(4):
+        status = lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.seed = 0")})))
+        assert status["state"] == "failed" and "does not repeat itself" in status["error"]
+    assert lab.run({"a": ("m", "parameters.seed = 5")})

@@ -6,7 +6,6 @@ place. So every restore here happens in a process that was started anew.
 
 import math
 import tempfile
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -14,6 +13,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
+from convoy.fmi import clock_seeds
 from convoy.fmi.addresses import HIDDEN
 from convoy.fmi.footing import Conduct
 from convoy.fmi.model import Model, Ports
@@ -24,7 +24,6 @@ from convoy.scenario.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 NOT_DECLARED = "it does not declare that it can serialise its state"
 _FEWEST_PROBED_STEPS = 20
 _FOLLOWED_STEPS = (100, 500)
-_CLOCK_TICK_S = 0.02  # C's time() lags by up to one of the kernel's ticks
 
 
 class Probe(Struct, frozen=True):
@@ -230,7 +229,7 @@ class _Trials:
 
     def run_later(self, *passes: Pass) -> list[Outcome]:
         """In another second than all trials so far, so that a model which is seeded by the clock differs."""
-        time.sleep(1 - time.time() % 1 + _CLOCK_TICK_S)
+        clock_seeds.await_next_second()
         return self.run(*passes)
 
     def run(self, *passes: Pass) -> list[Outcome]:

@@ -12,7 +12,7 @@ from convoy.fmi import elf
 from convoy.fmi.model import Model
 from convoy.fmi.python_models import is_python_model
 
-_SYSTEM_LIBRARIES = re.compile(r"(lib(c|m|mvec|dl|rt|pthread|gcc_s|stdc\+\+)|ld-linux[\w-]*)\.so\.\d+")
+SYSTEM_LIBRARIES = re.compile(r"(lib(c|m|mvec|dl|rt|pthread|gcc_s|stdc\+\+)|ld-linux[\w-]*)\.so\.\d+")
 
 _MATHS = """
     a?(sin|cos|tan)h? atan2 sincos exp exp2 exp10 expm1 log log2 log10 log1p logb ilogb pow sqrt cbrt hypot
@@ -75,7 +75,7 @@ def obstacle(model: Model) -> str | None:
         return "its library does not list its imports"
     brought = {os.path.basename(file.path) for file in model.stock.files}
     for name in elf.needed(content):
-        if name in brought or not _SYSTEM_LIBRARIES.fullmatch(name):
+        if name in brought or not SYSTEM_LIBRARIES.fullmatch(name):
             return f"it loads {name}"
     for symbol in symbols:
         name = symbol.name.decode(errors="replace")

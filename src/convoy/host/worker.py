@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi import confinement, footing, isolate, pristine, progress, switchboard
+from convoy.fmi import clock_seeds, confinement, footing, isolate, pristine, progress, switchboard
 from convoy.fmi.apart import Household
 from convoy.fmi.ensemble import Ensemble
 from convoy.fmi.group import Group
@@ -80,6 +80,10 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
 def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     switchboard.work_for(message.run)
+    # Such a copy computes rows again, and must not draw the seed that the first one drew.
+    distinct = {model.folder: model for model in models}.values()
+    if message.start.moving and any(map(clock_seeds.are_possible, distinct)):
+        clock_seeds.await_next_second()
     transit = [folder.parent.with_name(TRANSIT)]
     footing.Watch(models).check_before_confinement()
     with progress.noting_full_disk(progress_fd):

@@ -1,0 +1,17 @@
+# 661. A seed from the clock passed the second computation
+
+**How it showed.** A sensor calls `srand(seed ? seed : time(0))`. Its default seed is 1, so its probe passed. With `seed = 0`, three runs of one scenario finished with three results.
+Found by a tester (a model) of the core.
+
+**Cause.** The second copy often starts within the second in which the working copy did, and so drew the same seed. Only the probe waited for the next second.
+
+**Fix.** A second copy's worker waits for the clock's next second too, if one of its models imports a clock, is in Python, or loads or starts other code (`fmi/clock_seeds.py`).
+That holds for 21 of 101 public FMUs. To delay every second copy by a second, as the tester proposed, would have slowed all short runs.
+
+**Cost.** Such a copy, and one that is moved, starts up to a second later, and holds its place and seat meanwhile. Eight runs of ten steps took 0.10 to 1.05 s each, against 0.05 to 0.09 s
+for a model with no clock. So a batch of very short runs gets at most one a second out of each place.
+
+**What it does not reach.** A model can still give the same rows twice if its seed changes less often, as a date does; if the second host's clock is behind by about
+the time between the two starts; or if a rebuilt copy serves as the second computation within that second. The [guarantees](../../docs/guarantees.md) assume that it does not.
+
+**Test.** `test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second` in `tests/promises/test_computed_twice.py`.
