@@ -652,3 +652,26 @@ def test_a_probe_keeps_no_seat_from_a_recovery_on_a_third_host():  # bug 567
         world.run(0.1)
         assert not left.agent.seats.is_due_everywhere(probe)
     assert states(logs) == ["running", "queued"] and logs[0].status().recoveries
+
+
+@pytest.mark.parametrize("in_second", [False, True])
+@pytest.mark.parametrize("cut_s", [1.0, 4.5, 6.0, 7.3, 9.0, 12.0, 19.0, 23.0, 30.0])
+def test_a_host_that_was_cut_off_keeps_its_own_seat_for_the_run_that_had_it(cut_s, in_second):  # bug 601
+    world, scenario = limited({}, SEAT, birch_hosts=2), toys.ring(["birch", "cedar"], 100)
+    long = toys.ring(["birch", "cedar"], 100_000)
+    world.submit(long, scouts=False)
+    world.run(2)
+    first = world.submit(scenario, scouts=False)
+    world.until(lambda: first.status().saved_step > 0)
+    host, later = world.hosts[first.status().units["u0"].host], world.submit(long, scouts=False)
+    if in_second:
+        world.until(lambda: any(tenant.place.second for tenant in host.agent.tenants.values()))
+    else:
+        world.run(1)
+    host.cut = True
+    host.hang_up()
+    world.run(cut_s)
+    host.cut = False
+    world.until(lambda: first.status().state == "finished", limit_s=40)
+    assert first.rows() == toys.lockstep(scenario)
+    world.until(lambda: later.status().state == "running", limit_s=10)

@@ -261,6 +261,9 @@ class Host:
             )
         ]
 
+    def host_seats(self, name):
+        return self.seats
+
     def awaits_pin(self, customer, spec):
         return False
 

@@ -46,6 +46,7 @@ TICK_S = 0.5
 _STRAY_TICKS = 4
 _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
 _RECOVERIES_FIRST_S = 3.0  # seats and memory are at first for the runs that lost them with this host
+_RETRY_S = 8.0  # by then a master has asked again for the seat of a copy that it gave up for lost
 _LEAVING_S = 6.0  # by then an evicted worker has been killed
 _MASTERLESS_S = 15.0  # for so long, a second copy keeps its place in line until the run's next master asks
 
@@ -134,7 +135,7 @@ class Agent:
         if self.has_restarted:
             fresh |= {model.interface.name for model in models} - self._offered
             self._offered |= fresh
-        self._fresh |= dict.fromkeys(fresh, self.shell.now_s() + _RECOVERIES_FIRST_S)
+        self._keep_for_recoveries(fresh, _RECOVERIES_FIRST_S)
         for index, model in enumerate(models):
             interface = model.interface
             if interface.sha256 in self.unfaithful:
@@ -150,6 +151,9 @@ class Agent:
         room = config.cores, config.memory_bytes
         awaited = self.library.unready, self.library.coming
         self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, *awaited))
+
+    def _keep_for_recoveries(self, models: Iterable[str], for_s: float) -> None:
+        self._fresh |= {name: max(self._fresh.get(name, 0.0), self.shell.now_s() + for_s) for name in models}
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
@@ -387,6 +391,9 @@ class Agent:
             self._cancel(place)
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
+            if tenant.was_cut_off and not (message.run_over or message.rows_saved):
+                models = (unit.model for unit in tenant.place.spec.units)
+                self._keep_for_recoveries(filter(self.library.host_seats, models), _RETRY_S)
             self.evict(tenant, bequeaths=message.rows_saved)
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)
@@ -444,7 +451,9 @@ class Agent:
         self._ticks += 1
         self.meter.tick(elapsed_s)
         crowd = Crowd((tenant.snapshotting.cost.replay_s for tenant in self._firsts()), self._heir_cores)
+        in_reach = self.seats.in_reach()
         for tenant in list(self.tenants.values()):
+            tenant.was_cut_off |= tenant.master not in in_reach
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
         stuck = ((copy, why) for copy, tenant in self.tenants.items() if (why := tenant.standstill.why))

@@ -89,7 +89,7 @@ class Seats:
 
     def is_due_everywhere(self, place: Reserve) -> bool:
         """For a place that no broker has made."""
-        brokers = self._in_reach()
+        brokers = self.in_reach()
         return bool(brokers) and all(self.is_due(place, broker) for broker in brokers)
 
     def is_used_elsewhere(self, model: str) -> bool:
@@ -111,12 +111,13 @@ class Seats:
     def is_counted(self, place: Reserve) -> bool:
         if place.copy not in self._held:
             return True
-        number, brokers = self._held[place.copy][1], self._in_reach()
+        number, brokers = self._held[place.copy][1], self.in_reach()
         return bool(brokers) and all(
             b in self._tallies and self._tallies[b].number >= number for b in brokers
         )
 
-    def _in_reach(self) -> list[str]:
+    def in_reach(self) -> list[str]:
+        """The brokers that it has heard of late."""
         now_s = self._shell.now_s()
         return [broker for broker, pulse_s in self._pulse_s.items() if now_s - pulse_s < _OUT_OF_REACH_S]
 
@@ -125,7 +126,7 @@ class Seats:
         if place.copy not in self._held:
             return None
         here = _holdings(claim for claim, _ in self._held.values())
-        for broker in self._in_reach():
+        for broker in self.in_reach():
             held = [*here, *self._tallies[broker].elsewhere]
             for model in self._held[place.copy][0].instances:
                 if reason := _excess(held, place.customer, model, self._quota(model)):

@@ -77,6 +77,7 @@ class Tenant:
         self._shell = shell = agent.shell
         self.place = place
         self.master: str | None = master
+        self.was_cut_off = False  # from its master, which may have given it up for lost
         self.epoch = place.epoch
         config = agent.config
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec)
