@@ -148,11 +148,20 @@ def test_a_c_models_own_call_passes_over_a_stand_in_in_its_library(lab):
     assert lab.run({"a": "m"})["a.y"][-1] == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 579: the start-up hook clears dlerror")
-def test_the_loaders_message_outlasts_a_library_that_libc_loads(lab):
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_the_loaders_message_outlasts_a_library_that_libc_loads(lab, kind):
     text = """void *dlopen(char *, int), *iconv_open(char *, char *); char *dlerror(void);
-        int six(void) { dlopen("absent.so", 2); iconv_open("UTF-8", "KOI8-R"); return 6 * !!dlerror(); }"""
-    model(lab, "Python", text)
+        int six(void) { dlopen("absent.so", 2); iconv_open("UTF-8", "KOI8-R"); return dlerror() ? 6 : 1; }"""
+    model(lab, kind, text)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_constructor_finds_no_message_that_is_not_its_own(lab, kind):
+    text = """char *dlerror(void); static int t; int six(void) { return t; }
+        __attribute__((weak)) int strange(void) { return 6; }
+        __attribute__((constructor)) static void fill(void) { t = !dlerror() * strange(); }"""
+    model(lab, kind, text)
     assert lab.reference()["a.y"][-1] == 6
 
 

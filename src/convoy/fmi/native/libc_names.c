@@ -23,12 +23,13 @@
 #define TZSET "@(tzset|mktime|localtime?(_r)|ctime?(_r))"
 
 /* Each is libc's if it has that size, and the model takes one of those functions from libc. */
-static const struct Variable {
+static struct Variable {
     const char *name;
     size_t bytes;
     const char *functions;
     bool is_plain_word; /* so a model may well mean its own */
     bool is_preset;     /* by libc as the process starts, so one that starts at 0 is libc's without any such call */
+    void *address;      /* the process's */
 } VARIABLES[] = {
     {"signgam", sizeof(int), "?(__)?(l)gamma?([fl])?(_finite)"},
     {"optarg", sizeof(char *), GETOPT},
@@ -80,7 +81,7 @@ static bool is_behind_libc(const Object *object) {
 static bool yields(const Object *owner, const Elf64_Sym *entry, const char *name) {
     if (object_find(owner, "malloc", NULL) && matches("*@(alloc*|memalign|free|dup|realpath|asprintf)", name)) return true;
     if (ELF64_ST_BIND(entry->st_info) != STB_WEAK) return false;
-    return object_find(&libm, name, NULL) ? libc_name_is_standard(name) : dlsym(libm_handle, name) != NULL;
+    return object_find(&libm, name, NULL) ? libc_name_is_standard(name) : look_up(libm_handle, name, NULL) != NULL;
 }
 
 /* The model's library whose definition the loader would have found, but for libc's or libm's. */
@@ -109,7 +110,7 @@ static bool takes_from_libc(const Object *object, const Objects *family, const c
         const char *name = object->names + symbol->st_name;
         if (!*name || !HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) || !matches(functions, name)) continue;
         void **slot = (void **)(object->base + each->r_offset); /* which may not be bound yet */
-        if (!objects_define(family, name, NULL) || (*slot == dlsym(RTLD_DEFAULT, name) && !is_redirected(object, symbol))) return true;
+        if (!objects_define(family, name, NULL) || (*slot == look_up(RTLD_DEFAULT, name, NULL) && !is_redirected(object, symbol))) return true;
     }
     return false;
 }
@@ -117,8 +118,8 @@ static bool takes_from_libc(const Object *object, const Objects *family, const c
 static bool is_libcs_variable(const Object *object, const struct Variable *variable, const void *bound) {
     Dl_info info;
     const Elf64_Sym *own;
-    if (bound == dlsym(RTLD_DEFAULT, variable->name)) return false;
-    if (bound == dlsym(libm_handle, variable->name)) return true; /* libc itself uses the executable's copy */
+    if (bound == variable->address) return false;
+    if (bound == look_up(libm_handle, variable->name, NULL)) return true; /* libc itself uses the executable's copy */
     if (!dladdr1(bound, &info, (void **)&own, RTLD_DL_SYMENT) || !own) return false;
     if (ELF64_ST_TYPE(own->st_info) != STT_OBJECT || own->st_size != variable->bytes) return false;
     bool is_zero = !memcmp(bound, &(long[2]){0}, variable->bytes), is_libcs = false;
@@ -199,14 +200,13 @@ static void *meant(const Object *object, const Elf64_Sym *symbol, const void *bo
     const char *name = object->names + symbol->st_name;
     if (ELF64_ST_TYPE(symbol->st_info) != STT_FUNC)
         for (const struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
-            if (!strcmp(name, each->name)) return is_libcs_variable(object, each, bound) ? dlsym(RTLD_DEFAULT, name) : NULL;
+            if (!strcmp(name, each->name)) return is_libcs_variable(object, each, bound) ? each->address : NULL;
     bool is_import = symbol->st_shndx == SHN_UNDEF;
     if (is_import && !strcmp(name, "dlsym")) return !object_needs(object, &libm) || is_behind_libc(object) ? dlsym_with_libm : NULL;
     if (!*name || *name == '_' || !(is_import || is_weak_function(symbol))) return NULL;
     if (is_import && !object_find(&libc, name, NULL) && !object_find(&libm, name, NULL)) return NULL;
     if (!libc_name_is_standard(name) || (is_import && !has_stand_in(object, name)) || has_rival(object, name)) return NULL;
-    const char *version = is_import ? object_version(object, symbol) : NULL;
-    return version ? dlvsym(libm_handle, name, version) : dlsym(libm_handle, name); /* or libc's */
+    return look_up(libm_handle, name, is_import ? object_version(object, symbol) : NULL); /* or libc's */
 }
 
 static bool is_definition_of(const char *name, const void *address) {
@@ -229,10 +229,11 @@ void libc_names_restore(const Object *object) {
         if (IS_CALL(ELF64_R_TYPE(each->r_info)) || is_definition_of(object->names + symbol->st_name, bound))
             object_write(object, slot, (uintptr_t)(address + each->r_addend));
     }
-    dlerror();
 }
 
 void libc_names_begin(void) {
     libm_handle = dlopen(LIBM_SO, RTLD_NOW);
+    for (struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
+        each->address = look_up(RTLD_DEFAULT, each->name, NULL);
     if (!object_at(dlsym(libm_handle, "cbrt"), &libm) || !object_at(dlsym(libm_handle, "gnu_get_libc_version"), &libc)) abort();
 }

@@ -90,6 +90,12 @@ bool path_is_brought_with(const char *path, const char *other) {
     return !strncmp(path, other, strstr(strstr(path, "/unit-"), "/fmu/") - path + 1);
 }
 
+void *look_up(void *handle, const char *name, const char *version) {
+    void *found = version ? dlvsym(handle, name, version) : dlsym(handle, name);
+    dlerror();
+    return found;
+}
+
 /* Both kinds of hash table begin with their number of buckets. A bucket has the index of its first symbol, or 0. */
 static uint32_t count_buckets(const Object *object) {
     return object->gnu_hash ? object->gnu_hash[0] : object->hash ? object->hash[0] : 0;

@@ -46,6 +46,8 @@ bool path_is_a_models(const char *path);
 bool path_is_brought(const char *path); /* by a model, and not the system's */
 bool path_is_brought_with(const char *path, const char *other); /* and not by another unit than the other */
 
+void *look_up(void *handle, const char *name, const char *version); /* dlsym or dlvsym, leaving no message for dlerror */
+
 /* The next entry that the loader could bind this name to. A name has one for each version. `after` is NULL at first. */
 const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64_Sym *after);
 bool object_is_global(const Object *object);

@@ -70,7 +70,7 @@ static struct link_map *holder(const void *address) {
 
 /* dlsym with the process's definitions hidden. The loader passes over an entry whose value is 0. */
 static char *find_own(void *handle, const char *name, const char *version, size_t hidden_in) {
-    if (hidden_in == process.count) return version ? dlvsym(handle, name, version) : dlsym(handle, name);
+    if (hidden_in == process.count) return look_up(handle, name, version);
     const Object *object = process.items + hidden_in;
     const Elf64_Sym *entry = object_find(object, name, NULL);
     if (!entry || !entry->st_value) return find_own(handle, name, version, hidden_in + 1);
@@ -162,7 +162,6 @@ static void rebind_new(bool is_loading) {
     }
     EACH(each, &others) if (is_new(each)) mark(each, &SEEN);
     free(others.items);
-    dlerror();
 }
 
 static int has_more_loads(struct dl_phdr_info *info, size_t size, void *answer) {
@@ -176,7 +175,8 @@ static bool has_loaded_more(void) {
     return answer;
 }
 
-/* It is called in any process that has loaded a model, Python or not. */
+/* It is called in any process that has loaded a model, Python or not. Also for the modules that libc loads by itself,
+ * as for iconv_open: a lookup then loses the message that dlerror has for the model, so none is made without need. */
 EXPORTED void __gmon_start__(void) {
     if (has_loaded_more()) rebind_new(true);
     Object caller;
