@@ -14,7 +14,9 @@ from convoy.fmi.model import Model
 HOME_TEMPLATE = "CONVOY_MODEL_HOME"  # names a folder of which each unit's home is a copy
 
 _SHARED_FOLDERS = ("PWD", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME")
+_NAMED_FOLDERS = {"home": ("HOME",), "tmp": ("TMPDIR", "TMP", "TEMP")}
 _loaded: set[str] = set()
+_newest: dict[str, int] = {}  # a descriptor for each of those folders, of the unit that was made last
 
 
 class Quarters(NamedTuple):
@@ -34,8 +36,11 @@ def dedicate_process() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each unit
     for name in _SHARED_FOLDERS:
         os.environ.pop(name, None)
-    # Python models read Python's copy of the environment, which does not follow the units. This path does.
-    os.environ.update(dict.fromkeys(("HOME", "TMPDIR", "TMP", "TEMP"), f"/proc/{os.getpid()}/cwd"))
+    # A Python model reads Python's copy of the environment, which does not follow the units. It is alone in
+    # its process, so these paths lead to its folders. They are short, as those of socket files must be.
+    for folder, names in _NAMED_FOLDERS.items():
+        _newest[folder] = os.open(".", os.O_PATH)
+        os.environ.update(dict.fromkeys(names, f"/proc/{os.getpid()}/fd/{_newest[folder]}"))
     tempfile.tempdir = None
     os.environ.setdefault(
         "TZ", ":/etc/localtime"
@@ -49,6 +54,9 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
     folder = work_dir.absolute() / f"unit-{os.urandom(4).hex()}"
     for each in (folder, folder / "work", folder / "home", folder / "tmp"):
         each.mkdir(0o700)
+    for name, fd in _newest.items():
+        os.dup2(opened := os.open(folder / name, os.O_PATH), fd, inheritable=False)
+        os.close(opened)
     if template := os.environ.get(HOME_TEMPLATE):
         shutil.copytree(template, folder / "home", dirs_exist_ok=True)
     root = folder / "fmu"
