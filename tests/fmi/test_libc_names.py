@@ -1,5 +1,7 @@
 """Where a model's own definition of a name must give way to libc's, and where it must not. Each gives 6."""
 
+import os
+
 import pytest
 from fmi.test_ctypes import B_FIRST, CALLS_STEP, NEEDS_B, SIX, STEP, build
 from support.lab import Lab, Y
@@ -117,8 +119,8 @@ def model(lab, kind, a, b=None):
     return lab.scenario("run", {"a": "m"})
 
 
-def refusal(lab):
-    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
+def refusal(lab, *options):
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv", *options)
     assert done.returncode
     return done.stderr
 
@@ -217,14 +219,20 @@ def test_a_c_models_library_gets_a_name_from_one_that_only_it_needs(lab):
 
 
 def behind_libc(lab, *libraries, is_late=False, folder="binaries/linux64"):
-    """The model needs libc and libm, and these only through another. Each is a source, or it and options."""
-    files, needs = {}, ["-L.", "-Wl,--no-as-needed", f"-Wl,-rpath,$ORIGIN:$ORIGIN/../../{folder}"]
+    """The model needs libc and libm, and these only through another. Each is a source, or it and options.
+
+    With no `folder` they are installed on the host.
+    """
+    where = f"$ORIGIN/../../{folder}" if folder else lab.folder / "build"
+    files, needs = {}, ["-L.", "-Wl,--no-as-needed", f"-Wl,-rpath,$ORIGIN:{where}"]
     for n, parts in enumerate(libraries):
         text, *options = [parts] if isinstance(parts, str) else parts
-        files[f"{folder}/{n}.so"] = lab.compile(text, f"{n}.so", "-O0", "-fno-builtin", *options)
+        library = lab.compile(text, f"{n}.so", "-O0", "-fno-builtin", *options)
+        files |= {f"{folder}/{n}.so": library} if folder else {}
+    lab.shares_folder = not folder
     text = "int six(void); int get(void) { return six(); }"
     files["binaries/linux64/a.so"] = lab.compile(
-        text, "a.so", *needs, *(f"-l:{n}.so" for n in range(len(files)))
+        text, "a.so", *needs, *(f"-l:{n}.so" for n in range(len(libraries)))
     )
     if is_late:
         files["binaries/linux64/p.so"] = lab.compile("", "p.so", *needs, "-l:a.so", "-lm")
@@ -234,6 +242,9 @@ def behind_libc(lab, *libraries, is_late=False, folder="binaries/linux64"):
     lab.scenario("run", {"a": "m"})
 
 
+BY_VERSION = """void *dlvsym(void *, char *, char *); double y1(double); int six() { return -8 * y1(1); }
+    double y1(double x) { return ((double (*)(double))dlvsym((void *)-1, "y1", "VERSION"))(x); }
+    """.replace("VERSION", "GLIBC_2.2.5" if os.uname().machine == "x86_64" else "GLIBC_2.17")
 OWN_Y1 = "double y1 = 6; int six(void) { return y1; }"
 BEHIND = {
     "a constructor": [GAMMA],
@@ -259,6 +270,7 @@ BEHIND = {
         "__attribute__((weak)) int getpagesize(void) { return 0; } int six() { return 6 * !!getpagesize(); }"
     ],
     "a wrapper that is linked to libm": [[WRAPPER, "-Wl,--no-as-needed", "-lm"]],
+    "a wrapper that asks for a version": [BY_VERSION],
     "a wrapper of libc's": [
         """void *dlsym(void *, char *); int six(void) { int atoi(char *); return atoi("3"); }
         int atoi(char *s) { return 2 * ((int (*)(char *))dlsym((void *)-1, "atoi"))(s); }"""
@@ -290,14 +302,45 @@ def test_so_does_one_that_is_loaded_later_and_lazily(lab):
     [("__thread " + OWN_Y1, "thread-local"), ([GAMMA, "-nostartfiles"], "start-up code")],
     ids=["thread-local", "no start-up code"],
 )
-def test_one_that_cannot_be_bound_is_refused(lab, library, reason, is_late):
-    behind_libc(lab, library, is_late=is_late)
-    assert reason in refusal(lab)
+@pytest.mark.parametrize("folder", ["binaries/linux64", None], ids=["brought", "installed"])
+def test_one_that_cannot_be_bound_is_refused(lab, library, reason, is_late, folder):
+    behind_libc(lab, library, is_late=is_late, folder=folder)
+    assert reason in refusal(lab, "--shared-path", lab.folder)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 488: only what the FMU brings is put first"
-)
+NAMESAKES = {
+    "its own gamma": [GAMMA],
+    "a variable with a function's name": [
+        "double time = 6; long now(void); int six(void) { return now() > 99 ? time : 1; }",
+        "long time(void *); long now(void) { return time(0); }",
+    ],
+    "a rand whose seed goes to libc": [
+        "static int n; void srand(int s) { n = s; } int rand(void) { return n++; } void seed(void);"
+        "int six(void) { srand(6); int first = rand(); seed(); return first == rand() ? 6 : 1; }",
+        "void srand(int); void seed(void) { srand(6); }",
+    ],
+    "a wrapper": [BY_VERSION],
+    "an optarg": LIBRARIES["optarg, set in another library"],
+}
+
+
+@pytest.mark.parametrize("how", NAMESAKES)
+def test_an_installed_library_behind_libc_gets_the_definition_that_it_means(lab, how):
+    behind_libc(lab, *NAMESAKES[how], folder=None)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 488: it could be meant to replace libc's")
+def test_also_if_that_is_a_function_with_a_name_that_libc_still_offers(lab):
+    behind_libc(lab, *BEHIND["its own connect"], folder=None)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_wrapper_that_asks_for_a_version_finds_libm_without_being_linked_to_it(lab):
+    model(lab, "C", BY_VERSION)
+    assert lab.reference()["a.y"][-1] == 6
+
+
 def test_a_library_behind_libc_that_is_installed_on_the_host_uses_its_own_names(lab):
     installed = lab.write("installed/b.so", lab.compile(STEP, "b.so"))
     a = lab.compile(CALLS_STEP, "a.so", *NEEDS_B, f"-Wl,-rpath,{installed.parent}")
@@ -306,4 +349,5 @@ def test_a_library_behind_libc_that_is_installed_on_the_host_uses_its_own_names(
         "m", [Y], top="int six(void);", step="R[2] = six();", link=link, files={"binaries/linux64/a.so": a}
     )
     lab.scenario("run", {"a": "m"})
-    assert lab.reference("--shared-path", installed.parent)["a.y"][-1] == 6
+    lab.shares_folder = True
+    assert lab.reference()["a.y"][-1] == 6 == lab.run({"a": "m"})["a.y"][-1]

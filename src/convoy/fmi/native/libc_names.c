@@ -6,6 +6,7 @@
  *
  * RTLD_DEEPBIND searches breadth first, so libc precedes a library that a C model needs only through another.
  * Such a library's definitions are first put ahead of libc's and libm's, and then the same exceptions hold.
+ * If it is installed on the host, that is done for fewer names: see `is_a_namesake`.
  */
 #define _GNU_SOURCE
 #include "libc_names.h"
@@ -69,7 +70,7 @@ static Objects family_of(const Object *object) {
 static bool is_libc_or_libm(const Object *object) { return object->entries == libc.entries || object->entries == libm.entries; }
 
 static bool is_behind_libc(const Object *object) {
-    if (own_names_come_first || !path_is_brought(object->path)) return false;
+    if (own_names_come_first || !(path_is_brought(object->path) || object_came_with_a_model(object))) return false;
     Objects order = object_search_order(object);
     bool has_passed = false, is_behind = false;
     EACH(each, &order) has_passed |= is_libc_or_libm(each), is_behind |= has_passed && each->entries == object->entries;
@@ -84,13 +85,23 @@ static bool yields(const Object *owner, const Elf64_Sym *entry, const char *name
     return object_find(&libm, name, NULL) ? libc_name_is_standard(name) : look_up(libm_handle, name, NULL) != NULL;
 }
 
+/* Whether a definition only happens to have a name of libc or libm: a variable `index`, a `gamma`, or a `step`, which libc
+ * keeps for old programs alone. Any other may replace libc's, and share its state with callers that stay bound to that. */
+static bool is_a_namesake(const Object *owner, const Elf64_Sym *entry, const char *name) {
+    const Elf64_Sym *libms = object_find(&libm, name, NULL), *theirs = libms ? libms : object_find(&libc, name, NULL);
+    if (!theirs || ELF64_ST_TYPE(theirs->st_info) == STT_OBJECT || object_version(owner, entry)) return false;
+    if (ELF64_ST_TYPE(entry->st_info) == STT_OBJECT) return true;
+    return libms ? !libc_name_is_standard(name) : matches("@(step|advance)", name);
+}
+
 /* The model's library whose definition the loader would have found, but for libc's or libm's. */
 static const Object *overtaken(const Objects *order, const char *name) {
     bool has_passed = false;
     EACH(each, order) {
         const Elf64_Sym *entry = object_find(each, name, NULL);
         if (entry && is_libc_or_libm(each)) has_passed = true;
-        else if (entry && !(has_passed && yields(each, entry, name))) return has_passed && path_is_brought(each->path) ? each : NULL;
+        else if (entry && !(has_passed && yields(each, entry, name)))
+            return has_passed && (path_is_brought(each->path) || is_a_namesake(each, entry, name)) ? each : NULL;
     }
     return NULL;
 }
@@ -191,9 +202,13 @@ __attribute__((noinline)) static bool wraps_libms(const void *code, const char *
     return object_find(&libm, name, NULL) || (object_find(&libc, name, NULL) && is_behind_libc(&caller));
 }
 
-/* It must end in a tail call: dlsym searches from the library that its return address lies in. */
+/* These must end in tail calls: dlsym searches from the library that its return address lies in. */
 static void *dlsym_with_libm(void *handle, const char *name) {
     return dlsym(handle == RTLD_NEXT && wraps_libms(__builtin_return_address(0), name) ? libm_handle : handle, name);
+}
+
+static void *dlvsym_with_libm(void *handle, const char *name, const char *version) {
+    return dlvsym(handle == RTLD_NEXT && wraps_libms(__builtin_return_address(0), name) ? libm_handle : handle, name, version);
 }
 
 static void *meant(const Object *object, const Elf64_Sym *symbol, const void *bound) {
@@ -202,7 +217,8 @@ static void *meant(const Object *object, const Elf64_Sym *symbol, const void *bo
         for (const struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
             if (!strcmp(name, each->name)) return is_libcs_variable(object, each, bound) ? each->address : NULL;
     bool is_import = symbol->st_shndx == SHN_UNDEF;
-    if (is_import && !strcmp(name, "dlsym")) return !object_needs(object, &libm) || is_behind_libc(object) ? dlsym_with_libm : NULL;
+    void *with_libm = !strcmp(name, "dlsym") ? (void *)dlsym_with_libm : !strcmp(name, "dlvsym") ? (void *)dlvsym_with_libm : NULL;
+    if (is_import && with_libm) return !object_needs(object, &libm) || is_behind_libc(object) ? with_libm : NULL;
     if (!*name || *name == '_' || !(is_import || is_weak_function(symbol))) return NULL;
     if (is_import && !object_find(&libc, name, NULL) && !object_find(&libm, name, NULL)) return NULL;
     if (!libc_name_is_standard(name) || (is_import && !has_stand_in(object, name)) || has_rival(object, name)) return NULL;

@@ -190,6 +190,14 @@ Objects object_search_order(const Object *object) {
     return order;
 }
 
+bool object_came_with_a_model(const Object *object) {
+    if (path_is_a_models(object->path)) return true;
+    Objects order = object_search_order(object);
+    bool did = path_is_a_models(order.items[0].path);
+    free(order.items);
+    return did;
+}
+
 static int protection(const Object *object, uintptr_t address, uintptr_t page_mask) {
     int allowed = PROT_READ;
     for (const Elf64_Phdr *part = object->parts; part < object->parts_end; part++) {

@@ -54,6 +54,7 @@ bool object_is_global(const Object *object);
 const char *object_version(const Object *object, const Elf64_Sym *symbol); /* or NULL */
 bool object_needs(const Object *object, const Object *other);
 Objects object_search_order(const Object *object); /* of the dlopen that loaded it; the caller frees the items */
+bool object_came_with_a_model(const Object *object); /* it is a model's, or was loaded because one of those needs it */
 void object_write(const Object *object, const void *word, uintptr_t value); /* also to a read-only page */
 _Noreturn void object_refuse(const char *path, const char *name, const char *problem, const char *more);
 

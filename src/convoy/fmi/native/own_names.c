@@ -182,7 +182,7 @@ EXPORTED void __gmon_start__(void) {
     Object caller;
     if (!object_at(__builtin_return_address(0), &caller)) return;
     note_start_up(&caller);
-    if (path_is_brought(caller.path)) {
+    if (path_is_brought(caller.path) || (!own_names_come_first && object_came_with_a_model(&caller))) {
         if (!own_names_come_first) libc_names_put_last(&caller, NULL);
         mark(&caller, &STARTED);
     }
@@ -204,7 +204,11 @@ EXPORTED void convoy_look_for_awaited(void) __attribute__((ifunc("look_for_await
 
 static void (*look_for_unstarted(void))(void) {
     Objects all = objects_loaded();
-    EACH(each, &all) if (path_is_a_models(each->path) && is_new(each)) libc_names_put_last(each, TOO_LATE), mark(each, &SEEN);
+    bool is_after_a_models = false;
+    EACH(each, &all) {
+        is_after_a_models |= path_is_a_models(each->path);
+        if (is_after_a_models && is_new(each) && object_came_with_a_model(each)) libc_names_put_last(each, TOO_LATE), mark(each, &SEEN);
+    }
     free(all.items);
     return __gmon_start__;
 }
