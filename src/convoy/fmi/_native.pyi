@@ -111,9 +111,10 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
-def put_own_names_first(never_own: bytes, allocating: bytes, /) -> None:
-    """In all that this process loads from now on, but for names that match these POSIX patterns.
+def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -> None:
+    """In all that this process loads from now on, or else from a model's first `dlopen`.
 
+    Names that match these POSIX patterns are excepted.
     The second counts only for the definitions of a library that also defines `malloc`.
     """
 

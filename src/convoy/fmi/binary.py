@@ -59,4 +59,7 @@ def _inspect(folder: Path, path: Path) -> Binary:
 def _has_allocator(file: Path) -> bool:
     if not (library_copies.is_own_library(file) and _runs_here(file)):
         return False
-    return any(each.name == b"malloc" for each in elf.definitions(file.read_bytes()))
+    content = file.read_bytes()
+    if not any(each.name == b"malloc" for each in elf.definitions(content)):
+        return False
+    return ".so" in file.name or not elf.is_program(content)  # in a program, libc itself uses that `malloc`

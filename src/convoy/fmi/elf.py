@@ -13,6 +13,7 @@ _SECTION = struct.Struct("<4xIQ8xQQI20x")  # type, flags, offset, size, linked s
 _SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
 _RELOCATION = struct.Struct("<8xII8x")  # type, symbol
 _RELOCATIONS, _EXECUTABLE = 4, 4  # a section's type, and a flag of one
+_LOADER = 3  # PT_INTERP
 _X86_64, _AARCH64 = 62, 183
 _THREAD_OFFSET = {_X86_64: 18, _AARCH64: 1030}  # R_X86_64_TPOFF64 and R_AARCH64_TLS_TPREL
 # `syscall` or `int 0x80`, and `svc 0`. No sensible instruction begins with 00 00 or ff ff, so what comes
@@ -55,6 +56,15 @@ def needed(elf: bytes) -> Iterator[str]:
             if tag in _LOADS:
                 yield elf[names + name : elf.index(0, names + name)].decode(errors="replace")
     except (struct.error, IndexError) as error:
+        raise ValueError(error) from error
+
+
+def is_program(elf: bytes) -> bool:
+    """Whether it names a loader. A few libraries do too. Raises ValueError if it is damaged."""
+    try:
+        table, size_bytes, count = struct.unpack_from("<32xQ14xHH", elf)
+        return any(struct.unpack_from("<I", elf, table + n * size_bytes)[0] == _LOADER for n in range(count))
+    except struct.error as error:
         raise ValueError(error) from error
 
 

@@ -1,4 +1,4 @@
-"""Recognises PythonFMU models, and makes their libraries use their own functions and variables."""
+"""Recognises PythonFMU models, and makes the libraries that models load use their own names."""
 
 from pathlib import Path
 
@@ -13,6 +13,6 @@ def is_python_model(resources: Path) -> bool:
 
 
 def prepare(resources: Path) -> None:
-    """Call it before a unit is instantiated. It changes the process, which such a unit has to itself."""
-    if is_python_model(resources):
-        _native.put_own_names_first(_NEVER_OWN, rb"^(%b)$" % library_copies.ALLOCATING.pattern)
+    """Call it before a unit is instantiated. One that loads libraries has its process to itself."""
+    allocating = rb"^(%b)$" % library_copies.ALLOCATING.pattern
+    _native.put_own_names_first(_NEVER_OWN, allocating, is_python_model(resources))

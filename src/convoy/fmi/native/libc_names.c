@@ -70,7 +70,7 @@ static Objects family_of(const Object *object) {
 static bool is_libc_or_libm(const Object *object) { return object->entries == libc.entries || object->entries == libm.entries; }
 
 static bool is_behind_libc(const Object *object) {
-    if (own_names_come_first || !(path_is_brought(object->path) || object_came_with_a_model(object))) return false;
+    if (!path_is_brought(object->path) && !object_came_with_a_model(object)) return false;
     Objects order = object_search_order(object);
     bool has_passed = false, is_behind = false;
     EACH(each, &order) has_passed |= is_libc_or_libm(each), is_behind |= has_passed && each->entries == object->entries;

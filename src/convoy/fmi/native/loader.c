@@ -2,14 +2,15 @@
  * RTLD_DEEPBIND looks in the model and the libraries that it needs first. Three kinds of import must not follow that:
  *
  * - `environ`. An executable such as Debian's Python has its own, and libc's then stays NULL.
- * - `dlopen`, so that what a model loads later uses its own symbols too.
+ * - `dlopen`, as what a model loads later must use its own symbols too.
  * - Python's functions. A model that links libpython must use this interpreter, as extension modules do.
  *
  * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
  * The same edit gives a model the calls of steady.h.
  *
- * What a Python model loads is bound in another way: see own_names.c. For the names that stay libc's, see libc_names.c.
+ * What a model loads by itself gets no flag, which would put a plugin's definitions before those that RTLD_GLOBAL shares
+ * with it: see own_names.c. For the names that stay libc's, see libc_names.c.
  */
 #define _GNU_SOURCE
 #include "loader.h"
@@ -29,15 +30,13 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-static bool has_loaded_more;
 static void *(*plain_dlopen)(const char *, int);
 static int (*plain_dlclose)(void *);
 
 /* It must end in a tail call: dlopen searches the folders of the library that its return address lies in. */
-static void *deep_dlopen(const char *file, int mode) {
-    has_loaded_more = true;
-    bool is_plain = own_names_come_first || (file && strstr(file, "libpython"));
-    return plain_dlopen(file, is_plain ? mode : mode | RTLD_DEEPBIND);
+static void *models_dlopen(const char *file, int mode) {
+    if (file) own_names_begin();
+    return plain_dlopen(file, mode);
 }
 
 /* Inlined, its variables would forbid its caller's tail call. */
@@ -49,7 +48,7 @@ __attribute__((noinline)) static bool is_models_code(const void *address) {
 
 /* For any library, the system's too. It must also end in tail calls. */
 static void *discerning_dlopen(const char *file, int mode) {
-    if (path_is_a_models(file) || is_models_code(__builtin_return_address(0))) return deep_dlopen(file, mode);
+    if (path_is_a_models(file) || is_models_code(__builtin_return_address(0))) return models_dlopen(file, mode);
     return plain_dlopen(file, mode);
 }
 
@@ -113,7 +112,7 @@ static void divert_libc(void) {
 
 static void *wanted(const Object *object, const char *name) {
     if (!strncmp(name + (*name == '_'), "Py", 2)) return dlsym(RTLD_DEFAULT, name);
-    return !strcmp(name, "dlopen") && path_is_brought(object->path) ? deep_dlopen : NULL;
+    return !strcmp(name, "dlopen") && path_is_brought(object->path) ? models_dlopen : NULL;
 }
 
 static void rebind(const Object *object) {
@@ -162,12 +161,4 @@ void *loader_load(const char *library) {
     if (moved && fchdir(before)) abort();
     if (before >= 0) close(before);
     return loaded;
-}
-
-void loader_follow_up(void *library) {
-    own_names_follow_up();
-    if (!has_loaded_more || !library) return;
-    has_loaded_more = false;
-    own_names_check_start_up();
-    rebind_from(library);
 }

@@ -5,6 +5,5 @@
 #include <stdbool.h>
 
 void *loader_load(const char *library); /* dlerror says why it failed */
-void loader_follow_up(void *library); /* after each call of a model, which may have loaded more */
 
 #endif

@@ -254,8 +254,10 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
 
 static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
     const char *never_own, *allocating;
-    if (!PyArg_ParseTuple(arguments, "yy", &never_own, &allocating)) return NULL;
-    own_names_begin(never_own, allocating);
+    int at_once;
+    if (!PyArg_ParseTuple(arguments, "yyp", &never_own, &allocating, &at_once)) return NULL;
+    own_names_except(never_own, allocating);
+    if (at_once) own_names_begin();
     Py_RETURN_NONE;
 }
 

@@ -1,11 +1,11 @@
 /* The loader looks for a name in the process's libraries, then in those loaded with RTLD_GLOBAL, and then in the library
- * that was asked for and all that it needs. Python models rely on that order, which RTLD_DEEPBIND would upset, but its
+ * that was asked for and all that it needs. Python and plugins rely on that order, which RTLD_DEEPBIND would upset, but its
  * first part gives them libm's `gamma` for their own. So where the process and the model both have a name, the loader is
  * asked again with the process's definitions hidden, and its answer replaces the first.
  *
  * That must happen after relocation and before any constructor. The start-up code that compilers give each library
  * (glibc's crti.S) calls `__gmon_start__` just then, whoever loads it, with the loader's lock held.
- * A C model's libraries are put right from the same call, by libc_names.c.
+ * A C model and the libraries that it is linked to are put right from the same call, by libc_names.c.
  */
 #define _GNU_SOURCE
 #include "own_names.h"
@@ -164,6 +164,26 @@ static void rebind_new(bool is_loading) {
     free(others.items);
 }
 
+/* For RTLD_DEEPBIND: the `free` of an allocator that the host has installed cannot take what libc's `strdup` gives. */
+static void pass_over_allocators(const Object *object) {
+    Objects order = object_search_order(object);
+    EACH(owner, &order) {
+        if (object_find(owner, "gnu_get_libc_version", NULL)) break;
+        if (object_find(owner, "malloc", NULL)) EACH_RELOCATION(each, object) {
+            const char *name = object->names + object->symbols[ELF64_R_SYM(each->r_info)].st_name;
+            const Elf64_Sym *entry = HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info)) ? object_find(owner, name, NULL) : NULL;
+            uintptr_t *slot = (uintptr_t *)(object->base + each->r_offset);
+            if (!entry || *slot != owner->base + entry->st_value) continue;
+            bool allocates = !regexec(&allocating, name, 0, NULL, 0) || (*name != '_' && !regexec(&never_own, name, 0, NULL, 0));
+            void *libcs = allocates ? look_up(RTLD_DEFAULT, name, NULL) : NULL;
+            if (libcs) object_write(object, slot, (uintptr_t)libcs);
+        }
+    }
+    free(order.items);
+}
+
+static void mend_deep_binding(const Object *object) { libc_names_put_last(object, NULL), pass_over_allocators(object); }
+
 static int has_more_loads(struct dl_phdr_info *info, size_t size, void *answer) {
     *(bool *)answer = info->dlpi_adds != loads_seen;
     return 1;
@@ -183,7 +203,7 @@ EXPORTED void __gmon_start__(void) {
     if (!object_at(__builtin_return_address(0), &caller)) return;
     note_start_up(&caller);
     if (path_is_brought(caller.path) || (!own_names_come_first && object_came_with_a_model(&caller))) {
-        if (!own_names_come_first) libc_names_put_last(&caller, NULL);
+        if (!own_names_come_first) mend_deep_binding(&caller);
         mark(&caller, &STARTED);
     }
     libc_names_restore(&caller);
@@ -232,17 +252,30 @@ void own_names_hook_start_up(void) {
     if (!dlopen(holder(&process)->l_name, RTLD_NOW | RTLD_NOLOAD | RTLD_GLOBAL)) abort();
 }
 
-void own_names_begin(const char *never_own_pattern, const char *allocating_pattern) {
-    if (own_names_come_first) return;
+void own_names_except(const char *never_own_pattern, const char *allocating_pattern) {
+    if (program) return;
     program = dlopen(NULL, RTLD_NOW);
-    Objects before = list_others();
-    EACH(each, &before) {
-        if (object_is_global(each)) objects_add(&process, *each);
-        else if (is_new(each)) mark(each, &SEEN);
-    }
-    free(before.items);
     if (regcomp(&never_own, never_own_pattern, REG_EXTENDED | REG_NOSUB)) abort();
     if (regcomp(&allocating, allocating_pattern, REG_EXTENDED | REG_NOSUB)) abort();
     own_names_hook_start_up();
+}
+
+static void (*begin(void))(void) {
+    if (own_names_come_first) return __gmon_start__;
+    Objects before = list_others();
+    EACH(each, &before) {
+        if (object_is_global(each)) objects_add(&process, *each);
+        else if (is_new(each)) {
+            if (object_came_with_a_model(each)) mend_deep_binding(each); /* another's constructor is calling */
+            mark(each, &SEEN);
+        }
+    }
+    free(before.items);
     own_names_come_first = true;
+    return __gmon_start__;
+}
+EXPORTED void convoy_begin(void) __attribute__((ifunc("begin")));
+
+void own_names_begin(void) {
+    if (!own_names_come_first && !dlsym(program, "convoy_begin")) abort();
 }

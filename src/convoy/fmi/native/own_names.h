@@ -1,4 +1,4 @@
-/* Binds a Python model's libraries as Python does, but with the process's own libraries last. */
+/* Binds what a model loads by itself as a plain dlopen does, but with the process's own libraries last. */
 #ifndef CONVOY_OWN_NAMES_H
 #define CONVOY_OWN_NAMES_H
 
@@ -9,14 +9,15 @@ extern bool own_names_come_first;
 void own_names_hook_start_up(void); /* of each library that is loaded from now on */
 bool own_names_saw_start_up(const Object *object); /* of a library that a model brings */
 
-/* For good. The POSIX patterns are of the names that stay the process's: always, and in a library that defines malloc. */
-void own_names_begin(const char *never_own, const char *allocating);
+/* The POSIX patterns are of the names that stay the process's: always, and in a library that defines malloc. */
+void own_names_except(const char *never_own, const char *allocating);
+void own_names_begin(void); /* for good, so the process must be this model's alone */
 
 /* Both end the process if a library was bound too late. */
 void own_names_look_for_missed(void); /* at any time */
 void own_names_follow_up(void); /* after each call of a model */
 
-/* After a C model has loaded libraries. It ends the process if one lacks start-up code, and needed binding. */
+/* After a C model is loaded. It ends the process if one lacks start-up code, and needed binding. */
 void own_names_check_start_up(void);
 
 #endif

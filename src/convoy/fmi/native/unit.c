@@ -11,6 +11,7 @@
 #include <time.h>
 
 #include "loader.h"
+#include "own_names.h"
 #include "loop.h"
 #include "modes.h"
 
@@ -60,7 +61,7 @@ void unit_leave(Loop *loop, Unit *unit) {
     unit->own.float_modes = float_modes();
     if (unit->own.float_modes != unit->outer_float_modes) set_float_modes(unit->outer_float_modes);
     unit->random_state = setstate(unit->outer_random_state);
-    loader_follow_up(unit->library);
+    own_names_follow_up();
     loop->progress->unit_index = -1;
 }
 
