@@ -216,6 +216,13 @@ def test_no_process_is_looked_into_for_a_port_that_nobody_serves(port, monkeypat
     assert status_of("asking.bind(HERE)", port) == 0
 
 
+def test_another_processs_look_at_a_port_is_not_taken_for_its_use(port):
+    """The look has bound the port, and is then held up."""
+    with addresses.lock(f"a look at port {port + 1}"), socket.socket(type=socket.SOCK_STREAM) as looking:
+        looking.bind(("", port + 1))
+        assert status_of("socket.socket().bind((HERE[0], HERE[1] + 1))", port) == KILLED
+
+
 BY_CHANCE = """
     from convoy.fmi.binds import FEW_PORTS
     picked = range(HERE[1] + 16, HERE[1] + 17 + FEW_PORTS)

@@ -1,16 +1,17 @@
 """Names fixed ports and abstract sockets, and keeps each to one instance of all on this machine."""
 
 import errno
-import hashlib
 import ipaddress
-import secrets
+import os
 import socket
 import struct
 import time
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from functools import lru_cache
 from typing import NamedTuple
+
+from xxhash import xxh3_128_hexdigest
 
 from convoy.fmi import offspring, sockets
 
@@ -45,7 +46,7 @@ class Holder(NamedTuple):
     def share(self, address: str) -> socket.socket:
         """Keeps other runs from it, also once the unit that has its lock has ended."""
         share = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        share.bind(b"\0" + _share_prefix(address, self.run) + secrets.token_hex(8).encode())
+        share.bind(b"\0" + _share_prefix(address, self.run) + os.urandom(8).hex().encode())
         return share
 
     def finds_shared(self, address: str) -> bool:
@@ -192,22 +193,24 @@ def take(address: str, holder: Holder, caller: int | None = None) -> socket.sock
 
 
 def _take_lock(address: str, caller: int | None) -> socket.socket | None:
+    """A look at a port binds it. So looks take turns, and one that is vacant is locked only in a turn."""
     if address == HIDDEN and (held := lock(address)):
         return held
-    if (port := port_of(address)) and (turn := lock(f"a look at {address}")):
-        with turn:  # or a look could be in the way of the bind that another's look has allowed
-            if not is_locked(address) and is_vacant(port) and (held := lock(address)):
-                return held
-    if address != HIDDEN and not is_locked(address):
-        served = listeners() if is_served(address) else {}
-        pid = served.get(address)
-        is_own = bool(pid and caller and offspring.are_kin(pid, caller))
-        if pid and not is_own:  # whoever held its lock was killed
-            raise Taken(address, f"process {pid}, which a model has started,")
-        if (is_own or address not in served) and (held := lock(address)):
+    port = port_of(address)
+    with (port and lock(f"a look at {address}")) or nullcontext() as turn:
+        if port and turn and not is_locked(address) and is_vacant(port) and (held := lock(address)):
             return held
-        if address in served and not is_locked(address):
-            return None
+        if address != HIDDEN and not is_locked(address):
+            served = listeners() if is_served(address) else {}
+            pid = served.get(address)
+            is_own = bool(pid and caller and offspring.are_kin(pid, caller))
+            if pid and not is_own:  # whoever held its lock was killed
+                raise Taken(address, f"process {pid}, which a model has started,")
+            is_free = address not in served and (turn or not port)
+            if (is_own or is_free) and (held := lock(address)):
+                return held
+            if address in served and not is_locked(address):
+                return None
     raise Taken(address)
 
 
@@ -240,11 +243,11 @@ def abstract(name: bytes) -> str:
 
 
 def _lock_name(address: str) -> str:
-    return "\0convoy/" + hashlib.sha256(address.encode()).hexdigest()  # /proc/net/unix prints it raw
+    return "\0convoy/" + xxh3_128_hexdigest(address.encode())  # /proc/net/unix prints it raw
 
 
 def _share_prefix(*address_and_run: str) -> bytes:
-    digests = (hashlib.sha256(each.encode()).hexdigest()[:32] for each in address_and_run)
+    digests = (xxh3_128_hexdigest(each.encode()) for each in address_and_run)
     return ("convoy/share/" + "".join(digests)).encode()
 
 

@@ -1,7 +1,6 @@
 """What one model takes from its host, and the platform that follows from that. See `scenario.platforms`."""
 
 import functools
-import hashlib
 import os
 import re
 import subprocess
@@ -220,4 +219,6 @@ def present_setting() -> str:
 
 
 def _digest(*values: object) -> str:
+    import hashlib  # not in a worker, whose model would get its libcrypto in place of one that it brings
+
     return hashlib.sha256(ascii(values).encode()).hexdigest()[:8]

@@ -1,6 +1,5 @@
 """Which credentials a revocation voids. Workers import this, so it loads no cryptography."""
 
-import hashlib
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -37,6 +36,8 @@ class Revocation(Struct, frozen=True):
 
     @property
     def id(self) -> str:
+        import hashlib  # only now: a model would get its libcrypto in place of one that it brings
+
         data = msgpack.encode([self.company, self.name, float(self.unix_s), self.nonce])
         return hashlib.sha256(data).hexdigest()[:12]
 
