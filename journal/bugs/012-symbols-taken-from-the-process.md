@@ -51,6 +51,8 @@ It was found by listing the clashes of 1,371 installed libraries. A version that
 Three cases end the model with a message. A thread-local name has no address to store. A library without that start-up code may have run already; it is looked for after each FMI call.
 And if a library was linked to libm's `y1` while a global one of the model has its own, nothing tells which its author meant.
 
+That rule now also holds for what a C model loads by itself: see [622](622-a-plugin-shared-nothing.md).
+
 **Cost.** A preloaded library no longer replaces what a model calls. FMPy still gives such a model the process's symbols, so the two can differ.
 The rule was too wide in several ways: see [481](481-libcs-variables-without-extern.md), which has a table of them.
 Importing NumPy, pandas and PyArrow in a model takes 0.6 to 0.7 s of CPU, in place of 0.4 to 0.5 s (three runs each, on a busy machine).

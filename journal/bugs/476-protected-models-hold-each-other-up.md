@@ -9,6 +9,10 @@ and its runs queue as if their supplier had set a limit. Found by a tester (a mo
 
 **Why that fix stays.** Without it, two runs of an undumpable model share a solver and finish with wrong rows. This is a wait or a refusal.
 
+**Tried.** Watching `socket(AF_NETLINK)` too, whose arguments can be seen, and letting that thread's next `bind` through if it has a netlink address's size. The test below then passed.
+But the lock had also guarded an undumpable model that looks up its addresses, asks for a solver, and only then starts one, with parameters that no probe has. Its `connect` is not seen.
+On a fleet, the second of two such runs finished with 2 for 7, where it now waits and gives 7. So it was not kept.
+
 **Considered, and not built.** Letting through a hidden `bind` of 12 bytes, the size of a netlink address. An abstract name of nine letters has that size too, and its solver would be unguarded.
 
 **Test.** `test_a_hidden_bind_of_getaddrinfo_waits_for_no_other_run` in `tests/fmi/test_switchboard.py`, expected to fail.

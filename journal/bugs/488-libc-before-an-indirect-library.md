@@ -25,9 +25,16 @@ A first version broke one of the table's models. `b.so` starts first, saw `a.so`
 What holds for a library that is needed directly now holds for these too, with the refusal of a `timezone` in doubt and the open part of 481.
 The 52 models of 481's table keep their results, and the [public FMUs](../figures/public-fmus.md) their bits. The AArch64 code was not run.
 
-**Still open.** A library that is installed on the host stays behind libc. Rebinding those would reach the system's own libraries, which the process shares, and was not tried.
+**Second fix,** for libraries that are installed on the host. One that is loaded with the model is put first only where libc's definition cannot be meant: for a variable with the name of a function,
+for libm's names that ISO C leaves to programs, and for `step` and `advance`. None of the 520 libraries in the test machine's system folder has such a name.
+Of 62 small models with installed libraries, 11 became right, and two that were wrong or crashed are now refused. None became worse.
+What a model loads by itself has since come under the rule of Python models, wherever it lies ([622](622-a-plugin-shared-nothing.md)).
 
-From reading the code: a library without start-up code is not judged if it is closed in the call that loaded it, or is loaded by a relative path or from outside the FMU's folder.
-And a library that takes such a name from one that it does not need does not keep that one open.
+**Still open.** An installed library that the model is linked to only through another still loses its own `connect`, `getline` or `exp2`, and its own `signgam` or `daylight`.
 
-**Test.** `tests/fmi/test_libc_names.py` puts 481's libraries, and others, behind libc: 22 of those 39 tests fail without the fix. It has an expected failure for an installed library.
+**Tried.** Putting it first for all but standard functions and libc's variables. That mended three more of those models, but broke two that had been right. One crashed ([621](621-a-wrapper-that-asks-for-a-version.md)).
+In the other, one library had its own `rand` and `srand`, and a second was linked to libc's `srand`. They no longer shared a seed, and the run finished with 1 for 6.
+
+From reading the code: a library that takes such a name from one that it does not need does not keep that one open.
+
+**Test.** `tests/fmi/test_libc_names.py` puts 481's libraries, and others, behind libc: 22 of those 39 tests fail without the fix. It has an expected failure for an installed library's `connect`.

@@ -5,7 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from textwrap import dedent
 
 import psutil
@@ -299,16 +299,18 @@ def test_a_hidden_bind_of_getaddrinfo_waits_for_no_other_run(port, monkeypatch):
         assert status_of("socket.socket(socket.AF_NETLINK, socket.SOCK_RAW).bind((0, 0))", port) == 0
 
 
+SERVES_IN_RUN_ONE = JOIN.replace("Ports()", "Ports(are_optional=True)").replace(
+    "switchboard.join", "switchboard.work_for('one'); switchboard.join"
+)
+SERVES_IN_RUN_ONE += "kept = socket.create_server(('127.0.0.3', HERE[1])); print(flush=True); input()"
+
+
 def test_a_port_stays_a_runs_while_a_unit_that_bound_it_without_the_lock_lives(port):
     """Unit b has the lock, and ends. Unit a serves at another of the machine's addresses."""
-    as_one = JOIN.replace("Ports()", "Ports(are_optional=True)").replace(
-        "switchboard.join", "switchboard.work_for('one'); switchboard.join"
-    )
-    code = "kept = socket.create_server(('127.0.0.3', HERE[1])); print(flush=True); input()"
     address, dial = f"port {port}", "socket.socket().connect(('127.0.0.3', HERE[1]))"
     of_b = [addresses.lock(address), *addresses.Holder("one", "b").sign(address)]
     with Switchboard().serving() as line, socket.create_server(("127.0.0.2", port)) as server:
-        command = [sys.executable, "-c", as_one + code, str(line), str(port), "False"]
+        command = [sys.executable, "-c", SERVES_IN_RUN_ONE, str(line), str(port), "False"]
         with subprocess.Popen(command, pass_fds=[line], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as a:
             assert a.stdout.readline()
             for each in server, *of_b:
@@ -318,3 +320,18 @@ def test_a_port_stays_a_runs_while_a_unit_that_bound_it_without_the_lock_lives(p
                 addresses.take(address, addresses.Holder("two", "a"))
             a.communicate(b"\n")
     assert status_of("asking.bind(HERE)", port) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 629: a share is its run's, not its unit's")
+def test_a_second_copy_of_such_a_unit_does_not_find_the_port_in_use_by_the_first(port):
+    with ExitStack() as stack:
+        for each in addresses.lock(address := f"port {port}"), *addresses.Holder("one", "b").sign(address):
+            stack.enter_context(each)
+        stack.enter_context(socket.create_server(("127.0.0.2", port)))
+        line = stack.enter_context(Switchboard().serving())
+        command = [sys.executable, "-c", SERVES_IN_RUN_ONE, str(line), str(port), "False"]
+        with subprocess.Popen(command, pass_fds=[line], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as a:
+            a.stdout.readline()
+            second = subprocess.run(command, pass_fds=[line], input=b"\n", timeout=60, check=False)
+            a.communicate(b"\n")
+    assert second.returncode == KILLED

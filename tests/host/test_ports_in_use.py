@@ -199,3 +199,21 @@ def test_a_run_fails_if_a_unit_that_picks_by_chance_always_meets_another(lab, fr
     lab.up(more="cores = 4")
     units = {"a": ("m", "parameters.gain = 2"), "b": ("n", "parameters.gain = 2")}
     assert "needs a fixed port" in lab.wait(lab.submit(lab.scenario("run", units, LOOP)))["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 628: it takes b's server for a leftover")
+def test_a_unit_is_rebuilt_while_another_serves_at_its_port_on_another_address(lab, free_port):
+    gate, pid = lab.write("gate", ""), lab.folder / "pid"
+    start = f"""while (R[3] == 3 && access("{pid}", F_OK)) usleep(9999);
+        struct sockaddr_in a = {{AF_INET, htons({free_port}), {{htonl(0x7f000000 + R[3])}}}};
+        int l = socket(AF_INET, SOCK_STREAM, 0); if (!bind(l, &a, sizeof a)) listen(l, 9);
+        FILE *f = R[3] == 2 ? fopen("{pid}", "w") : 0; if (f) fprintf(f, "%d", getpid()), fclose(f);"""
+    step = f'while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);'
+    lab.fmu("m", [U, Y, GAIN], top=PLAIN, leave=start, step=step)
+    lab.up(more="cores = 4")
+    units = {"a": ("m", "parameters.gain = 2"), "b": ("m", "parameters.gain = 3")}
+    run = lab.submit(lab.scenario("run", units, LOOP[:1]))
+    until(lambda: (lab.status(run)["saved_step"] or 0) > 0)
+    os.kill(int(pid.read_text()), 9)
+    gate.unlink()
+    assert lab.wait(run, lambda status: status["notes"])["state"] == "finished"
