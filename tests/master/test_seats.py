@@ -389,7 +389,8 @@ def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master():
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("key", ["seats", "instances"])
-def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, seed):
+@pytest.mark.parametrize("drains", [False, True])  # bug 647
+def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, seed, drains):
     world = world_of(seed, hosts=3, **{key: 3})
     *short, long = (world.submit(toys.ring(["ash", "birch"], n), scouts=False) for n in (100, 100, 3000))
     world.run(4)
@@ -399,6 +400,8 @@ def test_runs_beyond_a_lowered_limit_finish_on_the_seats_that_they_have(key, see
         before, agent.config.defaults = replace(agent.config), Policy(**{key: 1})
         agent.policy_changed(before)
         agent.offer()
+    if drains:
+        world.hosts[short[0].status().units["u0"].host].agent.draining = True
     world.until(lambda: states(short) == ["finished"] * 2, limit_s=60)
     world.run(5)
     assert (states([long, later]), world.most) == (["running", "queued"], 3)

@@ -116,9 +116,16 @@ class Repeats:
         return copy.is_queued and copy.host.answered_s - slot.repeating.queued_s >= _ELSEWHERE_S
 
     def needs_host(self, slot: Slot) -> bool:
-        """Whether a draining host must keep the working copy, lest it stop before it has run the second."""
-        waits = slot.marks.repeated < self._exact.end_step and slot.second is None
-        return waits and not self._hosts.would_take(slot.marks.group)
+        """Whether a draining host must keep the working copy, lest it stop before it has run the second.
+
+        Beyond a lowered limit, only that copy's own seats can serve. `_tend_queued` frees them when it may.
+        """
+        group, second = slot.marks.group, slot.second
+        if slot.marks.repeated >= self._exact.end_step:
+            return False
+        if self._exact.is_complete and slot.working and slot.working.host.rations(group):
+            return second is None or second.is_queued
+        return second is None and not self._hosts.would_take(group)
 
     def stand_in(self, slot: Slot) -> Copy | None:
         """The second copy, if it could do the working copy's job."""
