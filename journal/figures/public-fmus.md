@@ -238,6 +238,10 @@ PythonSlaveWithException failed at step 1, as before. Eight of them were also ru
 
 With the fix of [bug 488](../bugs/488-libc-before-an-indirect-library.md), the 31 of those that finish were run as root. 29 had FMPy's bits, the other 2 ran, and all recovered.
 
+All 118 were run as root at `1596532`, and again with the fixes of [bug 622](../bugs/622-a-plugin-shared-nothing.md) and its neighbours, before those were merged. Both times 99 ran and recovered, none had other bits than FMPy,
+the same 17 were refused, and the same two failed or stalled. The 14 coupled systems gave FMPy's bits at `1596532`, and were not run again.
+At `9b28d01`, 12 FMUs had FMPy's bits and recovered, as an ordinary user and again with `unshare` refused.
+
 ## SSP systems, against other tools
 
 `journal/experiments/ssp_peers.py SYSTEM...` imports a system, runs it on a fleet for 1,000 steps of 0.1 ms, and compares every
