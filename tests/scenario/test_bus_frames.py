@@ -172,6 +172,12 @@ def test_fields_that_make_no_frame_are_refused(tmp_path, fields, refusal):
         read(tmp_path, message("v : 0|8@1+ (1,0) [0|0]"), [(256, [5])] * 300, fields=fields)
 
 
+def test_data_of_variable_length_ends_at_its_length(tmp_path):  # bug 680
+    log = message("v : 8|8@1+ (1,0) [0|0]"), [(256, [5, 6]), (256, [7])]
+    fields = {"DataBytes": {"channel_type": v4_constants.CHANNEL_TYPE_MLSD}}
+    assert by_time(tmp_path, *log, fields=fields) == {0: 6}
+
+
 def test_lin_frames(tmp_path):
     log = message("v : 0|8@1+ (1,0) [0|0]", number=9), [(9, [5]), (10, [6])]
     for name in "v", "LIN.Wheels.v", "LIN_Frame_9.v":

@@ -26,7 +26,6 @@ from convoy.scenario.wording import listed, quoted
 _RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
 _NEEDS = {"CAN_DataFrame": _RAW_FRAMES, "LIN_Frame": v4_constants.FLAG_CG_BUS_EVENT}  # of its group's flags
 _LENGTHS = np.array([*range(9), 12, 16, 20, 24, 32, 48, 64])  # in bytes, by a frame's length code
-_OF_ANY_LENGTH = (v4_constants.CHANNEL_TYPE_VLSD, v4_constants.CHANNEL_TYPE_MLSD)
 _ID_BITS = 0x1FFFFFFF  # the highest of 32 marks an extended id
 
 # The parser prints the lines that it passes over, which would spoil a command's JSON. To redirect stdout
@@ -153,7 +152,8 @@ def _frames(mdf: Any, group: int, kind: str) -> dict[str, Frames]:
         lengths = numbers("DataLength")
     elif "DLC" in read:
         lengths = _LENGTHS[numbers("DLC") & 15]
-    elif channels[present[f"{kind}.DataBytes"]].channel_type in _OF_ANY_LENGTH:  # the library pads those
+    elif channels[present[f"{kind}.DataBytes"]].channel_type == v4_constants.CHANNEL_TYPE_VLSD:
+        # The library pads such data with zeros.
         raise Refused(f"its frames have neither a DataLength nor a DLC; {bus_frames.ADVICE}")
     else:
         lengths = np.full(len(ids), data.shape[1])
