@@ -560,9 +560,10 @@ def test_however_long_it_waits_for_hosts_seats_a_run_keeps_no_others(of_ash, hos
 
 
 @pytest.mark.parametrize("of_ash", LIMITS)
-def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_supplier(of_ash):
-    """With no count of turns, 39 to 60 of these runs pass it."""
-    assert overtakers(limited(of_ash, {"seats": 1}), pairs=30) <= 8
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_supplier(of_ash, hosts):
+    """With one host and no count of turns, 39 to 60 of these runs pass it."""
+    assert overtakers(limited(of_ash, {"seats": 1}, hosts), pairs=30) <= 8 * hosts
 
 
 def test_a_host_keeps_no_place_in_line_for_what_it_no_longer_offers():  # bug 565
