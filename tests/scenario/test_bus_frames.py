@@ -178,6 +178,17 @@ def test_data_of_variable_length_ends_at_its_length(tmp_path):  # bug 680
     assert by_time(tmp_path, *log, fields=fields) == {0: 6}
 
 
+def test_a_dlc_that_converts_to_bytes_is_still_a_code(tmp_path):  # bug 649
+    table = {
+        f"{key}_{n}": each for n, size in enumerate(LENGTHS) for key, each in [("raw", n), ("phys", size)]
+    }
+    log = message("v : 0|8@1+ (1,0) [0|0]"), [(256, [5] * 8), (256, [6] * 64)]
+    assert by_time(tmp_path, *log, lacks=("DataLength",), fields={"DLC": {"conversion": table}}) == {
+        0: 5,
+        1: 6,
+    }
+
+
 def test_lin_frames(tmp_path):
     log = message("v : 0|8@1+ (1,0) [0|0]", number=9), [(9, [5]), (10, [6])]
     for name in "v", "LIN.Wheels.v", "LIN_Frame_9.v":
@@ -343,6 +354,15 @@ def test_a_databases_text_in_either_encoding(tmp_path, encoding):  # bug 682
         tmp_path, database.encode(encoding).decode(errors="surrogateescape"), [(256, [5]), (256, [255])]
     )
     assert (table.column_units, floats(table.values)) == (("°C",), [10])
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp1252"])
+@pytest.mark.parametrize(
+    "comment", ["車速、機能".encode("shift_jis"), "“raw”".encode(), "síť".encode("cp1250")]
+)
+def test_a_comment_in_another_encoding_spoils_no_name(tmp_path, encoding, comment):  # bug 648
+    database = (SCALED + SNA.replace("SNA", "ungültig")).encode(encoding) + b'CM_ "%b";\n' % comment
+    assert by_time(tmp_path, database.decode(errors="surrogateescape"), [(256, [5]), (256, [255])]) == {0: 10}
 
 
 def test_a_messages_signals_do_not_join_the_one_before(tmp_path):  # bug 507

@@ -42,7 +42,17 @@ def test_a_headings_note_may_be_a_unit_that_is_also_a_word(tmp_path, notes):
 
 
 @pytest.mark.parametrize(
-    "note", ["elapsed minutes", "values are minutes", "minutes of driving", "decimal hours", "ganze Minuten"]
+    "note",
+    [
+        "elapsed minutes",
+        "values are minutes",
+        "minutes of driving",
+        "decimal hours",
+        "ganze Minuten",
+        "elapsed min",
+        "elapsed mins",
+        "elapsed days",
+    ],
 )
 def test_the_times_note_may_name_its_unit_anywhere(tmp_path, note):  # bug 683
     save(tmp_path, {"A2": note})
@@ -55,13 +65,41 @@ def test_counted_minutes_are_no_unit(tmp_path, note):  # bug 683
     assert plans(tmp_path, DRIVEN)
 
 
-@pytest.mark.parametrize("name", ["Speed in mph", "Highway (mph)", "cycle_kmh", "time in ms"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Speed in mph",
+        "Highway (mph)",
+        "cycle_kmh",
+        "time in ms",
+        "Speed in km-h",
+        "Speed (km-h)",
+        "Speed in km h",
+        "Speed_in_mph",
+        "WLTC_class3_kmh",
+    ],
+)
 def test_a_sheets_name_counts_as_a_title(tmp_path, name):  # bug 683
     save(tmp_path, name=name)
     assert "the sheet's name" in refusal(tmp_path, DRIVEN)
 
 
-@pytest.mark.parametrize("name", ["h", "Sheet1 (2)", "US06", "Brake 100 kph", "Log 10 ms", "Min", "Tabelle1"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "h",
+        "Sheet1 (2)",
+        "US06",
+        "Brake 100 kph",
+        "Log 10 ms",
+        "Min",
+        "Tabelle1",
+        "speed_m_s",
+        "Brake 100 km-h",
+        "Brake_100_kph",
+        "run_2024_03_a",
+    ],
+)
 def test_other_names_of_sheets_pass(tmp_path, name):  # bug 683
     save(tmp_path, name=name)
     assert plans(tmp_path, DRIVEN)

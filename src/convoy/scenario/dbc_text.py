@@ -8,11 +8,11 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from convoy.scenario import spreadsheet
-
 UNREAD = "ConvoyUnread"
 """An attribute that marks a signal about which a statement could not be read."""
 
+# Databases are pieced together, so one may have both encodings. What is no UTF-8 is taken for Windows-1252.
+_AS_WINDOWS = {0xDC00 + byte: bytes([byte]).decode("cp1252", "replace") for byte in range(128, 256)}
 _COMMENT = re.compile(
     r'(?ms)(?:^|(?<=;))[ \t]*+CM_\s*+(?:(?:BU|BO|SG|EV)_(?:\s++\w++){1,2}\s*+)?"(?:[^"\\]|\\.)*+"'
     r"(?:\s*+;|(?P<unended>)(?=[ \t\r]*+\n\s*+[A-Z]+_))"
@@ -42,7 +42,8 @@ _Signal = tuple[int, str]  # its message's id, and its name
 
 def tidied(content: bytes) -> bytes:
     """In UTF-8, with each statement about a signal right under that signal."""
-    text = _MESSAGE.sub(_message, _COMMENT.sub(_comment, spreadsheet.decoded(content) or ""))
+    text = content.decode("utf-8-sig", "surrogateescape").translate(_AS_WINDOWS)
+    text = _MESSAGE.sub(_message, _COMMENT.sub(_comment, text))
     statements: dict[_Signal, list[str | None]] = defaultdict(list)
 
     def take(found: re.Match[str]) -> str:

@@ -15,7 +15,9 @@ _LEADS_TO_A_UNIT = ("unit", "units", "all", "given", "measured", "is", "are", "a
 _WORDY = re.compile(r"[^\W\d_].|.[^\W\d_]|%")
 _ROUND_FIGURE = re.compile(r"(?<!\w)(\w+)( in | ?\()(10+) ?(?=[^\d.,])(?=(\w*))")
 _LONE_WORD = re.compile(r"(?im)^[ \t]*+([a-z]++)(?=\.?[ \t\r]*+(?:$|[,(]|(?:since|from|after|elapsed)\b))")
-_LONG_TIME_UNIT = re.compile(r"(?i)(?<![\w.])(?:([\w.]++)[ \t-]++)?(minutes|hours|minuten|stunden)\b")
+_LONG_TIME_UNIT = re.compile(
+    r"(?i)(?<![\w.])(?:([\w.]++)[ \t-]++)?(minutes|mins|hours|days|minuten|stunden|(?<=elapsed )min)\b"
+)
 _COUNTS = re.compile(r"(?i)in|[\d.]+|two|three|four|five|six|ten|few|several|some|many|zwei|drei|einige")
 _DESIGNATION = re.compile(r"[A-Z](-[A-Z]{2}|[ -]\d)")  # such as F-EDU or C 200, under "drive unit"
 

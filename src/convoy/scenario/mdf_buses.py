@@ -151,7 +151,9 @@ def _frames(mdf: Any, group: int, kind: str) -> dict[str, Frames]:
     if "DataLength" in read:
         lengths = numbers("DataLength")
     elif "DLC" in read:
-        lengths = _LENGTHS[numbers("DLC") & 15]
+        is_virtual = channels[present[f"{kind}.DLC"]].channel_type == v4_constants.CHANNEL_TYPE_VIRTUAL
+        codes = numbers("DLC") if is_virtual else read["DLC"].samples[valid]  # its conversion may give bytes
+        lengths = _LENGTHS[codes & 15]
     elif channels[present[f"{kind}.DataBytes"]].channel_type == v4_constants.CHANNEL_TYPE_VLSD:
         # The library pads such data with zeros.
         raise Refused(f"its frames have neither a DataLength nor a DLC; {bus_frames.ADVICE}")

@@ -77,15 +77,11 @@ def _read_workbook(path: Path, is_heading: Callable[[str], bool], wanted: str | 
     return sheet._replace(notes=tuple(book.notes(best, header.line)))
 
 
-def decoded(data: bytes) -> str | None:
-    """The text of a file that does not state its encoding."""
+def _read_csv(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
     from bs4.dammit import UnicodeDammit
 
-    return UnicodeDammit(data, user_encodings=_ENCODINGS).unicode_markup if data else ""
-
-
-def _read_csv(path: Path, is_heading: Callable[[str], bool]) -> Sheet:
-    text = decoded(toml_file.read_bytes(path, limits.CSV_BYTES))
+    data = toml_file.read_bytes(path, limits.CSV_BYTES)
+    text = UnicodeDammit(data, user_encodings=_ENCODINGS).unicode_markup if data else ""
     if text is None or "\0" in text:
         raise Refused(f'{path}: is not a CSV file; save the sheet as .xlsx or "CSV UTF-8"')
     candidates = []

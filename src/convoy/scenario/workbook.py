@@ -2,6 +2,7 @@
 
 import datetime
 import io
+import re
 import warnings
 import zipfile
 from collections.abc import Iterator, Sequence
@@ -116,7 +117,7 @@ class Workbook:
 
         sheet, package, found = self._values[name], self._values._archive, []
         if len(name) > 1:  # a letter alone numbers the sheets
-            found.append(Note(IN_A_TAB, 0, name))
+            found.append(Note(IN_A_TAB, 0, _as_a_title(name)))
         with self._reading():
             for row in sheet.iter_rows(header_line, header_line):
                 for place, cell in enumerate(row):
@@ -300,3 +301,9 @@ def _text(cell: Any, written: Any) -> str:
     stored = Stored(repr(value))
     stored.number, stored.unit = value, next(iter(shown.units), None)
     return stored
+
+
+def _as_a_title(name: str) -> str:
+    """A sheet's name can have no slash, and often has underscores for spaces. The last may lead to a unit."""
+    name = re.sub(r"(?i)(?<![a-z])(km(?=.h)|m(?=.s))[-_ ]([hs])(?![a-z])", r"\1/\2", name)
+    return re.sub(r"_(?=.*_)", " ", name)
