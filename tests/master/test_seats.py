@@ -21,6 +21,7 @@ from convoy.scenario.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve import resolve
 from convoy.wire.hosting import Elsewhere
 from convoy.wire.seating import MOST_WAITING, Claim, Quota
+from convoy.wire.stepping import Reserved
 from convoy.wire.terms import Statement
 
 
@@ -656,6 +657,23 @@ def test_a_probe_keeps_no_seat_from_a_recovery_on_a_third_host():  # bug 567
         world.run(0.1)
         assert not left.agent.seats.is_due_everywhere(probe)
     assert states(logs) == ["running", "queued"] and logs[0].status().recoveries
+
+
+def test_a_lost_workers_seat_is_kept_until_its_master_asks():  # bug 651
+    world, scenario = limited({}, SEAT), toys.ring(["birch", "cedar"], 100)
+    first = world.submit(scenario, scouts=False)
+    world.until(lambda: first.status().saved_step > 0)
+    host = world.hosts[first.status().units["u0"].host]
+    later = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
+    world.run(1)
+    host.send = Mock(wraps=host.send)
+    host.workers[-1].events.ended(-9)
+    host.agent.review()  # as its service does, before any answer can have come
+    sent = [call.args[1] for call in host.send.call_args_list]
+    assert sent and not any(isinstance(each, Reserved) and each.granted for each in sent)
+    world.until(lambda: first.status().state == "finished", limit_s=40)
+    assert first.rows() == toys.lockstep(scenario)
+    world.until(lambda: later.status().state == "running", limit_s=10)
 
 
 @pytest.mark.parametrize("in_second", [False, True])

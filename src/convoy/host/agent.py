@@ -155,6 +155,11 @@ class Agent:
     def _keep_for_recoveries(self, models: Iterable[str], for_s: float) -> None:
         self._fresh |= {name: max(self._fresh.get(name, 0.0), self.shell.now_s() + for_s) for name in models}
 
+    def keep_seats(self, lost: Reserve) -> None:
+        """Those of this host alone, which no broker counts, go to no queued run before its recovery asks."""
+        models = (unit.model for unit in lost.spec.units)
+        self._keep_for_recoveries(filter(self.library.host_seats, models), _RETRY_S)
+
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
         self.meter.limit_scouts(self.config.scout_cores)
@@ -392,8 +397,7 @@ class Agent:
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
             if tenant.was_cut_off and not (message.run_over or message.rows_saved):
-                models = (unit.model for unit in tenant.place.spec.units)
-                self._keep_for_recoveries(filter(self.library.host_seats, models), _RETRY_S)
+                self.keep_seats(tenant.place)
             self.evict(tenant, bequeaths=message.rows_saved)
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)

@@ -64,6 +64,8 @@ class Landlord(Protocol):
 
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
+    def keep_seats(self, lost: Reserve) -> None: ...
+
     def evict(self, tenant: "Tenant") -> None: ...
 
 
@@ -276,6 +278,8 @@ class Tenant:
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
         if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"
+        if cause in ("killed", "crashed", "hung"):
+            self._agent.keep_seats(self.place)
         self._tell(lost)
         self._agent.evict(self)
 
