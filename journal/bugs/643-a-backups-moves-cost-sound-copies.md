@@ -16,4 +16,9 @@ Another 90 mixed in moves that stand, and backups on up to three brokers, and lo
 
 **Cost.** That broker keeps spare copies until their members next merge. If two brokers get such backups at once, they can tell each other of an undone move before they know that they are old. The brokers then halt a second time, with no row lost. One of the 90 seeds did.
 
+**What failed.** Cutting only the move. The record that opened its master's epoch then ranked the spare copy above the members', so it refused to retire and kept asking for a master. A further tester (a model) saw that in 57 of 350 simulated histories.
+That record now goes too. A few copies still stay awake, in 3 of 80 histories, with no harm seen.
+
+No test fails without the two guards for the moment before the present directory arrives: 18 tried timings all passed without either. They are there by reasoning alone.
+
 **Test.** `test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy` in `tests/broker/test_timelines.py`. The tester's script passes on a fleet.

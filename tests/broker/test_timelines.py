@@ -253,6 +253,7 @@ def test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy(cause, s
     for name, images in ("b1", tuesday), ("b2", None), ("b3", None):
         reboot(cluster, [name], images)
         cluster.run(12)
+    assert all(len(cluster[name].logs._state.active) == 1 for name in monday), "only the directory is awake"
     assert min(sum(cluster[name].logs.copy_of(run).sound for name in monday) for run in runs) == 3
     assert_serve(cluster, runs)
 
@@ -316,3 +317,50 @@ def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # b
     cluster.run(20)
     cluster.demand(rq.RemoveBroker("b2"), "b1", OPERATOR)
     assert_serve(cluster, [run])
+
+
+def restore_and_accept(cluster, backups):
+    for name in cluster.live():
+        cluster[name].kill()
+    reboot(cluster, list(backups), {name: image.copy() for name, image in backups.items()})
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(15)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 652: an accepted loss writes off removed brokers, for good")
+def test_a_backup_of_an_undone_history_writes_off_no_live_broker():
+    cluster, run = with_known_hosts()
+    monday = back_up(cluster)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.demand(rq.RemoveBroker("b3"), who=OPERATOR)
+    cluster.until(lambda: "b3" in cluster["b1"].broker.cluster.directory.removed)
+    cluster["b3"].kill()
+    cluster.run(2)
+    tuesday = {name: image for name, image in back_up(cluster).items() if name != "b3"}
+    cluster.finish(cluster.submit([ring(2)], "b1"))
+    restore_and_accept(cluster, tuesday)
+    wednesday = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    assert_serve(cluster, [run])
+    reboot(cluster, ["b1"], wednesday)
+    cluster.run(20)
+    assert not cluster["b2"].logs.written_off()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 653: peers hear of runs that the restore had undone")
+def test_a_backup_with_an_undone_batch_holds_up_no_peer():
+    cluster, _ = with_known_hosts()
+    monday = back_up(cluster)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.run(3)
+    cluster.finish(cluster.submit([ring(2)] * 12))
+    cluster.run(2)
+    tuesday = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    for name, images in ("b1", tuesday), ("b2", None):
+        reboot(cluster, [name], images)
+        cluster.run(15)
+    assert cluster["b2"].broker.state == "up"

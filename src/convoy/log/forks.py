@@ -69,6 +69,7 @@ def undo_move(replica: Replica, brokers: Set[str], gone: Set[str]) -> bool:
         if not 0 < head.end < (first := next(moves, 0)):
             return False
         replica.give_up(first)
+        replica.drop_idle_epochs()  # the one that began the move would rank this copy above those that rest
     head.floor = head.known = START
     head.involved = tuple(name for name in head.involved if name in brokers)
     replica.store()

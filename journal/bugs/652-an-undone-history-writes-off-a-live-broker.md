@@ -1,0 +1,15 @@
+# 652. An undone history's write-offs outlive it (open)
+
+**How it shows.** Found by a tester (a model) of the fix of 643. Both forms take a removal, a restore with an accepted loss, and a second restore to before that removal.
+
+- With two brokers removed, the second restore has no majority. Writing those two off by hand got all 30 runs back.
+- With one replaced, all come up. If a broker later gets a backup from between the restores, its peers write off the live broker that it had as removed, and `status` gives nothing.
+
+No row was lost.
+
+**Cause.** Every override also writes off the brokers that were removed, as the best copy of a log may still name them. A write-off is for good: its notice lies beside the credentials, which a restore keeps, and every envelope spreads it.
+
+**Not built.** Taking no write-off from a peer that knows of fewer acceptances. Brokers that were apart may rightly have had different overrides, and eras are numbered by their union. That peer would also go on shutting the live broker out.
+Keeping the write-offs of removed brokers apart, and dropping them with an undone directory, should work. It changes how eras are counted, which decides what saved records a master may undo. We did not risk that for a stall.
+
+**Test.** `test_a_backup_of_an_undone_history_writes_off_no_live_broker` in `tests/broker/test_timelines.py` is expected to fail.
