@@ -16,6 +16,25 @@ def assert_serve(cluster, runs):
     assert {status.state for status in cluster.status(runs)} == {"finished"}
 
 
+def add_b4(cluster):
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.start_machine("b4")
+
+
+def remove(cluster, name, seen_by="b1"):
+    cluster.demand(rq.RemoveBroker(name), who=OPERATOR)
+    cluster.until(lambda: name in cluster[seen_by].broker.cluster.directory.removed)
+
+
+def restore_and_accept(cluster, backups):
+    for name in cluster.live():
+        cluster[name].kill()
+    reboot(cluster, list(backups), {name: image.copy() for name, image in backups.items()})
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(15)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_one_backup_of_a_history_that_was_given_up_halts_nobody(seed):
     cluster, run = with_known_hosts(seed)
@@ -154,10 +173,8 @@ def test_an_operator_is_told_where_every_broker_keeps_its_code():
 def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out(restored, rebooted, seed):
     cluster, run = with_known_hosts(seed)
     monday = back_up(cluster)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
-    cluster.start_machine("b4")
-    cluster.demand(rq.RemoveBroker("b2"), who=OPERATOR)
-    cluster.until(lambda: "b2" in cluster["b3"].broker.cluster.directory.removed)
+    add_b4(cluster)
+    remove(cluster, "b2", seen_by="b3")
     cluster.run(2)
     tuesday = back_up(cluster)
     cluster["b4"].kill()
@@ -210,10 +227,8 @@ def test_an_override_names_a_newer_disk_from_before_a_harmless_write_off():  # b
 @pytest.mark.parametrize("seed", range(3))
 def test_a_backup_from_before_an_override_keeps_the_moves_that_stand(seed):  # bug 402
     cluster, run = with_known_hosts(seed)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
-    cluster.start_machine("b4")
-    cluster.demand(rq.RemoveBroker("b2"), who=OPERATOR)
-    cluster.until(lambda: "b2" in cluster["b3"].broker.cluster.directory.removed)
+    add_b4(cluster)
+    remove(cluster, "b2", seen_by="b3")
     cluster["b2"].kill()
     cluster.run(2)
     backups = back_up(cluster)
@@ -241,8 +256,7 @@ def test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy(cause, s
     monday, left = back_up(cluster), ["b2", "b3"]
     for name in left:
         if cause == "removal":
-            cluster.demand(rq.RemoveBroker(name), who=OPERATOR)
-            cluster.until(lambda name=name: name in cluster["b1"].broker.cluster.directory.removed)
+            remove(cluster, name)
         cluster[name].kill()
         cluster.run(20)
     tuesday = back_up(cluster)
@@ -291,25 +305,17 @@ def test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_t
 
 @pytest.mark.parametrize("restores", [1, 2])
 def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # bug 646
-    def restore():
-        reboot(cluster, list(monday), monday)
-        cluster.run(10)
-        cluster.demand(rq.Override([], True), "b1", OPERATOR)
-        cluster.run(10)
-
     cluster, run = with_known_hosts()
     monday = back_up(cluster)
     cluster.finish(cluster.submit([ring(2)]))
     if restores == 2:
-        restore()
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
-    cluster.start_machine("b4")
+        restore_and_accept(cluster, monday)
+    add_b4(cluster)
     for _ in range(5):
         cluster.run(5)
         reboot(cluster, ["b1"])
     cluster.run(5)
-    cluster["b4"].kill()
-    restore()
+    restore_and_accept(cluster, monday)
     cluster["b2"].kill()
     cluster.run(5)
     cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
@@ -319,23 +325,12 @@ def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # b
     assert_serve(cluster, [run])
 
 
-def restore_and_accept(cluster, backups):
-    for name in cluster.live():
-        cluster[name].kill()
-    reboot(cluster, list(backups), {name: image.copy() for name, image in backups.items()})
-    cluster.run(10)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
-    cluster.run(15)
-
-
 @pytest.mark.xfail(strict=True, reason="bug 652: an accepted loss writes off removed brokers, for good")
 def test_a_backup_of_an_undone_history_writes_off_no_live_broker():
     cluster, run = with_known_hosts()
     monday = back_up(cluster)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
-    cluster.start_machine("b4")
-    cluster.demand(rq.RemoveBroker("b3"), who=OPERATOR)
-    cluster.until(lambda: "b3" in cluster["b1"].broker.cluster.directory.removed)
+    add_b4(cluster)
+    remove(cluster, "b3")
     cluster["b3"].kill()
     cluster.run(2)
     tuesday = {name: image for name, image in back_up(cluster).items() if name != "b3"}
@@ -353,8 +348,7 @@ def test_a_backup_of_an_undone_history_writes_off_no_live_broker():
 def test_a_backup_with_an_undone_batch_holds_up_no_peer():
     cluster, _ = with_known_hosts()
     monday = back_up(cluster)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
-    cluster.start_machine("b4")
+    add_b4(cluster)
     cluster.run(3)
     cluster.finish(cluster.submit([ring(2)] * 12))
     cluster.run(2)
