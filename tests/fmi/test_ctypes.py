@@ -260,9 +260,14 @@ def test_a_library_without_start_up_code_runs_if_nothing_clashes(lab):
 
 
 OWN_GAMMA = "int gamma = 6; int six(void) { return gamma; } void begin(void) {}"
+RUNS = "__attribute__((constructor)) static void run(void) { six(); }"
 UNBINDABLE = {
     "no start-up code": ("-nostartfiles", SIX, {"a": [OWN_GAMMA, "-nostartfiles"]}),
-    "none in a needed one": ("-nostartfiles", SIX, {"b": [OWN_GAMMA, "-nostartfiles"], "a": ["", *NEEDS_B]}),
+    "none in a needed one": (
+        "-nostartfiles",
+        SIX,
+        {"b": [OWN_GAMMA + RUNS, "-nostartfiles"], "a": ["", *NEEDS_B]},
+    ),
     "other start-up code": (
         "-init",
         f'{SIX}; ctypes.CDLL(here + "/b.so")',

@@ -169,8 +169,9 @@ static bool has_stand_in(const Object *object, const char *name) {
     return has;
 }
 
-void libc_names_put_last(const Object *object, const char *too_late) {
-    if (!libm_handle) return; /* this module has start-up code too */
+const char *libc_names_put_last(const Object *object, const char *too_late) {
+    if (!libm_handle) return NULL; /* this module has start-up code too */
+    const char *rebound = NULL;
     Objects order = {0};
     EACH_RELOCATION(each, object) {
         const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
@@ -191,8 +192,10 @@ void libc_names_put_last(const Object *object, const char *too_late) {
         uintptr_t address = owner->base + entry->st_value;
         if (kind == STT_GNU_IFUNC) address = ((uintptr_t (*)(uint64_t))address)(getauxval(AT_HWCAP));
         object_write(object, (void *)(object->base + each->r_offset), address + each->r_addend);
+        rebound = name;
     }
     free(order.items);
+    return rebound;
 }
 
 /* Inlined, its variables would forbid its caller's tail call. */

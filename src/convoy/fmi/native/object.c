@@ -30,6 +30,7 @@ Object object_of(const struct dl_phdr_info *info) {
         case DT_HASH: object.hash = address; break;
         case DT_RELA: object.relocations[0].start = address; break;
         case DT_JMPREL: object.relocations[1].start = address; break;
+        case DT_INIT: case DT_INIT_ARRAY: object.has_constructors = true; break;
         case DT_RELASZ: bytes[0] = value; break;
         case DT_PLTRELSZ: bytes[1] = value; break;
         }

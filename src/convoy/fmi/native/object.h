@@ -25,6 +25,7 @@ typedef struct {
     const Elf64_Verneed *needed_versions;
     const uint32_t *gnu_hash, *hash;
     struct { const Elf64_Rela *start, *end; } relocations[2];
+    bool has_constructors; /* or start-up code */
 } Object;
 
 typedef struct {

@@ -5,6 +5,7 @@
  *
  * That must happen after relocation and before any constructor. The start-up code that compilers give each library
  * (glibc's crti.S) calls `__gmon_start__` just then, whoever loads it, with the loader's lock held.
+ * A library with no constructors, as Intel's libimf.so, may lack that code. The first call of its dlopen serves for it too.
  * A C model and the libraries that it is linked to are put right from the same call, by libc_names.c.
  */
 #define _GNU_SOURCE
@@ -93,11 +94,17 @@ static void refuse_if_in_doubt(const Objects *others, const Object *object, cons
 }
 
 static void await_start_up(const Object *object, const char *name) {
-    if (awaited && awaited->entries == object->entries) return;
+    for (const Awaited *each = awaited; each; each = each->next)
+        if (each->entries == object->entries) return;
     Awaited *new = malloc(sizeof *new);
     if (!new) abort();
     *new = (Awaited){object->entries, strdup(object->path), strdup(name), awaited};
     awaited = new;
+}
+
+/* A library without constructors can only have been run by those of another that was loaded with it. */
+static void await_constructors(const Objects *loaded, const char *name) {
+    EACH(each, loaded) if (is_new(each) && each->has_constructors) await_start_up(each, name);
 }
 
 static void note_start_up(const Object *object) {
@@ -145,7 +152,8 @@ static void rebind(const Objects *others, const Object *object, const Object *le
         if (is_an_allocators(name, global ? global : local)) continue;
         if (!HOLDS_ADDRESS(type)) object_refuse(object->path, name, "it is thread-local; rename or hide it", "");
         if (is_late) object_refuse(object->path, name, TOO_LATE, "");
-        await_start_up(object, name);
+        if (object->has_constructors) await_start_up(object, name);
+        else await_constructors(others, name);
         if (global) keep_open(object, global);
         object_write(object, slot, (uintptr_t)((global ? global : local) + each->r_addend));
     }
@@ -158,9 +166,13 @@ static void rebind_new(bool is_loading) {
     EACH(each, &others) if (is_new(each) && leads(&others, each)) leader = leader ? leader : each, last_leader = each;
     EACH(each, &others) if (is_new(each)) {
         if (!leader || leads(&others, each)) leader = each; /* libraries that need each other have no other */
-        rebind(&others, each, leader, !is_loading || (last_leader && leader != last_leader));
+        bool came_alone = !each->has_constructors && each < leader; /* ahead of one that needs it */
+        rebind(&others, each, leader, !is_loading || came_alone || (last_leader && leader != last_leader));
     }
-    EACH(each, &others) if (is_new(each)) mark(each, &SEEN);
+    EACH(each, &others) if (is_new(each)) {
+        if (is_loading && !each->has_constructors) libc_names_restore(each);
+        mark(each, &SEEN);
+    }
     free(others.items);
 }
 
@@ -184,6 +196,33 @@ static void pass_over_allocators(const Object *object) {
 
 static void mend_deep_binding(const Object *object) { libc_names_put_last(object, NULL), pass_over_allocators(object); }
 
+/* What came with a C model, and has not been put right. The caller frees the items. */
+static Objects list_unstarted(bool with_constructors_too) {
+    Objects all = objects_loaded(), unstarted = {0};
+    bool is_after_a_models = false;
+    EACH(each, &all) {
+        is_after_a_models |= path_is_a_models(each->path);
+        if (each->has_constructors && !with_constructors_too) continue;
+        if (is_after_a_models && is_new(each) && object_came_with_a_model(each)) objects_add(&unstarted, *each);
+    }
+    free(all.items);
+    return unstarted;
+}
+
+static void start_those_without_constructors(void) {
+    Objects without = list_unstarted(false);
+    EACH(each, &without) {
+        const char *rebound = libc_names_put_last(each, NULL);
+        if (rebound) {
+            Objects all = list_unstarted(true);
+            await_constructors(&all, rebound);
+            free(all.items);
+        }
+        pass_over_allocators(each), libc_names_restore(each), mark(each, &STARTED);
+    }
+    free(without.items);
+}
+
 static int has_more_loads(struct dl_phdr_info *info, size_t size, void *answer) {
     *(bool *)answer = info->dlpi_adds != loads_seen;
     return 1;
@@ -201,11 +240,11 @@ EXPORTED void __gmon_start__(void) {
     if (has_loaded_more()) rebind_new(true);
     Object caller;
     if (!object_at(__builtin_return_address(0), &caller)) return;
-    note_start_up(&caller);
     if (path_is_brought(caller.path) || (!own_names_come_first && object_came_with_a_model(&caller))) {
-        if (!own_names_come_first) mend_deep_binding(&caller);
+        if (!own_names_come_first) start_those_without_constructors(), mend_deep_binding(&caller);
         mark(&caller, &STARTED);
     }
+    note_start_up(&caller);
     libc_names_restore(&caller);
 }
 
@@ -223,14 +262,10 @@ static void (*look_for_awaited(void))(void) {
 EXPORTED void convoy_look_for_awaited(void) __attribute__((ifunc("look_for_awaited")));
 
 static void (*look_for_unstarted(void))(void) {
-    Objects all = objects_loaded();
-    bool is_after_a_models = false;
-    EACH(each, &all) {
-        is_after_a_models |= path_is_a_models(each->path);
-        if (is_after_a_models && is_new(each) && object_came_with_a_model(each)) libc_names_put_last(each, TOO_LATE), mark(each, &SEEN);
-    }
-    free(all.items);
-    return __gmon_start__;
+    Objects unstarted = list_unstarted(true);
+    EACH(each, &unstarted) libc_names_put_last(each, TOO_LATE), mark(each, &SEEN);
+    free(unstarted.items);
+    return look_for_awaited();
 }
 EXPORTED void convoy_look_for_unstarted(void) __attribute__((ifunc("look_for_unstarted")));
 
