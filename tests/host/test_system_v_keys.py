@@ -141,3 +141,12 @@ def test_with_dev_shm_shared_a_model_reaches_the_machines_keys(lab, key):
     lab.up(more='policy.m.shared_paths = ["/dev/shm"]')
     found = lab.run({"m": "m", "other": "other"})
     assert (found["m.y"][-1], found["other.y"][-1]) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 701: the switchboard creates the segment")
+def test_the_creator_of_a_segment_is_the_model(lab, key):
+    start = f"""int id = shmget({key} ^ 1, 8, NEW); struct shmid_ds about;
+        shmctl(id, IPC_STAT, &about), shmctl(id, IPC_RMID, 0);
+        is_creator = about.shm_cpid == getpid();"""
+    lab.fmu("m", [Y], top=TOP + "static int is_creator;", leave=start, step="R[2] = is_creator;")
+    assert lab.run({"a": "m"})["a.y"][-1] == 1
