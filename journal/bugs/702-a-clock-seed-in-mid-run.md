@@ -7,4 +7,4 @@ With cheap steps, and so no early second copy, all 14 runs failed, as they shoul
 
 **Why it is open.** No fix was tried. `Repeats.feed` could give an early copy only rows that were saved over a second ago.
 
-**Test.** `test_so_does_one_that_is_drawn_in_mid_run` in `tests/promises/test_computed_twice.py`. It is expected to fail, but passes by chance at times.
+**Test.** `test_so_does_one_that_is_drawn_in_mid_run` in `tests/promises/test_computed_twice.py`. It depends on a race, and has not been seen to fail: it passed four times on busy cores, as the tester's own script did once.

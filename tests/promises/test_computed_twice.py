@@ -86,7 +86,7 @@ def test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second(la
 @pytest.mark.heavy
 @pytest.mark.xfail(strict=False, reason="bug 702: an early second copy may take a step in the same second")
 def test_so_does_one_that_is_drawn_in_mid_run(lab):
-    """A step takes 1 ms of CPU, so the second copy starts early. About one run in four finishes."""
+    """A step takes 1 ms of CPU, so the second copy starts early. A run finishes only by chance."""
     top = """#include <time.h>
         static double now(void) {
             struct timespec q; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &q); return q.tv_sec + q.tv_nsec / 1e9;
