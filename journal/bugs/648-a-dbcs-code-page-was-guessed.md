@@ -6,6 +6,6 @@
 
 **Fix.** What is UTF-8 is read so, and each other byte as Windows-1252. Nothing is guessed, and a comment in another code page spoils only itself.
 
-**Cost.** None.
+**Cost.** A DBC in UTF-16 has no signals, as in every release.
 
 **Test.** `test_a_comment_in_another_encoding_spoils_no_name` in `tests/scenario/test_bus_frames.py`. The tester's cases pass on a fleet.

@@ -4,7 +4,7 @@
 
 **Cause.** A sheet's name was read as a title, but it can have no slash, and often has underscores for spaces.
 
-**Fix.** `km-h`, `m_s` and their like are respelled with a slash, and all underscores but the last become spaces. The time's note also knows `mins`, `days` and `elapsed min`.
+**Fix.** `km-h`, `m_s` and their like are respelled with a slash, and underscores become spaces, but for a last one that leads to a unit. A further tester had found `v_mph_raw` missed. The time's note also knows `mins`, `days` and `elapsed min`.
 
 **Cost.** None. Names that only seem to hold a unit, such as `Mach-E`, are still refused, like the titles of bug 370.
 

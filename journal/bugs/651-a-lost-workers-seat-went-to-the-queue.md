@@ -1,10 +1,10 @@
-# 651. A lost worker's seat went to a queued run
+# 651. A lost worker's seat went to a queued run (partly open)
 
 **How it showed.** Found by a tester (a model) of the fix of 601. With `host_seats = 1` and a queued run, a worker was killed. In 3 of 8 tries the queued run started in its place, and the run under way stalled until another ended. 0.4.0 did the same.
 
 **Cause.** The host granted the freed seat at once, which raced with the master's request for the recovery.
 
-**Fix.** A worker that is killed, crashes or hangs has its seats kept for its recovery, as 601 does after a cut. The tester's script then lost the seat in 0 of 8 tries.
+**Fix.** A worker that is killed has its seats kept for its recovery, as 601 does after a cut. [654](654-kept-seats-starved-the-queue.md) has the limits. The tester's script then lost the seat in 0 of 8 tries.
 
 **Cost.** Queued runs of that model wait up to 8 s on that host. This touches only models with `host_seats` or a fixed port.
 

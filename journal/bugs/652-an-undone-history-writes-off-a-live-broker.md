@@ -5,7 +5,7 @@
 - With two brokers removed, the second restore has no majority. Writing those two off by hand got all 30 runs back.
 - With one replaced, all come up. If a broker later gets a backup from between the restores, its peers write off the live broker that it had as removed, and `status` gives nothing.
 
-No row was lost.
+A further tester (a model) showed that one restore is enough, if a broker that it undid is added again on its old disk. No row was lost.
 
 **Cause.** Every override also writes off the brokers that were removed, as the best copy of a log may still name them. A write-off is for good: its notice lies beside the credentials, which a restore keeps, and every envelope spreads it.
 

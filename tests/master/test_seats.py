@@ -659,7 +659,10 @@ def test_a_probe_keeps_no_seat_from_a_recovery_on_a_third_host():  # bug 567
     assert states(logs) == ["running", "queued"] and logs[0].status().recoveries
 
 
-def test_a_lost_workers_seat_is_kept_until_its_master_asks():  # bug 651
+@pytest.mark.parametrize(
+    "exit_code", [-9, pytest.param(-11, marks=pytest.mark.xfail(strict=True, reason="bug 651: a crash"))]
+)
+def test_a_lost_workers_seat_is_kept_until_its_master_asks(exit_code):  # bug 651
     world, scenario = limited({}, SEAT), toys.ring(["birch", "cedar"], 100)
     first = world.submit(scenario, scouts=False)
     world.until(lambda: first.status().saved_step > 0)
@@ -667,13 +670,27 @@ def test_a_lost_workers_seat_is_kept_until_its_master_asks():  # bug 651
     later = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
     world.run(1)
     host.send = Mock(wraps=host.send)
-    host.workers[-1].events.ended(-9)
+    host.workers[-1].events.ended(exit_code)
     host.agent.review()  # as its service does, before any answer can have come
     sent = [call.args[1] for call in host.send.call_args_list]
     assert sent and not any(isinstance(each, Reserved) and each.granted for each in sent)
     world.until(lambda: first.status().state == "finished", limit_s=40)
     assert first.rows() == toys.lockstep(scenario)
     world.until(lambda: later.status().state == "running", limit_s=10)
+
+
+def test_a_worker_that_is_killed_again_and_again_keeps_no_other_seat():  # bug 654
+    world = limited({}, {"seats": 2})
+    first = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
+    world.until(lambda: first.status().saved_step > 0)
+    host = world.hosts[first.status().units["u0"].host]
+    for kills in range(8):
+        for tenant in [each for each in host.agent.tenants.values() if each.place.run == first.status().id]:
+            tenant.ended(-9)
+        if not kills:
+            later = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
+        world.run(3)
+    assert later.status().state == "running"
 
 
 @pytest.mark.parametrize("in_second", [False, True])

@@ -77,6 +77,8 @@ def test_counted_minutes_are_no_unit(tmp_path, note):  # bug 683
         "Speed in km h",
         "Speed_in_mph",
         "WLTC_class3_kmh",
+        "v_mph_raw",
+        "v_kmh_1",
     ],
 )
 def test_a_sheets_name_counts_as_a_title(tmp_path, name):  # bug 683

@@ -87,6 +87,7 @@ class Agent:
         self._rationed: set[str] = set()  # the models that it has ever offered with seats
         self._offered: set[str] = set()  # all that it has offered, if it `has_restarted`
         self._fresh: dict[str, float] = {}  # by model: until when no queued run gets it
+        self._kept_for_kill_s = float("-inf")
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._heir_cores = config.cores  # with no other host, it is its own heir
         self._review_due = False
@@ -155,7 +156,13 @@ class Agent:
     def _keep_for_recoveries(self, models: Iterable[str], for_s: float) -> None:
         self._fresh |= {name: max(self._fresh.get(name, 0.0), self.shell.now_s() + for_s) for name in models}
 
-    def keep_seats(self, lost: Reserve) -> None:
+    def note_killed(self, lost: Reserve) -> None:
+        """Queued runs get as long a turn between two kills, or one that recurs would starve them."""
+        if self.shell.now_s() >= self._kept_for_kill_s + 2 * _RETRY_S:
+            self._kept_for_kill_s = self.shell.now_s()
+            self._keep_seats(lost)
+
+    def _keep_seats(self, lost: Reserve) -> None:
         """Those of this host alone, which no broker counts, go to no queued run before its recovery asks."""
         models = (unit.model for unit in lost.spec.units)
         self._keep_for_recoveries(filter(self.library.host_seats, models), _RETRY_S)
@@ -397,7 +404,7 @@ class Agent:
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
             if tenant.was_cut_off and not (message.run_over or message.rows_saved):
-                self.keep_seats(tenant.place)
+                self._keep_seats(tenant.place)
             self.evict(tenant, bequeaths=message.rows_saved)
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)

@@ -64,7 +64,7 @@ class Landlord(Protocol):
 
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
-    def keep_seats(self, lost: Reserve) -> None: ...
+    def note_killed(self, lost: Reserve) -> None: ...
 
     def evict(self, tenant: "Tenant") -> None: ...
 
@@ -278,8 +278,8 @@ class Tenant:
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
         if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"
-        if cause in ("killed", "crashed", "hung"):
-            self._agent.keep_seats(self.place)
+        if cause == "killed":
+            self._agent.note_killed(self.place)
         self._tell(lost)
         self._agent.evict(self)
 

@@ -13,7 +13,7 @@ from typing import IO, Any, NamedTuple
 from lxml import etree
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, number_formats, toml_file
+from convoy.scenario import limits, measures, number_formats, toml_file, unit_words
 from convoy.scenario.definition import at
 from convoy.scenario.plan import IN_A_TAB
 from convoy.scenario.wording import printable, quoted
@@ -306,4 +306,6 @@ def _text(cell: Any, written: Any) -> str:
 def _as_a_title(name: str) -> str:
     """A sheet's name can have no slash, and often has underscores for spaces. The last may lead to a unit."""
     name = re.sub(r"(?i)(?<![a-z])(km(?=.h)|m(?=.s))[-_ ]([hs])(?![a-z])", r"\1/\2", name)
-    return re.sub(r"_(?=.*_)", " ", name)
+    last = name.rpartition("_")[2]
+    is_unit = not last.isdigit() and (unit_words.quantity(last) is not None or unit_words.named(last))
+    return re.sub(r"_(?=.*_)" if is_unit else "_", " ", name)
