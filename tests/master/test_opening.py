@@ -14,7 +14,7 @@ from convoy.host.pipe import Create
 from convoy.scenario.resolve import resolve
 from convoy.scenario.search import Search, Symptom
 from convoy.wire.records import Kind
-from convoy.wire.stepping import Exchange
+from convoy.wire.stepping import Exchange, Reading
 
 SUPPLIERS = ["ash", "birch"]
 
@@ -92,6 +92,19 @@ def test_a_new_master_takes_on_copies_that_stepped_before_their_exchange_was_sav
     world.fail_over()
     finishes(world, log, scenario)
     assert (world.starts, log.status().recoveries) == ({"ash": 1, "birch": 1}, [])
+
+
+def test_an_answer_to_an_earlier_master_is_none_to_this_one():  # bug 655
+    world, scenario = world_with(lambda worker, message: 5 * leaves(message)), toys.ring(SUPPLIERS, 20)
+    log = world.submit(scenario)
+    world.until(lambda: log.last(Kind.PLACES))
+    world.run(1)
+    world.fail_over()
+    for host in world.hosts.values():
+        for copy in host.agent.tenants:
+            world.masters.host_connected(host.name, host.config.supplier, world.now_s)
+            world.masters.receive(host.name, Reading(copy, b"", False), world.now_s)
+    finishes(world, log, scenario)
 
 
 def refuse(worker, kind="error"):

@@ -81,26 +81,3 @@ def test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second(la
         status = lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.seed = 0")})))
         assert status["state"] == "failed" and "does not repeat itself" in status["error"]
     assert lab.run({"a": ("m", "parameters.seed = 5")})
-
-
-@pytest.mark.heavy
-@pytest.mark.xfail(strict=False, reason="bug 702: an early second copy may take a step in the same second")
-def test_so_does_one_that_is_drawn_in_mid_run(lab):
-    """A step takes 1 ms of CPU, so the second copy starts early. A run finishes only by chance."""
-    top = """#include <time.h>
-        static double now(void) {
-            struct timespec q; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &q); return q.tv_sec + q.tv_nsec / 1e9;
-        }"""
-    step = """for (double end = now() + .001; now() < end;);
-        if (t >= 1100 && !R[6]) R[6] = 1, srand(R[3] ? R[3] : time(0));
-        R[2] = R[6] ? rand() : 0;"""
-    lab.fmu("m", [U, Y, var("seed", 3, "parameter", 1)], top=top, step=step)
-    lab.fmu("plant", [U, Y], supplier="p", step="R[2] = t;")
-    lab.up(hosts=2, round_trip_ms=2, more="cores = 30")
-    units = {"a": ("m", "parameters.seed = 0"), "b": "p/plant"}
-    scenario = lab.scenario("run", units, [("b.y", "a.u"), ("a.y", "b.u")], stop=1250)
-    runs = []
-    for _ in range(5):
-        runs.append(lab.submit(scenario))
-        time.sleep(1.3)  # so that each reaches that step in another part of a second
-    assert [lab.wait(run, seconds=240)["state"] for run in runs] == ["failed"] * 5

@@ -136,6 +136,8 @@ class Starter:
                 self._note_mishap(copy, message, dialogue)
             case _ if not dialogue or copy in self._resuming or dialogue.heard > dialogue.asked:
                 pass  # no answer is due
+            case _ if not copy.is_connected:
+                pass  # it answers an earlier turn, and has yet to be resumed
             case Failed() if message.step == dialogue.is_stepping:
                 self._note_mishap(copy, message, dialogue)
             case Outputs() if dialogue.is_stepping:
