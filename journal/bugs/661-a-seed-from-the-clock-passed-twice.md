@@ -13,6 +13,6 @@ for a model with no clock. So a batch of very short runs gets at most one a seco
 
 **What it does not reach.** A model can still give the same rows twice if its seed changes less often, as a date does; if the second host's clock is behind by about
 the time between the two starts; or if a rebuilt copy serves as the second computation within that second. The [guarantees](../../docs/guarantees.md) assume that it does not.
-Nor does it reach a seed that is drawn in mid-run: see [702](702-a-clock-seed-in-mid-run.md).
+A seed that is drawn in mid-run was bug [702](702-a-clock-seed-in-mid-run.md).
 
 **Test.** `test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second` in `tests/promises/test_computed_twice.py`.

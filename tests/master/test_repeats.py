@@ -1,5 +1,7 @@
 """A run finishes only once every group has been computed twice."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 from support import toys
@@ -29,6 +31,17 @@ def seconds(world, supplier="birch"):
     """The hosts that hold second copies."""
     hosts = [host for host in world.hosts.values() if host.agent and host.name.startswith(supplier)]
     return [host for host in hosts for tenant in host.agent.tenants.values() if tenant.burden.second]
+
+
+def test_an_early_copy_takes_no_step_within_a_second_of_the_first():  # bug 702
+    world, times_s = World(), defaultdict(list)
+    for name in SUPPLIERS:
+        world.supplier(name, round_trip_s=0.002)
+    world.flaw = lambda what, step: bool(what == "step" and times_s[step].append(world.now_s))
+    world.submit(toys.ring(SUPPLIERS, 3000), scouts=False)
+    world.finish()
+    assert times_s[100][2] < times_s[3000][0], "the second copies were early"
+    assert min(second - first for _, first, second, _ in times_s.values()) > 1
 
 
 @pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])

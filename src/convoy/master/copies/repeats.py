@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from convoy.master.copies import failure
+from convoy.master.copies.ageing import Ageing
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
@@ -84,6 +85,8 @@ class Repeats:
         self._differences = differences
         self._row_bytes = max(exact.plan.row_cells * CELL_BYTES, 1)
         self._cohort: _Cohort | None = None  # at most one, as it holds whole rows. Latecomers read alone.
+        self._ageing = Ageing()
+        self._complete_s = float("inf")  # copies that were placed before then are early
         self._gathered_s = float("-inf")  # when a copy last came to wait for one
         self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
 
@@ -158,6 +161,10 @@ class Repeats:
                 slot.repeating.losses = max(slot.repeating.losses, _EARLY_TRIES)
 
     def tick(self) -> None:
+        exact, now_s = self._exact, self._clock.now_s
+        self._ageing.note(exact.end_step if exact.is_complete else exact.saved_step, now_s)
+        if exact.is_complete:
+            self._complete_s = min(self._complete_s, now_s)
         for slot in self._roster.slots:
             if slot.second:
                 self._tend(slot.second)
@@ -318,6 +325,8 @@ class Repeats:
         exact, stream = self._exact, copy.stream
         if not self._awaits_cohort(copy):
             saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
+            if copy.placed_s < self._complete_s:
+                saved = min(saved, self._ageing.step)
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
             half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1
