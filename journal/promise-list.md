@@ -2,18 +2,18 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code. Of 99 promises, 69 held, some in part, and 30 are broken in some part.
+The checks were made by testers (models) who wrote none of the code. Of 99 promises, 65 held, some in part, and 34 are broken in some part.
 The open bugs 115, 370, 386, 448 and 499 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to M | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, and M is `1596532`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, and N is `07ec8d4`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
 | script N | A short script makes the fault of bug N on a fleet, through the commands. Each ran once. For a pass, only its last line was read, which does not always prove that its fault struck. |
 | test N | Bug N's test that is expected to fail does fail. Some of these use a simulator, and no fleet. |
-| shown at M | Another tester's script broke the promise on a fleet. Its fix, if it has one, came after M, and no record has been made since. |
+| shown at M | Another tester's script broke the promise on a fleet. Its fix, if it has one, came between M and N. |
 | in part | The rest of the promise was not checked. |
 
 Neither the independent checker nor the scripts are part of the project.
@@ -22,18 +22,18 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to M); scripts 7 (A, B) |
-| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to M); chaos (C, D, E) |
-| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to M); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 241, 347, 481, 487, 488, 590 | their tests: another run's solver, port or files, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to M) and scripts 12 to 22 (H) |
-| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 475 | test 24: a scout that first differs after the probe. Test 475: another run's values. 464 is fixed. Held in records (A to M) and scripts 7 and 24 (B) |
-| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to M); chaos (C, D, E) |
-| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375, 461, 462, 508 | their tests: input is misread with no word, or a run is accepted and then fails over a port. Held in records (A to M), and scripts 19 and 21 (H) |
-| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to M) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
+| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to N); scripts 7 (A, B) |
+| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to N); chaos (C, D, E) |
+| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to N); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 241, 347, 481, 487, 488, 590 | their tests: another run's solver, port or files, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H) |
+| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 475 | test 24: a scout that first differs after the probe. Test 475: another run's values. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B) |
+| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E) |
+| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375, 461, 462, 508 | their tests: input is misread with no word, or a run is accepted and then fails over a port. Held in records (A to N), and scripts 19 and 21 (H) |
+| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
-| B10 | No connection is ever opened into a supplier's host, and no host listens. | **broken**: 234 | test 234: a join greets each address of its invitation, also a local one. No host listened in records (B to F, J, L, M) or chaos (C, D, E, M); scripts 81 (A, K) and 234 (D) pass |
-| B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` and `audits` (J), runs stood during an audit or a replay. Script 113 passes (H) |
-| B12 | Pipelining and batching of steps change no result. | held | records (A to M) |
+| B10 | No connection is ever opened into a supplier's host, and no host listens. | **broken**: 234 | test 234: a join greets each address of its invitation, also a local one. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass |
+| B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` (J) and `audits` (J, N), runs stood during an audit or a replay. Script 113 passes (H) |
+| B12 | Pipelining and batching of steps change no result. | held | records (A to N) |
 | B13 | Snapshots do not swamp a supplier's link. | held | directed (G): at most 17.9 of the 20 Mbit/s allowed, as new bytes in a folder vault |
 | B14 | One crowded host does not stay the straggler of every run that uses it. | held | directed (G): a host whose agent ran a tenth of the time lost its units in 6 s |
 
@@ -41,77 +41,77 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to M) and script 8 (H) |
-| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241, 475 | tests 241 and 475: rows from another run's solver are saved. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to M) |
+| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H) |
+| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469) |
+| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241, 475 | tests 241 and 475: rows from another run's solver are saved. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N) |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | held | as G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | held | as G1 |
-| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to M); chaos (C, D, E) |
-| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to M); chaos (C, D, E) |
+| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to N); chaos (C, D, E) |
+| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to N); chaos (C, D, E) |
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | held | as G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers |
-| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to M); script 7 (A) |
-| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158, 629 | test 158: a licence that is refused for over 10 minutes. Test 629: a move between two units that serve at one port. Held in records (A to M), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529) |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 463 | test 463: a sound instance that picks ports by chance is ended and started again. Held in records (A to M) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt |
-| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to M). A key from before the upgrade is refused, with that reason (496) |
-| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to M); scripts 6 and 58 (B) |
-| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to M); script 232 (C) |
-| G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | By that bug's fix, a rerun that gets other bits, after the update of a library that no probe saw, fails and says so. Held in records (A to M) and script 53 (L) |
-| G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | held | records `clocks` (H, J, M) and script 4 (H); a lone broker's retention across a reboot |
+| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A) |
+| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158, 629 | test 158: a licence that is refused for over 10 minutes. Test 629: a move between two units that serve at one port. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529) |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 463 | test 463: a sound instance that picks ports by chance is ended and started again. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt |
+| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496) |
+| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B) |
+| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C) |
+| G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | By that bug's fix, a rerun that gets other bits, after the update of a library that no probe saw, fails and says so. Held in records (A to N) and script 53 (L) |
+| G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | held | records `clocks` (H, J, M, N) and script 4 (H); a lone broker's retention across a reboot |
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed |
-| G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to M); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
+| G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 
 ## Faults
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 628 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542 and 543 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record |
-| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 239, 118, 206 | Script 239 fails (C): a pause beside a dead broker. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to M), and scripts 152 and 206 (C) |
-| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to M); chaos (C, D, E) |
-| F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
-| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | held | 402 is fixed: its tests pass (L). Records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M). A loss was shown at M, which is fixed (643) |
-| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M) and scripts 8 and 85 (H) |
-| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | records `write-off` (C, J, L, M); scripts 3, 85 and 98 (A, B). 540, 542 and 543 are fixed. So are 640 and 645, since M |
-| F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` and `io` (G, J, M) |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 628, 651, 652, 700 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record |
+| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C) |
+| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E) |
+| F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
+| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | **broken**: 653 | test 653 (N): after a backup from an undone history, runs are not refilled for two minutes. 402 and 643 are fixed. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N) |
+| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M, N) and scripts 8 and 85 (H) |
+| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | **broken**: 652 | test 652 (N), and a script after M: an undone history's write-offs stay, so a second restore can have no majority. No row was lost. 540, 542, 543, 640 and 645 are fixed. Held in records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B) |
+| F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` (G, J, M) and `io` (G, J, M, N) |
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
-| F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J, M) |
-| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567 | records (A to M). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). Part of that is fixed since M |
+| F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J, M, N) |
+| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567, 651 | their tests (N). In 651, a queued run takes the seat of a worker that crashed. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). Part of that is fixed since M |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476 | their tests. 111, 526, 530 and 601 are fixed. In records `slow` (H, J, L, M) runs stood while their own slow model started, and the others went on. For eight other records at J, L and M, see [below](#what-the-checks-found) |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found) |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
-| F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M); scripts 111 (A, C) |
+| F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
-| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F, J, L, M); scripts 1, 2, 84 (B) and 153 (C). A lost majority was shown at M, which is fixed (646) |
+| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | **broken**: 652, 653 | their tests (N), and scripts after M: once a restore has undone part of the history, adding a broker on its old disk writes off a live one, and a replacement can halt the cluster. No row was lost. 646 is fixed. Held in records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C) |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | held | records (A, B) |
-| F20 | A drained host's units move with no change of result, and it takes no new ones. | **broken** | shown at M: a run beyond a lowered `seats` stalls until others end if its host is drained. Held in records (A to M) |
-| F21 | A changed round trip costs time only: no promise depends on clocks or timing. | held | records, for round trips; records `clocks` (H, M); scripts 4 and 74 (H) |
-| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to M); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
+| F20 | A drained host's units move with no change of result, and it takes no new ones. | **broken**: 629 | test 629: a drain fails a run whose two units serve at one port. A stall beyond a lowered `seats` was shown at M, and is fixed: script 647 passes (N). Held in records (A to N) |
+| F21 | A changed round trip costs time only: no promise depends on clocks or timing. | held | records, for round trips; records `clocks` (H, M, N); scripts 4 and 74 (H) |
+| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
-| F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M); scripts 9 and 231 (C) |
-| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | held | as F5. Scripts 8 and 74 pass (H) |
-| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to M) |
+| F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M, N); scripts 9 and 231 (C) |
+| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 652, 653 | their tests (N): a backup from an undone history writes off a live broker, or holds up its peers. No row was lost. Held in the records of F5, and scripts 8 and 74 (H) |
+| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N) |
 
 ## What a run means
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 343, 481, 487, 625, 626 | their tests: a call is interrupted, a name is bound otherwise than in a plain loop, a model gets the host's library for its own, or a `rename` fails. Held in records (A to M). More was shown at M, in how a model's libraries, folders and programs are set up |
-| R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M) |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 343, 481, 487, 488, 625, 626, 700, 701 | their tests: a call is interrupted, a name is bound otherwise than in a plain loop, a model gets the host's library for its own, a `rename` fails, a model is ended over a library that it loads, or it is not its segment's creator. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up |
+| R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213, 294, 375, 508 | their tests. Held in records `tables` (B, C, H, J, M) and scripts 36 to 45 (A, B, C). 507, 580, 642 and 680 to 682 are fixed since M |
-| R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M); scripts 27 and 35 (A) |
-| R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M) |
-| R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M), and script 28 (H) |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213, 294, 375, 508 | their tests. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M |
+| R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A) |
+| R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N) |
+| R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H) |
 | R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B). A passing crash in step 1 changed a start at J, which is fixed (529) |
 | R9 | Units that share a process or a host do not see each other's globals or files. | **broken**: 241, 590 | test 241, for a solver that units share, and test 590, for a host without namespaces. Scripts 13, 16 and 17 pass (A, B) |
-| R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B). A model that took its seed from the clock was shown at M to finish, which is fixed (661) |
-| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to M) |
-| R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to M); scripts 11, 59 and 60 (A, B). The formats were not compared |
-| R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | **broken**: 136 | test 136: a unit in a constant's name. Held in records (B, C, M) and script 29 (A) |
-| R14 | `passed` is given only to a finished run whose every check passed; `report` and `--wait` exit with 1 otherwise. | **broken**: 136 | as R13, since such a check can pass. Held in records (B, C, M) and script 6 (B) |
-| R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C, M); script 30 (B) |
+| R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held in part | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B). A model that took its seed from the clock was shown at M to finish, which is fixed (661, 702). Those entries admit that a seed from the date, or from clocks that differ, could still pass, which was not tried |
+| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to N) |
+| R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to N); scripts 11, 59 and 60 (A, B). The formats were not compared |
+| R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | **broken**: 136 | test 136: a unit in a constant's name. Held in records (B, C, M, N) and script 29 (A) |
+| R14 | `passed` is given only to a finished run whose every check passed; `report` and `--wait` exit with 1 otherwise. | **broken**: 136 | as R13, since such a check can pass. Held in records (B, C, M, N) and script 6 (B) |
+| R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C, M, N); script 30 (B) |
 | R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A, K). An empty id passed for `last` at J, which is fixed (501) |
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | held in part | script 114 (H), and script 50 (A, B) |
 
@@ -122,18 +122,18 @@ Neither the independent checker nor the scripts are part of the project.
 | S1 | Scouts change no bit, and a scout that dies, hangs or gives NaN never fails or stops a run. | **broken**: 118 | test 118: a fork that is kept waiting holds up real steps. No bit changed in records, or in scripts 15 and 94 (A, B) |
 | S2 | With `--no-scouts`, or without the owner's leave, no model code sees a guess. | held in part | records and chaos (C, D, E), by status only |
 | S3 | A scout can change nothing outside its own memory. | held in part | script 15 (B), for signals only |
-| S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M) and `audits` (J, L, M); scripts 7 (A, B). Such rows now count as saved only once confirmed |
-| S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L, M) |
-| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to M): no restore without `exact_state`. The deletion was not checked |
-| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M), chaos (G, J, L, M) and script 109 (H) |
-| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528 and 533 are fixed. Held in records `seats` (H, J, L, M) and script 110 (H) |
-| S9 | Places go by priority and then by time of submission. | **broken**: 525 | as S8. Held in chaos (C, D, E, J, L, M) |
+| S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M, N) and `audits` (J, L, M, N); scripts 7 (A, B). Such rows now count as saved only once confirmed |
+| S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L, M, N) |
+| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to N): no restore without `exact_state`. The deletion was not checked |
+| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H) |
+| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
+| S9 | Places go by priority and then by time of submission. | **broken**: 525, 651 | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
 
 ## Who sees and may do what
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | held | records `endings` (B, M), with a second customer |
+| T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | held | records `endings` (B, M, N), with a second customer |
 | T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | **broken**: 547 | test 547: a closed build can open again after its host has forgotten it. 467, 541, 545 and 641 are fixed. Scripts 76 and 82 pass (B) |
 | T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | **broken**: 175, 252 | their tests: a pinned build that was replaced before the upgrade, or whose hosts have all lost their disks. Held in searches of brokers' disks, and script 77 (B) |
 | T4 | A supplier gets only the signals wired to its own units, and learns no other supplier's model. | held in part | directed (G): the model saw only its wired input, and its host's files had nothing of the other supplier. Not the wire |
@@ -163,6 +163,13 @@ Neither the independent checker nor the scripts are part of the project.
 | J | 469: a stall that named nobody. 524 to 530, 532 and 533: seats, cores, refusals and starts. 467, 468, 480, 495, 496, 541 to 544 and 560, from operators' and clients' tools. All but a part of 525 are fixed. |
 | K, L | A probe's wait for a dead host's seats, which is described below. |
 | M | No record had a wrong or lost row. Planted records showed that the chaos still excused a slow start too often (437). |
+| After M | Directed tests of the fixes found 654, which is fixed, and further forms of 488 and 652, which are open. |
+| N | No record had a wrong or lost row. |
+
+In `audits` at N, three runs saved nothing for 9 to 10 s while a unit whose snapshots restore wrongly was replayed, on full cores. Status named that replay, which is bug 113.
+
+The chaos's rule for slow starts (`d50438c`) was set against that of `86f7b32` on 29,676 random planted records of a run with no slow model. It excused none that the older rule broke, and broke 160 more.
+It does count a rising `repeated_step` after the last row as progress, and a rising `computed_step` during an audit. The older rule knew neither, and those records had neither.
 
 In `heavy` at M, beside another fleet, three runs waited over 20 s for their heavy model to start, and one that had begun saved nothing for 17 s. All its workers together then got half a core, and none of the eight was idle.
 That run's own host was called short of CPU, but its workers waited only briefly, so the cause may be bug 118. That was not proved. In `snapshots`, a run took 6 s to row 0 on full cores.
@@ -177,7 +184,7 @@ before it could take the units, and a probe gets a silent host's seats only afte
 
 ## The records
 
-Nearly all were made on five to nine cores that other fleets shared, so they are short and have few faults.
+Nearly all were made on five to twelve cores that other fleets shared, so they are short and have few faults.
 
 | Record | Seed | Commit | Faults | Rows compared | Rules broken |
 | --- | --- | --- | --- | --- | --- |
@@ -324,6 +331,24 @@ Nearly all were made on five to nine cores that other fleets shared, so they are
 | `solo-packs` | 104039 | M | 1 | 3,615,156 | None |
 | `solo-packs-defaults` | 104040 | M | 1 | 6,596,556 | None |
 | `solo-heavy` | 104050 | M | 1 | 844,947 | None |
+| chaos, `production`, 10 scenarios | 115001 | N | 19 | 185,134 | None |
+| `power` | 115002 | N | 13 | 465,861 | None |
+| `io` | 115003 | N | 13 | 423,947 | None |
+| `endings` | 115004 | N | 26 | 945,518 | None |
+| chaos, 5 brokers, 4 seats | 115005 | N | 17 | 133,842 | None |
+| `seats` | 115006 | N | 25 | 430,008 | None |
+| `tables` | 115007 | N | 19 | 600,222 | None |
+| `write-off` | 115008 | N | 6 | 484,627 | None |
+| `clocks` | 115009 | N | 14 | 398,741 | None |
+| `flawed` | 115010 | N | 12 | 2,314,741 | None |
+| `two-disks` | 115011 | N | 4 | 641,974 | None |
+| `storm` | 115012 | N | 26 | 796,327 | None |
+| `links` | 115013 | N | 18 | 704,140 | None |
+| `audits` | 115021 | N | 27 | 1,728,568 | Others go on, 3 times: a replay, 113 |
+| `members` | 115022 | N | 15 | 434,935 | None |
+| `heavy` | 115023 | N | 21 | 1,362,831 | None |
+| `slow` | 115024 | N | 9 | 994,259 | A run stands while its slow model starts, 3 times |
+| `seats-links` | 115025 | N | 13 | 402,526 | None |
 
 ## The scripts
 
@@ -357,3 +382,12 @@ At K, 84 further scripts were run on crowded cores, and 75 passed. These did not
 | 95 (600 runs, and a wide run's recovery) | Out of time, as above. They were not run again. | Time limits |
 
 At `114000d`, within L, all 52 tests that were then expected to fail did fail.
+
+At `a180e18`, between M and N, all 159 scripts of bugs 1 to 118 were run again, and 154 passed. Models had `shared_paths`. Eight scripts had been adapted, in their files' paths, their faults, a model's hidden state, what they print, or to allow the second computation's start. These did not pass:
+
+| Bug | What was seen | At fault |
+| --- | --- | --- |
+| 115, 117 | As above. | Convoy: open |
+| 87 | It got 1,045 MB ahead, as above. | The script |
+| 88 | Its time ended during the second computation, as above. | Time limits |
+| 101 | Its second run stayed queued, as above. | The script |
