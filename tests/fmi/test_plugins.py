@@ -112,10 +112,41 @@ def test_a_model_gets_the_library_that_it_brings(lab, name):
 
 
 @pytest.mark.skipif(bool(namespaces.refusal()), reason="it has no /tmp of its own")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 626: its own /tmp is another mount")
 def test_a_file_is_renamed_out_of_tmp(lab):
     start = """char name[] = "/tmp/XXXXXX"; close(mkstemp(name));
         R[9] = rename(name, "moved") ? unlink(name) : 6;"""
     lab.fmu("m", [Y], leave=start, step="R[2] = R[9];")
+    assert lab.run({"a": "m"})["a.y"][-1] == 6 == lab.reference()["a.y"][-1]
+
+
+MOVES = """#include <errno.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+static int moves(const char *from, const char *to) {
+    char a[3000], b[3000];
+    int here = open(from, O_RDONLY), there = open(to, O_RDONLY), right = 0;
+    sprintf(a, "%s/a", from), sprintf(b, "%s/b", to), close(creat(a, 0600));
+    errno = 0, right += !link(a, b) && !errno && link(a, b) && errno == EEXIST && !unlink(b);
+    right += !linkat(here, "a", there, "b", 0) && !unlink(b);
+    right += !rename(a, b) && access(a, F_OK) && rename(a, b) && errno == ENOENT;
+    right += !renameat(there, "b", here, "a") && !unlink(a);
+    right += !mkdir(a, 0700) && !rename(strcat(a, "/"), b) && !rmdir(b);
+    return right + (!close(creat(b, 0600)) && rename(b, "/dev/shm/b") && errno == EXDEV && !unlink(b));
+}"""
+
+
+@pytest.mark.skipif(bool(namespaces.refusal()), reason="it has no /tmp of its own")
+def test_files_move_between_all_of_an_instances_folders_on_disk(lab):
+    start = """mkdir("/tmp/deep", 0700), symlink("/tmp/deep", "link");
+        const char *folders[] = {"/tmp", "/var/tmp", "link", ".", getenv("HOME"), getenv("TMPDIR")};
+        for (int i = 0; i < 36; i++) R[9] += moves(folders[i / 6], folders[i % 6]);"""
+    lab.fmu("m", [Y], top=MOVES, leave=start, step="R[2] = R[9] / 36;")
+    assert lab.run({"a": "m", "b": "m"})["b.y"][-1] == 6 == lab.reference()["a.y"][-1]
+
+
+@pytest.mark.skipif(bool(namespaces.refusal()), reason="it has no /tmp of its own")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 626: its own /tmp is another mount")
+def test_a_models_program_links_a_file_out_of_tmp(lab):
+    lab.fmu("m", [Y], leave='R[9] = system("touch /tmp/a && ln /tmp/a b") ? 0 : 6;', step="R[2] = R[9];")
     lab.scenario("run", {"a": "m"})
     assert lab.reference()["a.y"][-1] == 6

@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 import convoy
-from convoy.fmi import landlock, namespaces
+from convoy.fmi import _native, landlock, namespaces
 from convoy.fmi.isolate import HOME_TEMPLATE
 from convoy.fmi.model import Model
 
@@ -30,6 +30,8 @@ def confine(folder: Path, models: Collection[Model], also_writable: Iterable[Pat
             if not namespaces.is_within(path, writable)
         }
         namespaces.enter(private, writable, _left_in_sight(models))
+        for shown, kept in private.items():
+            _native.allow_moves(os.fsencode(shown), os.fsencode(kept))
     elif landlock.version():
         landlock.restrict(writable)
 

@@ -7,7 +7,7 @@
  *
  * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
- * The same edit gives a model the calls of steady.h.
+ * The same edit gives a model the calls of steady.h and moves.h.
  *
  * What a model loads by itself gets no flag, which would put a plugin's definitions before those that RTLD_GLOBAL shares
  * with it: see own_names.c. For the names that stay libc's, see libc_names.c.
@@ -15,6 +15,7 @@
 #define _GNU_SOURCE
 #include "loader.h"
 #include "libc_names.h"
+#include "moves.h"
 #include "own_names.h"
 #include "steady.h"
 
@@ -71,15 +72,25 @@ static void divert(void *from, void *to) {
     }
 }
 
+static void *plain_rename, *plain_link;
+
+static const struct Call {
+    const char *name;
+    void *plain; /* where libc's is noted */
+    void *ours;
+} CALLS[] = {
+    {"bind", &plain_bind, steady_bind},       {"connect", &plain_connect, steady_connect},
+    {"sendto", &plain_sendto, steady_sendto}, {"sendmsg", &plain_sendmsg, steady_sendmsg},
+    {"shmget", &plain_shmget, steady_shmget}, {"semget", &plain_semget, steady_semget},
+    {"msgget", &plain_msgget, steady_msgget}, {"rename", &plain_rename, moving_rename},
+    {"link", &plain_link, moving_link},       {"renameat", &plain_renameat, moving_renameat},
+    {"linkat", &plain_linkat, moving_linkat},
+};
+#define EACH_CALL(each) for (const struct Call *each = CALLS; each < CALLS + sizeof CALLS / sizeof *CALLS; each++)
+
 static void *steadied(const void *call) {
-    if (call == plain_dlclose) return watchful_dlclose;
-    if (call == plain_bind) return steady_bind;
-    if (call == plain_connect) return steady_connect;
-    if (call == plain_shmget) return steady_shmget;
-    if (call == plain_semget) return steady_semget;
-    if (call == plain_msgget) return steady_msgget;
-    if (call == plain_sendto) return steady_sendto;
-    return call == plain_sendmsg ? steady_sendmsg : NULL;
+    EACH_CALL(each) if (!memcmp(each->plain, &call, sizeof call)) return each->ours;
+    return call == plain_dlclose ? watchful_dlclose : NULL;
 }
 
 /* For a library that is already bound to libc's own calls, as Python's `socket` and `ctypes` are. */
@@ -99,13 +110,11 @@ static void divert_libc(void) {
     divert(plain_dlopen, discerning_dlopen);
     divert(plain_dlclose = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlclose"), watchful_dlclose);
     void *libc = dlopen(LIBC_SO, RTLD_NOW);
-    divert(plain_bind = dlsym(libc, "bind"), steady_bind);
-    divert(plain_connect = dlsym(libc, "connect"), steady_connect);
-    divert(plain_sendto = dlsym(libc, "sendto"), steady_sendto);
-    divert(plain_sendmsg = dlsym(libc, "sendmsg"), steady_sendmsg);
-    divert(plain_shmget = dlsym(libc, "shmget"), steady_shmget);
-    divert(plain_semget = dlsym(libc, "semget"), steady_semget);
-    divert(plain_msgget = dlsym(libc, "msgget"), steady_msgget);
+    EACH_CALL(each) {
+        void *plain = dlsym(libc, each->name);
+        memcpy(each->plain, &plain, sizeof plain);
+        divert(plain, each->ours);
+    }
     dl_iterate_phdr(steady_earlier, NULL);
     own_names_hook_start_up();
 }
