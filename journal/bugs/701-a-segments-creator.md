@@ -1,10 +1,16 @@
-# 701: without namespaces, a model is not the creator of its own segment (open)
+# 701: without namespaces, a model was not the creator of its own segment (open in part)
 
-**How it shows.** `shmctl(IPC_STAT)` gives another `shm_cpid` and key than the model's. One that fills its segment only if `shm_cpid == getpid()` finishes with 0 for 7.
+**How it showed.** `shmctl(IPC_STAT)` gave another `shm_cpid` and key than the model's. One that fills its segment only if `shm_cpid == getpid()` finished with 0 for 7.
 0.4.0 and a host with namespaces give 7, and the usual test, `IPC_EXCL`, is right. Found by a tester (a model) of the loader. The fix of bug 590 caused it, before any release.
 
 **Cause.** `fmi/keys.py` makes the call in the switchboard's process, under a random key.
 
-**Why it is open.** No fix was tried. The kernel records the caller, so the model itself would have to make the call, or `shmctl` would have to be watched too.
+**Fix.** The switchboard notes for which process it made each segment. A model's `shmctl` asks it after an `IPC_STAT`, by a `shmget` of an impossible size, and puts the answer in `shm_cpid`.
 
-**Test.** `test_the_creator_of_a_segment_is_the_model` in `tests/host/test_system_v_keys.py`, which is expected to fail.
+**Cost.** Each `IPC_STAT` of a segment makes one more call, which goes through the switchboard where namespaces are refused.
+
+**What remains.** The key in `IPC_STAT`, a field that POSIX does not have and glibc calls `__key`. And the creator that a program sees which the model has started, as it has libc's own `shmctl`.
+Watching `shmctl` would mend both. It was not built: a signal could then interrupt a program that polls `shm_nattch`, as in bug 343, and the switchboard would have to write to its memory.
+
+**Tests.** In `tests/host/test_system_v_keys.py`: `test_the_creator_of_a_segment_is_the_model`, and `test_a_segment_keeps_its_creator`, which counts 751 wrong answers without the fix.
+`test_a_segment_shows_the_key_that_it_was_given` is expected to fail.

@@ -143,10 +143,44 @@ def test_with_dev_shm_shared_a_model_reaches_the_machines_keys(lab, key):
     assert (found["m.y"][-1], found["other.y"][-1]) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 701: the switchboard creates the segment")
 def test_the_creator_of_a_segment_is_the_model(lab, key):
     start = f"""int id = shmget({key} ^ 1, 8, NEW); struct shmid_ds about;
         shmctl(id, IPC_STAT, &about), shmctl(id, IPC_RMID, 0);
         is_creator = about.shm_cpid == getpid();"""
     lab.fmu("m", [Y], top=TOP + "static int is_creator;", leave=start, step="R[2] = is_creator;")
+    assert lab.run({"a": "m"})["a.y"][-1] == 1
+
+
+CREATORS = """#include <pthread.h>
+static int creator(int id) {
+    struct shmid_ds about;
+    return shmctl(id, IPC_STAT, &about) ? -1 : about.shm_cpid;
+}
+static void *create(void *key) { return (void *)(long)shmget((long)key, 8, NEW); }
+static int wrong;"""
+
+
+def test_a_segment_keeps_its_creator(lab, key):
+    """If that is a thread or a fork, if it is removed but still attached, and after many others."""
+    start = f"""void *made; pthread_t thread; int id, child;
+        pthread_create(&thread, 0, create, (void *){key}L), pthread_join(thread, &made);
+        shmat((long)made, 0, 0), shmctl((long)made, IPC_RMID, 0);
+        if (!(child = fork())) create((void *){key}L), _exit(0);
+        waitpid(child, 0, 0), timer(200);
+        for (int i = 0; i < 1500; i++) {{
+            errno = 0, wrong += creator(id = shmget(i % 2, 8, NEW)) != getpid();
+            wrong += errno && errno != EINTR;
+            wrong += shmctl(id, IPC_RMID, 0) || creator(id) != -1;
+        }}
+        timer(0);
+        wrong += creator((long)made) != getpid() || creator(shmget({key}, 8, NEW)) != child;"""
+    lab.fmu("m", [Y], top=TOP + CREATORS, leave=start, step="R[2] = wrong;", link=["-pthread"])
+    assert values(lab) == [{0}, {0}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 701: it has a random key")
+def test_a_segment_shows_the_key_that_it_was_given(lab, key):
+    step = f"""struct shmid_ds about; shmctl(shmget({key}, 8, NEW), IPC_STAT, &about);
+        R[2] = about.shm_perm.__key == {key};"""
+    lab.fmu("m", [Y], top=TOP, step=step)
     assert lab.run({"a": "m"})["a.y"][-1] == 1

@@ -160,6 +160,11 @@ class Call:
         key, *sizes, flags = self._arguments[: 2 if self._kind == "msgget" else 3]
         return self._kind, key & 0xFFFFFFFF, sizes, flags
 
+    def process(self) -> int:
+        """The one that its thread belongs to. Raises OSError."""
+        with open(f"/proc/{self.thread}/status", "rb") as status:
+            return next(int(line.split()[1]) for line in status if line.startswith(b"Tgid:"))
+
     def descriptor(self) -> Descriptor | None:
         """The one that it acts on, if that can be seen."""
         if self._kind != "socketcall":

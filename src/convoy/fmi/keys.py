@@ -3,6 +3,7 @@
 Only the calls that take a key are answered here, with an object under another key. All others take its id.
 """
 
+import ctypes
 import errno
 import os
 from contextlib import suppress
@@ -14,6 +15,8 @@ from convoy.fmi.calls import Call
 _CREATE, _EXCLUSIVE = 0o1000, 0o2000
 _CONTROLS = {"shmget": "shmctl", "semget": "semctl", "msgget": "msgctl"}
 _FEW = 1024
+_ASKS_CREATOR = 0xC0DEC0DE00000000  # as the size of a `shmget` whose key is an id and 1: see native/steady.h
+_STAT, _STAT_BYTES = 2, 112
 
 
 def _find(kind: str, key: int) -> int | None:
@@ -37,6 +40,29 @@ def remove_left(register: Path) -> None:
             entry.unlink()
 
 
+class _Creators:
+    """The process that had each segment made, by the segment's id."""
+
+    def __init__(self) -> None:
+        self.pids: dict[int, int] = {}
+        self._most = _FEW
+
+    def note(self, segment: int, pid: int) -> None:
+        """The first that is given an id has had it made."""
+        if len(self.pids) >= self._most:
+            self.pids = {each: creator for each, creator in self.pids.items() if _is_there(each)}
+            self._most = _FEW + 2 * len(self.pids)
+        self.pids.setdefault(segment, pid)
+
+
+def _is_there(segment: int) -> bool:
+    """One that is removed has no key, but stays while it is attached."""
+    about = ctypes.create_string_buffer(_STAT_BYTES)
+    with suppress(OSError):
+        return not namespaces.call("shmctl", segment, _STAT, ctypes.addressof(about))
+    return False
+
+
 class Keys:
     """Those of one instance and its programs. No key has an object at first, as in a new namespace."""
 
@@ -44,17 +70,20 @@ class Keys:
         """In the folder `register`, each object has a file, for `remove_left`."""
         self._register = register
         self._real: dict[tuple[str, int], int] = {}  # by the kind of call and the instance's key
+        self._creators = _Creators()
         self._most = _FEW
         self._pid = os.getpid()
 
     def answer(self, call: Call) -> None:
         kind, key, sizes, flags = call.keyed()
         try:
-            if real := self._real.get((kind, key)):
-                call.give(namespaces.call(kind, real, *sizes, flags))
+            if sizes == [_ASKS_CREATOR]:
+                call.give(self._creators.pids.get(key - 1, 0))
+            elif real := self._real.get((kind, key)):
+                self._give(call, kind, namespaces.call(kind, real, *sizes, flags))
             elif not flags & _CREATE:
                 call.answer(errno.ENOENT)
-            elif not call.give(self._create(kind, key, sizes, flags)):
+            elif not self._give(call, kind, self._create(kind, key, sizes, flags)):
                 self._drop(kind, key)  # before Linux 5.19, a signal makes it call again
         except OSError as error:
             call.answer(error.errno or errno.EINVAL)
@@ -64,6 +93,12 @@ class Keys:
         if os.getpid() == self._pid:
             for kind, key in list(self._real):
                 self._drop(kind, key)
+
+    def _give(self, call: Call, kind: str, found: int) -> bool:
+        if kind == "shmget":
+            with suppress(OSError):  # its caller has ended
+                self._creators.note(found, call.process())
+        return call.give(found)
 
     def _create(self, kind: str, key: int, sizes: list[int], flags: int) -> int:
         """Gives its id. Raises OSError."""

@@ -84,7 +84,7 @@ static const struct Call {
     {"shmget", &plain_shmget, steady_shmget}, {"semget", &plain_semget, steady_semget},
     {"msgget", &plain_msgget, steady_msgget}, {"rename", &plain_rename, moving_rename},
     {"link", &plain_link, moving_link},       {"renameat", &plain_renameat, moving_renameat},
-    {"linkat", &plain_linkat, moving_linkat},
+    {"linkat", &plain_linkat, moving_linkat}, {"shmctl", &plain_shmctl, steady_shmctl},
 };
 #define EACH_CALL(each) for (const struct Call *each = CALLS; each < CALLS + sizeof CALLS / sizeof *CALLS; each++)
 

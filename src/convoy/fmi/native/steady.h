@@ -15,6 +15,7 @@
 #include <stdbool.h>
 #include <stdint.h>
 #include <sys/ipc.h>
+#include <sys/shm.h>
 #include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
@@ -24,6 +25,7 @@ static int (*plain_connect)(int, const struct sockaddr *, socklen_t);
 static ssize_t (*plain_sendto)(int, const void *, size_t, int, const struct sockaddr *, socklen_t);
 static ssize_t (*plain_sendmsg)(int, const struct msghdr *, int);
 static int (*plain_shmget)(key_t, size_t, int);
+static int (*plain_shmctl)(int, int, struct shmid_ds *);
 static int (*plain_semget)(key_t, int, int);
 static int (*plain_msgget)(key_t, int);
 
@@ -85,5 +87,15 @@ static ssize_t steady_sendmsg(int fd, const struct msghdr *message, int flags) {
 static int steady_shmget(key_t key, size_t size, int flags) { return TEMP_FAILURE_RETRY(plain_shmget(key, size, flags)); }
 static int steady_semget(key_t key, int count, int flags) { return TEMP_FAILURE_RETRY(plain_semget(key, count, flags)); }
 static int steady_msgget(key_t key, int flags) { return TEMP_FAILURE_RETRY(plain_msgget(key, flags)); }
+
+/* The kernel names the watcher as the creator of what keys.py has made. A `shmget` of this size asks the watcher,
+ * which gives 0 for a segment that it has not made. Where keys are not watched, the call fails. */
+static int steady_shmctl(int id, int command, struct shmid_ds *about) {
+    int result = plain_shmctl(id, command, about), before = errno;
+    int creator = !result && command == IPC_STAT ? steady_shmget((key_t)(id + 1u), 0xC0DEC0DE00000000, 0) : -1;
+    if (creator > 0) about->shm_cpid = creator;
+    errno = before;
+    return result;
+}
 
 #endif
