@@ -77,6 +77,16 @@ def test_a_request_that_was_given_up_cannot_undo_a_later_one():
     assert retention(cluster) is None and cluster.status(runs)
 
 
+@pytest.mark.parametrize("first, second", [(CUSTOMER, OPERATOR), (OPERATOR, CUSTOMER)])
+def test_an_operators_request_and_a_customers_about_one_batch_keep_their_order(first, second):
+    cluster = Cluster()
+    runs = cluster.submit([ring(1000)])
+    deletion = ticketed(cluster, rq.Delete(runs[0]), who=first)
+    assert cluster.demand(rq.Cancel(runs[0]), who=second).runs[0].state == "cancelled"
+    assert cluster.ask(deletion, who=first) == rq.Void()
+    assert cluster.status(runs)[0].state == "cancelled"
+
+
 def test_another_company_can_neither_use_nor_void_a_ticket():
     cluster = Cluster()
     runs = cluster.submit([ring(1000)])

@@ -8,7 +8,7 @@ that its caller gave up on cannot undo a later one.
 An override is for when the directory can decide nothing. The broker that issued its ticket decides it alone.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from random import Random
 from typing import NamedTuple
 
@@ -60,7 +60,7 @@ class Tickets:
     ) -> str:
         """The text of the request's one outcome. `prepare` must change nothing that anybody can see."""
         cluster, ticket = self._cluster, _ticket_of(request)
-        subject = _subject(who, request)[:_MAX_SUBJECT_LENGTH]
+        subject = _subject(who, request, cluster.directory.batches)[:_MAX_SUBJECT_LENGTH]
         claim = Claim(f"{who.company} {who.name} {ticket.nonce}", subject, ticket.version)
         if cluster.directory.decisions.standing(claim) == "open":
             revocations = len(cluster.directory.register.revocations)
@@ -112,13 +112,15 @@ def _told(outcome: Outcome) -> str:
     return outcome.text
 
 
-def _subject(who: Identity, request: rq.Change) -> str:
+def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batch]) -> str:
     """A customer's subjects begin with its company, so that it cannot void the tickets of another."""
     match request:
         case rq.Submit():
             return f"{who.company}: key {request.key}"
         case rq.Cancel() | rq.Delete():
-            return f"{who.company}: batch {batches.split(request.target)[0]}"
+            batch = batches.split(request.target)[0]
+            company = known[batch].customer if who.role == "operator" and batch in known else who.company
+            return f"{company}: batch {batch}"
         case rq.AddBroker() | rq.RemoveBroker():
             return "brokers"
         case rq.Invite() | rq.Revoke():
