@@ -1,7 +1,7 @@
 # Figures: what the fixes of 0.5.0 cost
 
 `86f7b32`, from before the fixes, against `ecf05cf`, on seeds never used before. Every result equalled `convoy reference`, bit for bit, and no run is left out.
-Cells list the three turns in order. [The docs](../../docs/performance.md#what-the-fixes-cost) have the medians and ratios. Later fixes are [timed below](#with-the-later-fixes).
+Cells list the three turns in order. Later fixes are [timed below](#with-the-later-fixes). [The docs](../../docs/performance.md#what-the-fixes-cost) have the medians and ratios of [the last timing](#the-last-timing).
 
 The machine was virtual, with 32 AMD EPYC cores (family 25), and ran nothing else. Each commit was built by `make install`, and ran its own `python -m bench`.
 They took turns, the older first, with no warm-up. A turn ran the four batches one after another, and then both recoveries at once, each on 16 cores of its own.
@@ -84,7 +84,6 @@ with 8 units of 4 of them, near step 60,000. Those units take up to 8 µs a step
 ## With the later fixes
 
 `86f7b32` against `f72e572`, by the same method, on 32 virtual AMD EPYC cores. Over a whole turn the cores waited 3 to 29 s for real ones, alike for both.
-The fixes after `f72e572` were not timed. They change readers, overrides and the opening after a takeover.
 
 | Batch | Figure | `86f7b32` | `f72e572` |
 | --- | --- | --- | --- |
@@ -100,7 +99,38 @@ The fixes after `f72e572` were not timed. They change readers, overrides and the
 
 Outside the batch's own time, `hard`'s command took 13 to 15 s where it had taken 7 to 8. That is its fleet's start, its check and its end; which of them grew was not traced.
 
-## A costly model's recovery: no figure
+## A first try at a costly model's recovery
 
 `recovery heavy --no-scouts --runs 4 --together --round-trip-ms 150 --seed 980101` was tried with and without `--replay`, side by side, in three turns each of `86f7b32` and `86eff9d`.
 We had allowed a turn 200 s, and all six were cut off there before they printed anything. Give it fewer `--steps`, and try one turn first.
+
+## The last timing
+
+`86f7b32` against `07ec8d4`, three turns each on 32 virtual AMD EPYC cores, with no warm-up. Over a whole turn the cores waited 13 to 42 s for real ones, alike for both. Every result equalled the reference.
+A turn ran `night`, `hard` and the chain one after another. It then ran `costly` on 16 cores beside the two recoveries, on 8 each. The fixes after `07ec8d4` were not timed.
+
+| Batch | Figure | `86f7b32` | `07ec8d4` |
+| --- | --- | --- | --- |
+| `night --runs 48 --steps 20000 --seed 990701` | The batch, s | 37.8; 39.8; 37.1 | 43.3; 43.9; 41.6 |
+| | Workers' CPU, s | 656; 684; 645 | 816; 814; 794 |
+| | Brokers' CPU, s | 59; 59; 58 | 72; 72; 69 |
+| | Agents' CPU, s | 49; 53; 51 | 62; 64; 60 |
+| `night --example hard --runs 16 --steps 5000 --seed 990702` | The batch, s | 12.4; 12.5; 12.1 | 14.9; 14.3; 13.2 |
+| | Workers' CPU, s | 67; 63; 62 | 78; 82; 80 |
+| | Brokers' CPU, s | 12; 11; 11 | 13; 14; 13 |
+| | Agents' CPU, s | 15; 13; 13 | 16; 18; 16 |
+| `night --example costly --runs 15 --steps 2000 --seed 990703` | The batch, s | 29.8; 37.7; 30.6 | 36.2; 41.2; 36.5 |
+| | Workers' CPU, s | 122; 132; 117 | 143; 146; 146 |
+| | Brokers' CPU, s | 12; 14; 13 | 19; 20; 21 |
+| | Agents' CPU, s | 16; 18; 18 | 23; 25; 26 |
+| `night --example chain --seed 990704` | The batch, s | 4.3; 4.1; 4.3 | 5.2; 4.9; 5.0 |
+| | Workers' CPU, median, s | 1 | 2 |
+| `recovery heavy --no-scouts --runs 1 --together --round-trip-ms 90 --steps 72000 --seed 990705` | The pause, s | 5.62; 5.82; 6.68 | 10.97; 11.34; 11.30 |
+| | The run, to its end, s | 73; 73; 74 | 83; 84; 84 |
+| | Steps replayed, median | 27,200; 28,900; 28,500 | 30,000; 30,100; 29,600 |
+| The same with `--replay`, which replays about 61,500 steps | The pause, s | 6.37; 6.60; 6.60 | 6.91; 6.73; 6.68 |
+| | The run, to its end, median, s | 73 | 79 |
+
+On this seed `costly` is slower, as it should be. Its earlier ratio of 0.47 did not repeat.
+
+The pause after a restore is now longer than that of a plain replay. Saving waits for the audit, which replays from step 0. Why it takes over 4 s more than that replay alone was not traced.
