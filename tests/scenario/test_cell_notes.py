@@ -79,6 +79,13 @@ def test_counted_minutes_are_no_unit(tmp_path, note):  # bug 683
         "WLTC_class3_kmh",
         "v_mph_raw",
         "v_kmh_1",
+        "Time_in_min",
+        "t_in_h",
+        "Speed_in_knots",
+        "Speed_km_per_h",
+        "Speed in ft-s",
+        "Speed_in_mi_h",
+        "Speed m-min",
     ],
 )
 def test_a_sheets_name_counts_as_a_title(tmp_path, name):  # bug 683
@@ -100,6 +107,9 @@ def test_a_sheets_name_counts_as_a_title(tmp_path, name):  # bug 683
         "Brake 100 km-h",
         "Brake_100_kph",
         "run_2024_03_a",
+        "Brake_1_min",
+        "v_min",
+        "Soak-h",
     ],
 )
 def test_other_names_of_sheets_pass(tmp_path, name):  # bug 683

@@ -13,13 +13,14 @@ from typing import IO, Any, NamedTuple
 from lxml import etree
 
 from convoy.errors import Refused
-from convoy.scenario import limits, measures, number_formats, toml_file, unit_words
+from convoy.scenario import foreign_units, limits, measures, number_formats, toml_file, unit_words
 from convoy.scenario.definition import at
 from convoy.scenario.plan import IN_A_TAB
 from convoy.scenario.wording import printable, quoted
 
 SUFFIXES = (".xlsx", ".xlsm")
 _UNPACKED_BYTES = 512 << 20
+_RATE = re.compile(r"(?i)(?<![a-z])(?!in[_ ])([a-z]+3?|(?<=in.)1)[-_ ](s|min|hr?)(?![a-z])")
 _TRUE, _FALSE = ("1", "true"), ("0", "false")
 
 
@@ -117,7 +118,7 @@ class Workbook:
 
         sheet, package, found = self._values[name], self._values._archive, []
         if len(name) > 1:  # a letter alone numbers the sheets
-            found.append(Note(IN_A_TAB, 0, _as_a_title(name)))
+            found += [Note(IN_A_TAB, 0, title) for title in sorted(_as_titles(name))]
         with self._reading():
             for row in sheet.iter_rows(header_line, header_line):
                 for place, cell in enumerate(row):
@@ -303,9 +304,14 @@ def _text(cell: Any, written: Any) -> str:
     return stored
 
 
-def _as_a_title(name: str) -> str:
+def _as_titles(name: str) -> set[str]:
     """A sheet's name can have no slash, and often has underscores for spaces. The last may lead to a unit."""
-    name = re.sub(r"(?i)(?<![a-z])(km(?=.h)|m(?=.s))[-_ ]([hs])(?![a-z])", r"\1/\2", name)
+    name = _RATE.sub(_with_a_slash, name)
     last = name.rpartition("_")[2]
     is_unit = not last.isdigit() and (unit_words.quantity(last) is not None or unit_words.named(last))
-    return re.sub(r"_(?=.*_)" if is_unit else "_", " ", name)
+    return {name.replace("_", " "), re.sub(r"_(?=.*_)" if is_unit else "_", " ", name)}
+
+
+def _with_a_slash(found: re.Match[str]) -> str:
+    rate = f"{found[1]}/{found[2]}"
+    return found[0] if unit_words.quantity(foreign_units.with_symbols(rate)) is None else rate
