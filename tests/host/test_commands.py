@@ -154,6 +154,20 @@ def test_check_names_each_problem(write, convoy, tmp_path, fmus):
         assert words in text
 
 
+@pytest.mark.parametrize("sign", ["voltcell-1", "data/status.json"])
+def test_check_makes_no_vault_that_the_agents_user_could_not_use(write, convoy, tmp_path, monkeypatch, sign):
+    write('vault = "vault"')
+    Keys(tmp_path).issue("host", "voltcell-1", "voltcell")
+    (tmp_path / sign).touch()
+    if os.geteuid():
+        monkeypatch.setattr(os, "geteuid", lambda: 0)
+    else:
+        os.chown(tmp_path / sign, 65534, -1)
+    status, text = convoy("host", "check")
+    assert not (tmp_path / "vault").exists()
+    assert status == 2 and f"sudo -u '#{(tmp_path / sign).stat().st_uid}'" in text
+
+
 def test_another_hosts_credentials_are_refused_at_the_start(write, convoy, tmp_path):
     write()
     Keys(tmp_path).issue("host", "voltcell-1", "driveline")
