@@ -26,7 +26,7 @@ def message(*signals, number=256, name="Wheels"):
     return f"BO_ {number} {name}: 8 ESP\n" + "".join(f' SG_ {each} "" ESP\n' for each in signals) + "\n"
 
 
-def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), fields=(), **options):
+def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), fields=(), codes=(), **options):
     """Each frame is an id, its bytes and perhaps its bus. They are a second apart.
 
     `fields` gives some of their channels other attributes.
@@ -36,7 +36,7 @@ def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), field
         "BusChannel": ("u1", [(*each, 1)[2] for each in frames]),
         "ID": ("<u4", [each[0] if "IDE" in lacks else each[0] & ~EXTENDED for each in frames]),
         "IDE": ("u1", [each[0] >= EXTENDED for each in frames]),
-        "DLC": ("u1", [LENGTHS.index(len(each[1])) for each in frames]),
+        "DLC": ("u1", codes or [LENGTHS.index(len(each[1])) for each in frames]),
         "DataLength": ("u1", [len(each[1]) for each in frames]),
         "DataBytes": (f"{width}u1", [list(bytes(each[1]).ljust(width, b"\0")) for each in frames]),
     }
@@ -187,6 +187,12 @@ def test_a_dlc_that_converts_to_bytes_is_still_a_code(tmp_path):  # bug 649
         0: 5,
         1: 6,
     }
+
+
+def test_a_dlc_that_is_no_code_is_refused(tmp_path):  # bug 718
+    log = message("v : 0|8@1+ (1,0) [0|0]"), [(256, [5] * 8), (256, [6] * 64)]
+    with pytest.raises(Refused, match="DLC of 64"):
+        read(tmp_path, *log, lacks=("DataLength",), codes=[8, 64])
 
 
 def test_lin_frames(tmp_path):

@@ -12,7 +12,7 @@ from convoy.scenario.wording import quoted
 from convoy.scenario.workbook import Stored
 
 NAME_HEADINGS = ("name", "case", "run")
-QUANTITY = re.compile(r"(.*\d)\s([^\s\d]\S*|1/\S+)")  # as a spreadsheet's number format writes it
+QUANTITY = re.compile(r"(?s)(.*?\d)\s([^\s\d].*|1/.+)")  # as a spreadsheet's number format writes it
 _NUMBERED = re.compile(r"# \d")
 _DESCRIBES = re.compile(r"(?i)requirement|ticket|issue|revision|date\b")  # and so names no case
 

@@ -134,7 +134,8 @@ def is_other_unit(text: str, target: Variable, if_unknown: bool = False) -> bool
     text = unit_words.WRITTEN_OUT.get(text.casefold().removesuffix("s"), text)
     if text == "m/s" and measures.spelled_as("s", target):  # it would pass for ms
         return False
-    if name := measures.spelled_as(text, target):
+    is_shown = any(each.name == text for each in target.display_units)
+    if name := text if is_shown else measures.spelled_as(text, target):
         with suppress(Refused):
             return measures.conversion(Variable("", unit=name), target) is not None
         return True

@@ -153,7 +153,11 @@ def _frames(mdf: Any, group: int, kind: str) -> dict[str, Frames]:
     elif "DLC" in read:
         is_virtual = channels[present[f"{kind}.DLC"]].channel_type == v4_constants.CHANNEL_TYPE_VIRTUAL
         codes = numbers("DLC") if is_virtual else read["DLC"].samples[valid]  # its conversion may give bytes
-        lengths = _LENGTHS[codes & 15]
+        if len(others := codes[~np.isin(codes, range(len(_LENGTHS)))]):
+            raise Refused(
+                f"a frame has a DLC of {others[0]}, which is no code of a length; {bus_frames.ADVICE}"
+            )
+        lengths = _LENGTHS[codes.astype(int)]
     elif channels[present[f"{kind}.DataBytes"]].channel_type == v4_constants.CHANNEL_TYPE_VLSD:
         # The library pads such data with zeros.
         raise Refused(f"its frames have neither a DataLength nor a DLC; {bus_frames.ADVICE}")

@@ -131,6 +131,8 @@ def _channel(
                 raise Refused("has no valid sample")
             raw, own_unit = mdf_records.read(mdf, group, index).validate(), getattr(channel, "unit", "")
             found.append(_converted(mdf, group, name, raw, own_unit, seconds, named_values))
+            if index == mdf.masters_db[group] and not found[-1].unit:  # it has the unit of its times
+                found[-1] = found[-1]._replace(unit=measures.spelled_as(time_unit or "s", headings.SECONDS))
         for group, raw, _, doubtful in decoded:
             seconds = _seconds(mdf, group, time, time_unit)
             found.append(_converted(mdf, group, name, raw, "", seconds, named_values, doubtful))

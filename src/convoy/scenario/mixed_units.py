@@ -8,20 +8,27 @@ from convoy.scenario.interface import Value
 from convoy.scenario.parameters import SPACED_QUANTITY
 from convoy.scenario.plan import IN_A_LIST
 
+_MOST_UNKNOWN = 20
+
 
 def mentions(lines: Mapping[str, int], only_zeros: bool) -> tuple[Mention, ...]:
     """From the units of the other values, each with its line. A 0 is 0 in most units."""
     return tuple(
         Mention(unit, line)
-        for unit, line in lines.items()
-        if unit_words.quantity(unit) is not None
-        and (not only_zeros or unit_words.quantity(unit) == unit_words.quantity("K"))
+        for unit, line in _few(lines).items()
+        if not only_zeros or unit_words.quantity(unit) == unit_words.quantity("K")
     )
 
 
 def units_in(values: Value) -> dict[str, int]:
     quantities = (SPACED_QUANTITY.fullmatch(each) for each in _leaves(values) if isinstance(each, str))
-    return {each[2]: IN_A_LIST for each in quantities if each and unit_words.quantity(each[2]) is not None}
+    return _few({each[2]: IN_A_LIST for each in quantities if each})
+
+
+def _few(lines: Mapping[str, int]) -> dict[str, int]:
+    """An unknown word may be a model's display unit. Values with very many such words are texts."""
+    known = {unit: line for unit, line in lines.items() if unit_words.quantity(unit) is not None}
+    return dict(lines) if len(lines) - len(known) <= _MOST_UNKNOWN else known
 
 
 def beside(value: Value, units: Mapping[str, int]) -> tuple[Mention, ...]:

@@ -35,6 +35,10 @@ def number(text: str, mark: Mark) -> int | float | None:
     return int(plain) if plain.lstrip("+-").isdigit() else float(plain)
 
 
+def fits_both_marks(text: str) -> bool:
+    return all(pattern.fullmatch(text) for pattern in _NUMBER.values())
+
+
 def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
     """The mark that the numbers in these columns prove. Where they leave a doubt that matters, Refused."""
     proofs: dict[Mark, str] = {}

@@ -252,7 +252,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
         kinds = {p: (key.kind, unit) for p, (key, unit) in columns.items() if key.kind not in _TEXT_KINDS}
         used = {*columns} if name_place is None else {*columns, name_place}
         stray = case_sheet.stray_units(sheet, [*prose, *remarks], unit_rows, kinds, used)
-        unitless = [row._replace(cells=list(map(_without_usual_unit, row.cells))) for row in sheet.rows]
+        unitless = [row._replace(cells=list(map(_as_evidence, row.cells))) for row in sheet.rows]
         mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), list(kinds))
         found = []
         lines: dict[str, int] = {}
@@ -335,9 +335,11 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], pa
     return _Columns(name_place, columns, label_places, (*seeming,))
 
 
-def _without_usual_unit(text: str) -> str:
+def _as_evidence(text: str) -> str:
+    """Of the decimal mark. A number before an unknown word can be in doubt, but `2.0 TDI` proves nothing."""
     quantity = QUANTITY.fullmatch(text)
-    return quantity[1] if quantity and measures.usual(quantity[2]) else text
+    counts = quantity and (measures.usual(quantity[2]) or numerals.fits_both_marks(quantity[1]))
+    return quantity[1] if quantity and counts else text
 
 
 def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:

@@ -142,6 +142,12 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         ):
             time_columns.require_seconds(sheet, places, mark, times_s)
         time_columns.refuse_others(sheet, places, mark, unit_row, times_s, is_named=bool(entry.time))
+        time = places[0]
+        if time in places[1:] and not units[0]:  # as a signal, it has the unit that its times were read in
+            if entry.time_unit:
+                units[places.index(time, 1)] = measures.spelled_as(entry.time_unit, headings.SECONDS)
+            else:
+                said[time] += (Mention("s", sheet.header.line),)
         values = array("d", (_value(sheet, row, place, mark) for row in rows for place in places[1:]))
     return Series(
         columns,

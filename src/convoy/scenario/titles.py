@@ -30,6 +30,7 @@ _ALSO_WORDS = re.compile(
     r"(?i).|as|us|in|ps|mins?|secs?|(second|minute|hour|day|week|mile|degree|amp|knot|ton)s?|bar|feet|inch"
     r"|atm|watt|volt|newton|pascal|ampere|kelvin"
 )
+_WORD = re.compile(r"(?:°|1/|[^\W\d])\S{1,20}")
 _SCALE = re.compile(r"0\.0*1|(1/)?10+")
 _FIGURE = re.compile(r"[-+\d.,:/]*\d[.,\d]*")
 _DATE = re.compile(  # a year alone is one too, except as the value of a key such as "Mass [kg]"
@@ -171,6 +172,10 @@ def mentions(
         for place, unit in itertools.chain(_spread(row, names), _spans_as_headings(row, found)):
             if place in found:
                 add(place, Mention(unit, row.line))
+        for place in wary if abs(row.line - header.line) == 1 else ():
+            word = "".join(row.cells[place : place + 1])
+            if _WORD.fullmatch(word) and unit_words.quantity(word) is None:  # a model may know it as a unit
+                add(place, Mention(word, row.line))
     texts: list[tuple[Row, int | None]] = [(row, None) for row in rows]
     texts += [(Row(line, [text]), place if line >= header.line else None) for line, place, text in notes]
     for row, own in texts:

@@ -1,0 +1,66 @@
+"""A unit that only a model knows is heeded like a usual one (bugs 715 and 716)."""
+
+import pytest
+from support.scenario import interface, unit, wire
+
+from convoy.errors import Refused
+from convoy.scenario.file import load
+from convoy.scenario.interface import DisplayUnit, Variable
+from convoy.scenario.resolve import resolve_all
+
+SHOWN = (DisplayUnit("N/mm", 1e-3, 0, False), DisplayUnit("N per m", 1, 0, False))
+SPRING = interface(
+    "chassis/spring",
+    inputs=(Variable("u", unit="N/m", display_units=SHOWN),),
+    outputs=(Variable("y"),),
+    parameters=(Variable("k", unit="N/m", display_units=SHOWN), Variable("engine", "String")),
+)
+CASES = '[sweep]\ncases = "c.csv"\n'
+
+
+def plans(folder, sheet, rest=CASES):
+    (folder / "c.csv").write_text(sheet)
+    (folder / "n.toml").write_text(f'step = 1\nstop = 1\n[units.a]\nmodel = "chassis/spring"\n{rest}')
+    return resolve_all(load(folder / "n.toml"), [SPRING])
+
+
+def rates(*arguments):
+    settings = (unit(plan, "a").parameters for plan in plans(*arguments))
+    return [dict(each)["k"] for each in settings]
+
+
+@pytest.mark.parametrize("cell", ["25.000 N/m", "1,250 N/mm", "1.200 N per m"])
+def test_a_number_before_such_a_unit_may_have_decimals_or_thousands(tmp_path, cell):
+    with pytest.raises(Refused, match="decimals or thousands"):
+        rates(tmp_path, f"name;a.k\nsoft;{cell}\n")
+
+
+@pytest.mark.parametrize(
+    "sheet, rest, expected",
+    [
+        ("name;a.k\nsoft;1.200 N per m\n", 'decimal = ","', [1200]),
+        ("name;a.k\nsoft;25.000 N/m\n", 'decimal = "."', [25]),
+        ("name,a.k\nsoft,25.000 N/m\n", "", [25]),
+        ("name;a.k\nsoft;25 000 N/m\n", "", [25000]),
+        ("name;a.k;a.engine\nsoft;1,5;2.0 TDI\nhard;2.500;1.6 TSI evo\n", "", [1.5, 2500]),
+        ("name,a.k\nsoft,25 N/mm\nhard,0\n", "", [25000, 0]),
+        ("name,a.k\nsoft,25 N per m\nhard,30\n", "", [25, 30]),
+        (",stiffness\nname,a.k\nsoft,25\n", "", [25]),
+    ],
+)
+def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
+    assert rates(tmp_path, sheet, CASES + rest) == expected
+
+
+@pytest.mark.parametrize(
+    "sheet, rest",
+    [
+        ("name,a.k\nsoft,25 N/mm\nhard,30\n", CASES),
+        (",N/mm\nname,a.k\nsoft,25\n", CASES),
+        ("", '[sweep.grid]\na.k = [25, "30 N/mm"]'),
+        (",N/mm\ntime,u\n0,25\n1,25\n", '[tables.c]\nfile = "c.csv"\n' + wire("c.u", "a.u")),
+    ],
+)
+def test_a_plain_number_near_a_display_unit_is_refused(tmp_path, sheet, rest):
+    with pytest.raises(Refused, match='"N/mm"'):
+        plans(tmp_path, sheet, rest)
