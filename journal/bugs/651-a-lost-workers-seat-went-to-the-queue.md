@@ -8,6 +8,9 @@
 
 **Cost.** Queued runs of that model wait up to 8 s on that host. This touches only models with `host_seats` or a fixed port.
 
+**Tried by a further tester (a model).** The seat was kept in 7 of 7 tries, against 0 of 10 before the fix. But the 16 s between kills count for the whole host, so the kill of a worker whose model has no seats
+uses them up too. To count them by model was not tried.
+
 **What failed.** A simulated test that waited for the stall: the recovery always won there. The test looks at what the host sends.
 
 **Test.** `test_a_lost_workers_seat_is_kept_until_its_master_asks` in `tests/master/test_seats.py`.

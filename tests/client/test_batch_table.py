@@ -48,6 +48,15 @@ def test_a_dataframe_has_the_units(runs):
     assert frame.attrs["units"] == {"time": "s", "u.y": "V"}
 
 
+def test_a_dataframe_keeps_a_long_integer_that_some_runs_lack():  # bug 720
+    long = (1 << 53) + 1
+    seeded = result_of([variable("n", "Int64"), variable("gear", "Int64")], [[-long, 1], [1, 2]])
+    frame = BatchTable([seeded, result_of([Y], [[1.0], [2.0]], name="other")]).dataframe()
+    assert int(frame["u.n"][0]) == -long
+    assert frame["u.n"].isna().tolist() == [False, False, True, True]
+    assert frame["u.gear"].dtype == float
+
+
 def test_a_setting_never_hides_a_signal():
     table = BatchTable([result_of([variable("Gain")], [[1.0], [2.0]], parameters={"gain": 7.0})]).table()
     assert (table["u.gain (setting)"].to_pylist(), table["u.Gain"].to_pylist()) == ([7, 7], [1, 2])

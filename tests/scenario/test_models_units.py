@@ -1,4 +1,4 @@
-"""A unit that only a model knows is heeded like a usual one (bugs 715 and 716)."""
+"""Cells that only a model can make sense of: its own units (bugs 715 and 716), and its Strings."""
 
 import pytest
 from support.scenario import interface, unit, wire
@@ -64,3 +64,17 @@ def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
 def test_a_plain_number_near_a_display_unit_is_refused(tmp_path, sheet, rest):
     with pytest.raises(Refused, match='"N/mm"'):
         plans(tmp_path, sheet, rest)
+
+
+@pytest.mark.parametrize("cell", ["250 N.m/rad", "900 J/(kg.K)", "12 W/(m2 K)"])
+def test_a_column_of_numbers_with_a_long_unit_is_no_label(tmp_path, cell):  # bug 719
+    with pytest.raises(Refused, match="only a label"):
+        plans(tmp_path, f"name,Stiffness\nsoft,{cell}\n")
+    assert plans(tmp_path, "name,Stiffness\nsoft,2 passengers\n")
+
+
+@pytest.mark.parametrize("cell", ["#N/A", "#REF!", "#NV", "#DIV/0!"])
+def test_a_formulas_error_is_no_text_for_a_parameter(tmp_path, cell):  # bug 722
+    with pytest.raises(Refused, match="formula's error"):
+        plans(tmp_path, f"name,a.engine\nsoft,{cell}\n")
+    assert plans(tmp_path, "name,a.engine\nsoft,#2\n")

@@ -1,5 +1,6 @@
 """A column of settings has one unit, and tells different runs apart."""
 
+import pytest
 from msgspec.structs import replace
 from support.scenario import CELSIUS, MODELS, interface, plans, vehicle, wire
 
@@ -69,3 +70,8 @@ def test_enumerations_that_are_numbered_differently_show_their_items(tmp_path):
     assert modes((("sport", 10), ("eco", 20)), ["eco"]) == ["eco", "eco"]
     assert modes((("sport", 10), ("eco", 20)), [10]) == ["eco", "sport"]
     assert modes((("eco", 10), ("race", 30)), ["eco"]) == [10, 10]
+
+
+@pytest.mark.parametrize("name", ["pack.cell.model", "pack.parameters.model"])
+def test_a_parameter_called_model_varies_like_any_other(name):  # bug 721
+    assert varied([{"pack.model": "a/b"}, {"pack.model": "a/b", name: 2}]) == [name]

@@ -64,7 +64,11 @@ class BatchTable:
 
     def dataframe(self) -> "pandas.DataFrame":
         """All the rows in memory, with each signal's unit in `attrs["units"]`."""
-        frame = self.table().to_pandas()
+        frame = (table := self.table()).to_pandas()
+        for name, column in zip(table.column_names, table.columns, strict=True):
+            # Beside nulls, integers become floats, which would round these.
+            if column.null_count and pa.types.is_integer(column.type) and frame[name].abs().max() >= 1 << 53:
+                frame[name] = column.to_pandas(integer_object_nulls=True)
         frame.attrs["units"] = {name: unit for name, field in self._signals.items() if (unit := _unit(field))}
         return frame
 

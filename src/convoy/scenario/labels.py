@@ -19,7 +19,8 @@ _MAY_HOLD_NUMBERS = re.compile(
     r"(?i)(.*[ _-])?(id|no\.?|nr\.?|#)|labels?|tags?|index|ticket|issue|requirement|priority|revision|date"
 )
 _LIKE_A_KEY = re.compile(r"(?i).*\w\. ?[^\W\d].*|(step|stop)([\W_].*)?|(.*[\W_])?(model|version|file)")
-_LIKE_A_VALUE = re.compile(r"(?i)[-+−]?[\d.,' ]*\d[.,]?(e[-+]?\d+)?( ?[^\d\s]\S{0,5})?|true|false")
+_UNIT = r"[^\d\s]\S{0,5}|[^\W\d]\w{0,3}([./*·^][\w(). ]{1,9}){1,3}"  # as in kg, N.m/rad and W/(m2 K)
+_LIKE_A_VALUE = re.compile(rf"(?i)[-+−]?[\d.,' ]*\d[.,]?(e[-+]?\d+)?( ?({_UNIT}))?|true|false")
 
 
 def seems_label(heading: str, cells: Iterable[str]) -> bool:

@@ -131,11 +131,12 @@ def varied(runs: Sequence[Mapping[str, Setting]]) -> list[str]:
     """The settings that are not the same in all the runs. A version that only follows its model is none."""
 
     def varies(name: str) -> bool:
-        model = name.removesuffix(".version") + ".model"
-        if name.endswith(".version") and any(model in run for run in runs):
+        unit, _, key = name.partition(".")
+        model = f"{unit}.model"
+        if key == "version" and any(model in run for run in runs):
             versions = {(run.get(model), run.get(name)) for run in runs}
             return len(versions) > len(dict(versions))
-        if name.endswith(".model"):
+        if key == "model":
             return len({run[name] for run in runs if name in run}) > 1
         return any(run.get(name) != runs[0].get(name) for run in runs)
 

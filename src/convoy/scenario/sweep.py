@@ -37,6 +37,7 @@ from convoy.scenario.workbook import Stored, clear
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
 _TEXT_KINDS = ("model", "version", "file")
+_FORMULAS_ERROR = re.compile(r"#N/[AD]|#NV|#[A-ZÄÖÜ/0]{3,12}[!?]")  # in several of Excel's languages
 _TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat")
 
 Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
@@ -343,6 +344,8 @@ def _as_evidence(text: str) -> str:
 
 
 def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
+    if _FORMULAS_ERROR.fullmatch(text):
+        raise Refused(f"{_spelled(key)}: {quoted(text)} is a formula's error, and no value")
     if key.kind in _TEXT_KINDS:
         return str(clear(text))
     if isinstance(text, Stored):

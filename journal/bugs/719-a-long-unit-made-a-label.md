@@ -1,0 +1,11 @@
+# 719. A column of numbers with a long unit passed as a label
+
+**How it showed.** Under `Stiffness`, which sets nothing, `250 N/m` was refused as a likely setting. `250 N.m/rad` was a label, so every case ran the vehicle's value. Found by a tester (a model) of the clients, on a fleet.
+
+**Cause.** A cell looked like a value only if its unit had at most six characters.
+
+**Fix.** A longer one counts if it is made of short names joined by `/`, `.`, `*` or the like. `2 passengers` is still a label.
+
+**Cost.** A label such as `2 old/new` must be named in `labels`.
+
+**Test.** `test_a_column_of_numbers_with_a_long_unit_is_no_label` in `tests/scenario/test_models_units.py`.

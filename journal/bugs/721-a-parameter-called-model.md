@@ -1,0 +1,11 @@
+# 721. Reports hid a parameter whose name ends in `model`
+
+**How it showed.** If only some cases set `pack.cell.model`, reports and a batch's table had no column for it, so those runs seemed to have the same settings. Suspected by a tester (a model) who read the code, and shown by the test.
+
+**Cause.** Every name that ends in `.model` or `.version` was taken for a unit's own, which counts as varied only among the runs that have it.
+
+**Fix.** Only `UNIT.model` and `UNIT.version` are. A unit's name has no dot.
+
+**Cost.** None.
+
+**Test.** `test_a_parameter_called_model_varies_like_any_other` in `tests/scenario/test_settings.py`.
