@@ -1,16 +1,20 @@
 """Which models the brokers know of."""
 
+import tracemalloc
+
 import pytest
-from msgspec import structs
+from msgspec import Raw, msgpack, structs
 from support import toys
 
 from convoy.broker import catalogue as catalogue_module
 from convoy.broker.catalogue import Catalogue
 from convoy.broker.directory import Directory
+from convoy.broker.resolving import Order, pieces
 from convoy.scenario import patterns
-from convoy.scenario.interface import Variable
+from convoy.scenario.interface import Interface, Variable
 from convoy.wire.hosting import Offer, Offered
-from convoy.wire.offers import in_parts
+from convoy.wire.offers import Output, in_parts, kept, outputs_of
+from convoy.wire.packing import pack_scenarios
 from convoy.wire.terms import Statement, Terms
 
 
@@ -19,12 +23,12 @@ def test_a_model_is_remembered_though_its_host_leaves_before_the_directory_has_i
     catalogue = Catalogue(directory)
     catalogue.offer("ash-1", [Offered(interface, 1e-6, 1)])
     catalogue.offer("ash-1", [])
-    assert catalogue.visible(None) == {interface.model: [interface]}
+    assert catalogue.visible(None) == {interface.model: [msgpack.encode(interface)]}
     assert catalogue.hosts_offering(interface.model) == 0
     (entry,) = catalogue.news()
     directory.apply(1, entry)
     assert not list(catalogue.news())
-    assert Catalogue(directory).visible(None) == {interface.model: [interface]}
+    assert Catalogue(directory).visible(None) == {interface.model: [msgpack.encode(interface)]}
 
 
 def model(name, **changes):
@@ -39,7 +43,7 @@ def test_an_oversized_model_is_left_out_of_an_offer_which_counts_only_once_it_is
     for part in parts:
         catalogue.gather("ash", "ash-1", part.models)
     assert len(parts) == 3 and not catalogue.visible(None)
-    assert catalogue.hear("ash", "ash-1", last).models == large
+    assert catalogue.hear("ash", "ash-1", last).models == list(map(kept, large))
     assert list(catalogue.visible(None)) == [each.interface.model for each in large]
 
 
@@ -58,11 +62,52 @@ def test_a_policy_that_lists_names_needs_no_pattern_and_is_applied_once(monkeypa
     monkeypatch.setattr(patterns, "re", None)
     wide = model("wide", outputs=variables, parameters=variables)
     catalogue.hear("ash", "ash-1", Offer([wide], 1.0, 1, statement))
-    (shown,) = catalogue.visible("korvath")["ash/wide"]
+    (version,) = catalogue.visible("korvath")["ash/wide"]
+    shown = msgpack.decode(version, type=Interface)
     assert (shown.outputs, shown.parameters) == (variables[1:], variables[2:])
     monkeypatch.setattr(catalogue_module, "narrowed", None)
     catalogue.offer("birch-1", [])
-    assert catalogue.visible("korvath")["ash/wide"] == [shown]
+    assert catalogue.visible("korvath")["ash/wide"] == [version]
+
+
+NAMES = tuple(f"{number:x}" for number in range(20_000))
+
+
+@pytest.fixture
+def traced():
+    tracemalloc.start()
+    yield tracemalloc.get_traced_memory
+    tracemalloc.stop()
+
+
+@pytest.mark.parametrize("many", ["inputs", "outputs", "parameters", "customers"])
+def test_models_on_offer_and_remembered_take_a_few_times_their_size(many, traced):
+    catalogue, sent_bytes = Catalogue(Directory({})), 0
+    for number in range(4):  # each offer replaces the last
+        listed = NAMES if many == "customers" else tuple(Variable(f"_{name}") for name in NAMES)
+        sent = msgpack.encode(Offer([model(f"m{number}", **{many: listed})], 1.0, 1))
+        offer = catalogue.hear("ash", "ash-1", msgpack.decode(sent, type=Offer))
+        sent_bytes += len(sent)
+        del listed, sent
+    assert len(catalogue.visible(None)) == 4 and len(offer.models) == 1
+    assert traced()[0] < 5 * sent_bytes
+
+
+def test_placement_keeps_an_offers_outputs_and_figures():
+    offered = structs.replace(model("m", outputs=(Variable("y", shape=(2, 3), cells=6),)), seats=2)
+    (held,) = Catalogue(Directory({})).hear("ash", "ash-1", Offer([offered], 1.0, 1)).models
+    assert (outputs_of(held), held.seats, held.interface.model) == ([Output("y", (2, 3), 6)], 2, "ash/m")
+
+
+def test_a_misspelt_model_is_refused_without_decoding_the_others(traced):
+    wide = Raw(msgpack.encode([model("toy", outputs=tuple(map(Variable, NAMES))).interface]))
+    order = Order(
+        pack_scenarios([toys.ring(["asj"], 5)]), {"ash/toy": wide}, {}, "k", "", 0.0, 0, False, False
+    )
+    tracemalloc.reset_peak()
+    (stopped,) = pieces(order)
+    assert 'did you mean "ash/toy"?' in stopped.reason
+    assert traced()[1] < 5 * len(wide)
 
 
 @pytest.mark.parametrize("how", ["a host withdraws it", "no host has it", "its host is away"])

@@ -1,12 +1,14 @@
 """The terms of all a supplier's hosts hold, whichever of them made the offer."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 from support import toys
 
 from convoy.broker.catalogue import Catalogue
 from convoy.broker.directory import Directory
 from convoy.broker.entries import Revoked, Stated
+from convoy.scenario.interface import Interface
 from convoy.wire.hosting import Offered
 from convoy.wire.terms import Shared, Statement, Terms
 
@@ -29,7 +31,8 @@ def stated(revision, terms, model="toy", supplier="ash"):
 
 def test_a_host_that_this_broker_never_met_narrows_an_offer():
     catalogue = offered(stated(1, STRICT))
-    (interface,) = catalogue.visible("korvath")["ash/toy"]
+    (version,) = catalogue.visible("korvath")["ash/toy"]
+    interface = msgpack.decode(version, type=Interface)
     assert (interface.outputs, interface.scouts, catalogue.visible("rival")) == ((), False, {})
 
 

@@ -190,7 +190,6 @@ async def test_one_message_takes_less_memory_than_all_hosts_may_have_waiting(nig
     assert peak_bytes(night) - before < INBOX_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 660: an offer is kept decoded")
 @on_uvloop
 async def test_as_does_an_offer_of_many_parts(night):
     outputs = tuple(Variable(f"{n:x}") for n in range(250_000))  # 3.4 MB as sent

@@ -4,6 +4,7 @@ import functools
 import logging
 from collections import ChainMap, Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,8 +18,8 @@ from convoy.scenario import limits
 from convoy.scenario.interface import Interface
 from convoy.scenario.wording import quoted
 from convoy.wire.hosting import Offer, Offered
-from convoy.wire.offers import MAX_STATEMENT_BYTES, Basket, Malformed, weigh
-from convoy.wire.terms import Terms, narrowed
+from convoy.wire.offers import MAX_STATEMENT_BYTES, Basket, Malformed, kept, weigh
+from convoy.wire.terms import Names, Terms, narrowed
 
 logger = logging.getLogger(__name__)
 
@@ -31,8 +32,32 @@ _REMEMBERED_VERSIONS = 8
 _SLICE_BYTES = 256 << 10
 
 
-def _is_open(interface: Interface, customer: str | None) -> bool:
-    return customer is None or interface.customers is None or customer in interface.customers
+class _Narrowed(NamedTuple):
+    """A version once all terms hold. It stays encoded, as its objects would take up to 20 times as much."""
+
+    whole: Version
+    for_customers: Version  # who else may run a model is its owner's business
+    customers: bytes | None  # their encoded names. None is everyone
+
+    def is_open(self, customer: str | None) -> bool:
+        if customer is None or self.customers is None:
+            return True
+        return customer in msgspec.msgpack.decode(self.customers, type=Names)
+
+
+def _apply(version: Version, terms: tuple[Terms, ...]) -> _Narrowed | None:
+    interface = msgspec.msgpack.decode(version, type=Interface)
+    try:
+        interface = narrowed(interface, terms)
+    except Refused as error:
+        logger.warning("%s is left out: %s", quoted(interface.model), error)
+        return None
+    if (whole := msgspec.msgpack.encode(interface)) == version:
+        whole = version  # frees the copy
+    if interface.customers is None:
+        return _Narrowed(whole, whole, None)
+    for_customers = msgspec.msgpack.encode(msgspec.structs.replace(interface, customers=None))
+    return _Narrowed(whole, for_customers, msgspec.msgpack.encode(interface.customers))
 
 
 def _entry(offered: Offered) -> _Entry:
@@ -49,7 +74,7 @@ class Catalogue:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self.statements = Statements(directory)
-        self._narrowed: dict[Version, tuple[tuple[Terms, ...], Interface | None]] = {}
+        self._narrowed: dict[Version, tuple[tuple[Terms, ...], _Narrowed | None]] = {}
         self._baskets: dict[str, tuple[Basket, list[_Entry]]] = {}  # by host: what has come of its next offer
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
@@ -76,7 +101,8 @@ class Catalogue:
             if interface.supplier != supplier:
                 raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
             try:
-                basket.add(offered, weigh(interface))
+                size_bytes = weigh(interface)
+                basket.add(kept(offered), size_bytes)
                 entries.append(_entry(offered))
             except Malformed:
                 raise
@@ -86,7 +112,7 @@ class Catalogue:
             logger.warning("%d models of %s are left out, such as %s", len(problems), host, problems[0])
 
     def hear(self, supplier: str, host: str, last: Offer) -> Offer:
-        """Takes the end of an offer, and gives the whole."""
+        """Takes the end of an offer, and gives the whole, with each model as it is `Kept`."""
         limits.require(len(msgspec.msgpack.encode(last.statement)), MAX_STATEMENT_BYTES, "bytes of policy")
         self.gather(supplier, host, last.models)
         basket, entries = self._baskets[host]
@@ -135,8 +161,8 @@ class Catalogue:
             self._count_drained()
         unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
         self._pending = dict(quota.fitting(self._offered_first(unrecorded)))
-        kept = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
-        self._narrowed = {version: each for version, each in self._narrowed.items() if version in kept}
+        held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
+        self._narrowed = {version: each for version, each in self._narrowed.items() if version in held}
 
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, quota.Versions]]:
         """With the versions that are worth remembering."""
@@ -228,7 +254,7 @@ class Catalogue:
                     await tasks.pause()
                     terms_of.cache_clear()
 
-    def visible(self, customer: str | None) -> dict[str, list[Interface]]:
+    def visible(self, customer: str | None) -> dict[str, list[Version]]:
         """By model, the versions that a customer may see, the current one first. None sees all.
 
         The terms of all a supplier's hosts hold, whichever host made the offer.
@@ -243,25 +269,17 @@ class Catalogue:
             versions = [
                 self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)
             ]
-            shared = [v for v in versions if v and _is_open(v, customer)]
+            shared = [v for v in versions if v and v.is_open(customer)]
             if shared and shared[0] is versions[0]:
-                # Who else may run a model is its owner's business.
-                visible[model] = [
-                    msgspec.structs.replace(v, customers=None) if customer else v for v in shared
-                ]
+                visible[model] = [v.for_customers if customer else v.whole for v in shared]
         return visible
 
     def hosts_offering(self, model: str) -> int:
         """How many connected hosts offer the current version."""
         return self._offered[model][self.versions(model)[0]] if model in self._current else 0
 
-    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> Interface | None:
+    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> _Narrowed | None:
         """None if the terms are past a limit, and so cannot be applied."""
         if version not in self._narrowed or self._narrowed[version][0] != terms:
-            interface = msgspec.msgpack.decode(version, type=Interface)
-            try:
-                self._narrowed[version] = terms, narrowed(interface, terms)
-            except Refused as error:
-                logger.warning("%s is left out: %s", quoted(interface.model), error)
-                self._narrowed[version] = terms, None
+            self._narrowed[version] = terms, _apply(version, terms)
         return self._narrowed[version][1]

@@ -8,7 +8,7 @@ current, except where a method is told otherwise.
 import statistics
 import time
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -16,12 +16,14 @@ from convoy.broker import batches
 from convoy.broker.batches import Batch
 from convoy.broker.cluster import Cluster
 from convoy.broker.entries import Cancelled, Deleted
+from convoy.broker.quota import supplier_of
 from convoy.broker.reading import ask_replicas, members_of
 from convoy.broker.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline
 from convoy.broker.tickets import Proposal
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.scenario import limits
+from convoy.scenario.interface import Interface
 from convoy.scenario.wording import listed, quoted
 from convoy.wire import requests as rq
 from convoy.wire.identity import Identity
@@ -183,7 +185,8 @@ class CustomerRequests:
                 next_model = model
                 break
             if model >= request.first:
-                visible[model] = versions
+                # Raw is sent as it is, and the client decodes an Interface.
+                visible[model] = [cast(Interface, msgspec.Raw(version)) for version in versions]
                 size_bytes += sum(map(len, catalogue.versions(model)))
         return rq.Models(
             [versions[0] for versions in visible.values()],
@@ -202,7 +205,7 @@ class CustomerRequests:
         return {model: statistics.median(each) for model, each in costs_s.items()}
 
     def hosts(self, customer: str | None) -> rq.Hosts:
-        suppliers = {versions[0].supplier for versions in self._cluster.catalogue.visible(customer).values()}
+        suppliers = set(map(supplier_of, self._cluster.catalogue.visible(customer)))
         hosts = self._cluster.masters.hosts.status()
         return rq.Hosts([host for host in hosts if customer is None or host.supplier in suppliers])
 

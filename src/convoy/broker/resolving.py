@@ -113,9 +113,10 @@ def _pieces(order: Order) -> Iterator[Piece]:
         scenario = parcel.scenario(index)
         wanted = {unit.model for unit in scenario.units.values()}
         used |= wanted
-        # An unknown model is refused with the name of the nearest.
-        offered = wanted if wanted <= order.models.keys() else order.models
-        plan = resolve_all([scenario], [v for model in offered for v in versions(model)], order.costs_s)[0]
+        offered = [version for model in wanted if model in order.models for version in versions(model)]
+        if not wanted <= order.models.keys():  # an unknown model is refused with the name of the nearest
+            offered += [_named(model) for model in order.models if model not in wanted]
+        plan = resolve_all([scenario], offered, order.costs_s)[0]
         run = _encode(order, index, scenario, plan, entry.shared)
         said.update(notes(plan))
         if (resolved_bytes := resolved_bytes + run.job_bytes) > MAX_BATCH_BYTES:
@@ -136,6 +137,12 @@ def _pieces(order: Order) -> Iterator[Piece]:
     if len(said) > len(shown):
         shown.append(f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's")
     yield Finished(shown, sorted(used))
+
+
+def _named(model: str) -> Interface:
+    """Stands for a model that no unit uses, so that its variables need not be decoded."""
+    supplier, _, name = model.partition("/")
+    return Interface(supplier, name, "", "", "")
 
 
 def _digest(parcel: Parcel) -> bytes:

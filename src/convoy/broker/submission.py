@@ -201,7 +201,7 @@ class Submissions:
         visible = cluster.catalogue.visible(customer)
 
         def encode(model: str) -> None:
-            models[model] = Raw(msgspec.msgpack.encode(visible[model]))
+            models[model] = Raw(msgspec.msgpack.encode(list(map(Raw, visible[model]))))
 
         await cluster.tasks.sliced(list(visible), _SLICE_MODELS, encode)
         offers = reversed(cluster.masters.hosts.offers())  # so that current versions count

@@ -72,6 +72,35 @@ class Basket:
         self._size_bytes = total_bytes
 
 
+class Output(msgspec.Struct, array_like=True, gc=False):
+    """What a master needs to know of an output."""
+
+    name: str
+    shape: tuple[int, ...]
+    cells: int
+
+
+class Kept(Offered, kw_only=True):
+    """As a broker keeps it for placement. Its interface lists no variables and no customers.
+
+    Decoded, those would take up to 20 times their size.
+    """
+
+    encoded_outputs: bytes
+
+
+def kept(offered: Offered) -> Kept:
+    bare = msgspec.structs.replace(offered.interface, inputs=(), outputs=(), parameters=(), customers=())
+    fields = msgspec.structs.asdict(msgspec.structs.replace(offered, interface=bare))
+    return Kept(**fields, encoded_outputs=msgspec.msgpack.encode(outputs_of(offered)))
+
+
+def outputs_of(offered: Offered) -> list[Output]:
+    if isinstance(offered, Kept):
+        return msgspec.msgpack.decode(offered.encoded_outputs, type=list[Output])
+    return [Output(each.name, each.shape, each.cells) for each in offered.interface.outputs]
+
+
 def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str, Terms]:
     """By model, what a statement has room for. The longest give way first, to terms that admit nobody."""
     fitting, closed = dict(terms), Terms()

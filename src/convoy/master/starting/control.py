@@ -13,6 +13,7 @@ from convoy.scenario.interface import PROBED_STEPS
 from convoy.scenario.limits import ROW_CELLS
 from convoy.scenario.plan import GroupSpec, UnitSpec, plain_name
 from convoy.scenario.search import Symptom
+from convoy.wire.offers import outputs_of
 
 _REPEATS = 2  # of a start that must pass, and of its counterpart that must fail
 _SHIFTS = 3, 7
@@ -115,9 +116,9 @@ def as_probed(group: GroupSpec, wanted: Sequence[UnitSpec], host: Host) -> Dialo
     for unit, offered in probed:
         if offered.start == "told_stop":
             stops_s[len(units)] = offered.probed_stop_s
-        outputs = offered.interface.outputs
+        outputs = outputs_of(offered)
         if cells + sum(variable.cells for variable in outputs) > ROW_CELLS:
-            outputs = ()
+            outputs = []
         name, namesakes = unit.name, unit.namesakes
         # A model that calls on the system may fail because another run's instance has taken its name.
         if len(wanted) == 1 and not offered.interface.own_process:
@@ -137,7 +138,7 @@ def _unwired(group: GroupSpec, wanted: Sequence[UnitSpec], host: Host, care: Car
     for unit in wanted:
         offered = host.offered(unit)
         assert offered
-        plain = {v.name for v in offered.interface.outputs if v.cells == 1 and not v.shape}
+        plain = {v.name for v in outputs_of(offered) if v.cells == 1 and not v.shape}
         outputs = tuple(name for name in unit.outputs if name in plain)
         units.append(replace(unit, feeds=(), outputs=outputs, may_end=False))
     cells = sum(len(unit.outputs) for unit in units)
