@@ -287,3 +287,43 @@ def test_a_takeover_rebuilds_no_unit_whose_producer_has_yet_to_resend_past_a_fai
     world.finish()
     assert (log.status().state, log.status().recoveries) == ("failed", [])
     assert log.rows() == toys.lockstep(scenario)[:1500]
+
+
+def lose_master_and_producer_before_a_failure(wires, error_at):
+    """Unit u is lost, and its readers have run past the step in which another unit fails."""
+    world = world_of(exact_state=False)
+    world.supplier("cedar", exact_state=False)
+    world.supplier("dogwood", hosts=1)
+    world.supplier("elm")
+    units = {"u": Unit("cedar/toy"), "d": Unit("birch/toy"), "e": Unit("elm/toy")}
+    units |= {"slow": Unit("dogwood/toy"), "bad": Unit("ash/toy", {"error_at": error_at})}
+    scenario = scenario_of(units, ["ud"], 3000)
+    scenario = replace(scenario, connections=(*scenario.connections, *wires))
+    world.hosts["dogwood-1"].slice_s = 5.0
+    bad = [host for host in world.hosts.values() if host.config.supplier == "ash"]
+    for host in bad:
+        host.slice_s = 1.5  # so that the others are fed to the end first
+    world.run(2)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: any(w.stepper and w.stepper.group.failure for host in bad for w in host.workers))
+    assert host_of(world, log, "d").workers[0].stepper.group.step > error_at > log.status().saved_step
+    host_of(world, log, "u").kill()
+    world.fail_over()
+    return world, log, scenario
+
+
+CHAIN = (Wire("d.x", "e.a"),)
+LOOP = Wire("d.x", "e.a", 30), Wire("e.x", "d.b", 30)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 712: a block that reaches past a failure cannot be checked")
+@pytest.mark.parametrize("error_at", [1500, 1777])
+@pytest.mark.parametrize("wires", [CHAIN, LOOP], ids=["chain", "loop"])
+def test_a_takeover_beside_a_lost_producer_rebuilds_no_reader_that_ran_past_a_failure(wires, error_at):
+    world, log, scenario = lose_master_and_producer_before_a_failure(wires, error_at)
+    world.finish()
+    status = log.status()
+    assert status.state == "failed"
+    assert f'"bad" (ash/toy) reported an error at step {error_at}.' in status.error
+    assert log.rows() == toys.lockstep(scenario)[:error_at]
+    assert [recovery.unit for recovery in status.recoveries] == ["u"]
