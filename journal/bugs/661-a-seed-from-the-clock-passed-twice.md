@@ -11,8 +11,8 @@ That holds for 21 of 101 public FMUs. To delay every second copy by a second, as
 **Cost.** Such a copy, and one that is moved, starts up to a second later, and holds its place and seat meanwhile. Eight runs of ten steps took 0.10 to 1.05 s each, against 0.05 to 0.09 s
 for a model with no clock. So a batch of very short runs gets at most one a second out of each place.
 
-**What it does not reach.** A model can still give the same rows twice if its seed changes less often, as a date does; if the second host's clock is behind by about
-the time between the two starts; or if a rebuilt copy serves as the second computation within that second. The [guarantees](../../docs/guarantees.md) assume that it does not.
-A seed that is drawn in mid-run was bug [702](702-a-clock-seed-in-mid-run.md).
+**What it does not reach.** A model can still give the same rows twice if its seed changes less often, as a date does, or if the second host's clock is behind by about
+the time between the two starts. The [guarantees](../../docs/guarantees.md) assume that it does not.
+A seed that is drawn in mid-run was bug [702](702-a-clock-seed-in-mid-run.md), and another copy that served as the second within that second was bug [714](714-an-audit-in-the-same-second.md).
 
 **Test.** `test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second` in `tests/promises/test_computed_twice.py`.

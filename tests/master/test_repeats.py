@@ -44,6 +44,83 @@ def test_an_early_copy_takes_no_step_within_a_second_of_the_first():  # bug 702
     assert min(second - first for _, first, second, _ in times_s.values()) > 1
 
 
+class ClockWorker(Worker):
+    """Its model can read the clock, so a second copy begins in another second, as on a real host."""
+
+    def send(self, message):
+        waits = isinstance(message, Create) and message.start.moving
+        self.host.after(1.02 * waits, super().send, message)
+
+
+def timed_world(**settings):
+    """`world.times_s` has, by step, each time at which a real unit of birch's took it."""
+    world = World()
+    world.times_s = defaultdict(list)
+
+    def note(what, step):
+        return bool(what == "step" and world.times_s[step].append(world.now_s))
+
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3, round_trip_s=0.002, **settings)
+    for host in world.hosts.values():
+        host.worker_type = ClockWorker
+        if host.name.startswith("birch"):
+            host.make_group = lambda spec, host=host: toys.ToyGroup(spec, host.files, note)
+    return world
+
+
+def hasty_steps(world):
+    """Those whose computations all lie within a second."""
+    return [step for step, times_s in world.times_s.items() if times_s[-1] - times_s[0] <= 1]
+
+
+@pytest.mark.parametrize(
+    ("suppliers", "delay_steps", "steps"),
+    [(["birch"], 1, 9000), (SUPPLIERS, 1, 3000), (SUPPLIERS, 4, 9000)],
+    ids=["no loop", "a loop", "a loop with slack"],
+)
+def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 714
+    suppliers, delay_steps, steps, monkeypatch
+):
+    monkeypatch.setattr(repeats, "_EARLY_FROM_S", 0.0)
+    world, scenario = timed_world(), toys.ring(suppliers, steps, delay_steps)
+    for host in world.hosts.values():
+        host.slice_s = 0.2
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= steps * 2 // 3)
+    world.hosts[log.status().units[f"u{len(suppliers) - 1}"].host].kill()
+    assert world.finish() < 15, "a loop does not wait a second in each round"
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+    assert log.status().recoveries[0].from_step and len(world.times_s[1]) == 2
+    assert not hasty_steps(world)
+
+
+def test_a_rebuilt_copy_waits_until_the_last_rows_are_a_second_old(late_second_copies):  # bug 714
+    world = timed_world(exact_state=False, defaults=Policy(seats=1))
+    for number in (1, 2, 3):
+        world.hosts[f"ash-{number}"].slice_s = 2.0  # so that the run is not complete at once
+    scenario = replace(LONG, connections=LONG.connections[1:])
+    log = world.submit(scenario)
+    slot = world.masters._runs[log.job.id].roster.slots[0]  # birch's, which is upstream
+    while slot.marks.real < 1500:
+        world.run(0.001)
+    world.hosts[slot.last_host].workers[-1].events.ended(-9)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+    assert log.status().recoveries and len(world.times_s[1]) == 2
+    assert not hasty_steps(world)
+
+
+def test_an_early_copy_keeps_its_second_under_a_master_that_finds_all_rows_saved():  # bug 714
+    world = timed_world()
+    log = world.submit(toys.ring(SUPPLIERS, 3000), scouts=False)
+    while log.status().saved_step < 3000:
+        world.run(0.01)
+    world.fail_over()
+    world.finish()
+    assert log.status().state == "finished" and not hasty_steps(world)
+
+
 @pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_each_step_is_taken_twice_and_is_no_recovery_or_move(scenario, hosts):

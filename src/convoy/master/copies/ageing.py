@@ -1,4 +1,4 @@
-"""Keeps an early second copy over a second behind, lest both draw one seed from the clock in some step."""
+"""Keeps a step's two computations over a second apart, lest both draw one seed from the clock."""
 
 from collections import deque
 
@@ -6,14 +6,18 @@ _AGE_S = 1.05
 
 
 class Ageing:
-    """When a run's latest steps were saved."""
+    """When a run's latest steps were saved, or a group's were first given."""
 
     def __init__(self) -> None:
-        self.step = 0  # the last that was saved over a second ago
+        self.step = 0  # the last that was noted over a second ago
         self._younger: deque[tuple[float, int]] = deque()
 
-    def note(self, saved_step: int, now_s: float) -> None:
-        if saved_step > (self._younger[-1][1] if self._younger else self.step):
-            self._younger.append((now_s, saved_step))
+    def note(self, step: int, now_s: float) -> None:
+        """A lower step than before means that the later ones are to be computed anew."""
+        while self._younger and self._younger[-1][1] > step:
+            self._younger.pop()
+        self.step = min(self.step, step)
+        if step > (self._younger[-1][1] if self._younger else self.step):
+            self._younger.append((now_s, step))
         while self._younger and self._younger[0][0] <= now_s - _AGE_S:
             self.step = self._younger.popleft()[1]

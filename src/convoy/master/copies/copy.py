@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import Counter
 from dataclasses import dataclass, field
 
+from convoy.master.copies.ageing import Ageing
 from convoy.master.copies.table import Role
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Past
@@ -44,6 +45,7 @@ class Copy:
     may_restore: bool = False
     restored_step: int | None = None  # None until it has been created
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
+    has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
     is_queued: bool = False  # of a second copy: its host has not granted its place yet
     moved: Group | None = None  # of a second copy on other platforms than its run's: its group on those
 
@@ -51,6 +53,18 @@ class Copy:
     def from_snapshot(self) -> bool:
         """Whether its state comes from a snapshot, or may."""
         return self.may_restore if self.restored_step is None else self.restored_step > 0
+
+    @property
+    def trails(self) -> bool:
+        """Whether it is an audit that also serves as the second computation of a restored copy's steps."""
+        working = self.slot.working
+        return self.role is Role.AUDIT and self.repeats and working is not None and working.from_snapshot
+
+    @property
+    def is_level(self) -> bool:
+        """Whether it has taken every step that its group has given, or that the working copy is to take."""
+        slot = self.slot
+        return self.stream.done >= max(slot.marks.real, slot.working.stream.sent if slot.working else 0)
 
     @property
     def is_connected(self) -> bool:
@@ -123,6 +137,7 @@ class Slot:
     last_host: str | None = None  # of its working copy
     history: History = field(default_factory=History)
     repeating: Repeating = field(default_factory=Repeating)
+    ageing: Ageing = field(default_factory=Ageing)  # of its real rows
     cpu_s: float = 0.0
     timed_steps: int = 0
     step_bytes: int = field(init=False)  # of an input row and an output row

@@ -360,7 +360,10 @@ class Crew:
         draining = bool(slot.working and slot.working.host.load.draining)
         behind = slot.marks.real - copy.stream.done
         in_bulk = copy.stream.bulk and behind > 0
-        if in_bulk or behind > moves.takeover_steps(copy.host, draining, steps_per_s):
+        slack_steps = moves.takeover_steps(copy.host, draining, steps_per_s)
+        if copy.trails and slot.ageing.step - copy.stream.done <= slack_steps:
+            copy.has_caught_up = True  # the restored copy now waits, so that the two never share a second
+        if in_bulk or behind > slack_steps or (copy.trails and not copy.is_level):
             self.follow(copy)
             return
         self.promote(copy)
@@ -368,8 +371,8 @@ class Crew:
     def promote(self, copy: Copy) -> None:
         # A restored copy that is older than its audit owes it nothing, so it can go on to check it in turn.
         old = copy.slot.working
-        audited = old and old.from_snapshot and copy.role is Role.AUDIT and old.placed_s < copy.placed_s
-        if old and audited and self._repeats.would_keep(copy.slot):
+        audited = old and old.stream.attached and old.placed_s < copy.placed_s
+        if old and audited and copy.trails and copy.is_level and self._repeats.would_keep(copy.slot):
             self._roster.demote(old)
         self._roster.promote(copy)
         if copy.slot.history.lost_at is None:

@@ -92,6 +92,7 @@ class Feeder:
         if first > marks.real:
             copy.repeats = False
             exact.take(marks, count, rows, outputs.digest, copy.from_snapshot)
+            slot.ageing.note(marks.real, self._clock.now_s)
         else:
             if not outputs.brief:
                 exact.compare(marks, first, last, rows, stream.past)
@@ -103,11 +104,28 @@ class Feeder:
         stream.done = last
         self._note_repeated(copy)
 
+    def _aged_limit(self, copy: Copy, limit: int) -> int:
+        """A replay counts as a second computation only if it takes no step within a second of the first.
+
+        It waits where that spares the run a further replay, and otherwise ceases to count. Second copies
+        are kept apart in repeats.py.
+        """
+        slot, audit = copy.slot, copy.slot.successor
+        slot.ageing.note(slot.marks.real, self._clock.now_s)
+        if copy.role is Role.WORKING and audit and audit.has_caught_up and audit.trails:
+            return limit if audit.is_level else 0  # or the audit would stay a second behind for good
+        if copy.repeats and copy.role is not Role.SECOND and not copy.from_snapshot:
+            if copy.trails or slot.marks.real >= self._exact.end_step:
+                return min(limit, slot.ageing.step) if slot.ageing.step < slot.marks.real else limit
+            copy.repeats = limit <= slot.ageing.step
+        return limit
+
     def feed(self, copy: Copy, limit: int) -> None:
         """Send the inputs up to `limit`, which is at most its group's."""
         stream, marks, step_bytes = copy.stream, copy.slot.marks, copy.slot.step_bytes
         if not stream.attached:
             return
+        limit = self._aged_limit(copy, limit)
         if stream.bulk and marks.real - stream.sent <= _BULK_STEPS and copy.role is not Role.SECOND:
             if stream.done < stream.sent:
                 return  # an ordinary block would overtake the bulk ones

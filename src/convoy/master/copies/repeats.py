@@ -86,7 +86,8 @@ class Repeats:
         self._row_bytes = max(exact.plan.row_cells * CELL_BYTES, 1)
         self._cohort: _Cohort | None = None  # at most one, as it holds whole rows. Latecomers read alone.
         self._ageing = Ageing()
-        self._complete_s = float("inf")  # copies that were placed before then are early
+        self._begun_s = self._clock.now_s  # copies that it adopts then may be early...
+        self._complete_s = float("inf")  # ...and those that are placed before then are
         self._gathered_s = float("-inf")  # when a copy last came to wait for one
         self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
 
@@ -325,7 +326,7 @@ class Repeats:
         exact, stream = self._exact, copy.stream
         if not self._awaits_cohort(copy):
             saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
-            if copy.placed_s < self._complete_s:
+            if copy.placed_s < self._complete_s or copy.placed_s == self._begun_s:
                 saved = min(saved, self._ageing.step)
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
