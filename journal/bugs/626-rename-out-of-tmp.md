@@ -10,7 +10,10 @@ with that folder's own path (`fmi/native/moves.c`). So it stays atomic, and open
 
 **Cost.** A call that succeeds, or fails otherwise, does nothing more. One that is repeated makes about ten more system calls.
 
-**What remains.** `renameat2`, raw system calls, programs that the model starts, and moves into or out of a shared path still get `EXDEV`. So they do under a plain loop on a machine whose `/tmp` is a file system of its own. `mv` then copies.
+**What failed.** A tester (a model) broke the first fix twice. It moved folders too, and a model that worked in such a folder then lost its path, as that still lay in the old mount: 0 for 7. And its 12 KiB of buffers crashed a thread
+with the smallest stack. Folders now keep their `EXDEV`, and the buffers are mapped.
+
+**What remains.** Folders, `linkat` through a link into `/tmp` (as for `O_TMPFILE`), `renameat2`, raw system calls, programs that the model starts, and moves into or out of a shared path still get `EXDEV`. So they do under a plain loop on a machine whose `/tmp` is a file system of its own. `mv` then copies.
 
 | Considered, and not built | Why not |
 | --- | --- |
@@ -19,4 +22,4 @@ with that folder's own path (`fmi/native/moves.c`). So it stays atomic, and open
 | Watching the calls as `bind` is watched | It would cover programs too, but a signal could then interrupt every `rename`, as in [590](590-without-namespaces-instances-still-share.md). |
 
 **Tests.** In `tests/fmi/test_plugins.py`: `test_a_file_is_renamed_out_of_tmp`, and `test_files_move_between_all_of_an_instances_folders_on_disk`. Without the fix they give 0 and 2.9 for 6.
-`test_a_models_program_links_a_file_out_of_tmp` is expected to fail.
+`test_a_move_out_of_tmp_takes_little_stack_and_cuts_off_no_working_folder` fails with the first fix. `test_a_models_program_links_a_file_out_of_tmp` is expected to fail.

@@ -8,6 +8,8 @@ Found by a tester (a model) of the operator's tools. 0.4.0 has it too.
 
 **Fix.** It refuses any user but the agent's, and says how to become that. The agent's user is the owner of its status file or, before it has run, of its credentials. If that is root, nothing can be closed to it.
 
+A further tester (a model) found that `host drain` as root made a missing `data`, so that the agent could not start. That is refused too.
+
 **Considered, and not built.** Becoming that user, which would keep a check as root working. A process that changes its user is undumpable, and keeps root's `HOME` and folder, so its probes would still not be the agent's.
 
 **Cost.** A script that runs the check as root gets exit status 2. The changelog has the step.

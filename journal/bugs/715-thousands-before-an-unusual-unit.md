@@ -5,10 +5,11 @@
 
 **Cause.** The search for the decimal mark took off only usual units, while the reading of a cell took off any. A unit with a space was left to the parameter, which always reads a point.
 
-**Fix.** A number that fits both marks raises the doubt before any word, and a unit may have spaces.
+**Fix.** A unit may have spaces. In a column with a doubtful number before any word, all numbers before words count, as doubts and as proofs.
+Elsewhere they do not, or a String such as `2.0 TDI` would get a sheet with decimal commas refused.
 
-**Considered, and not built.** Letting every such number prove a mark. A String such as `2.0 TDI` would then get a sheet with decimal commas refused, or decide how its other numbers are read.
+**What failed.** At first such numbers could raise a doubt, but prove nothing. A further tester (a model) showed that `0.875 N m` and `1.125 N m`, beside a column of `1,5`, then ran as 0.875 and 1125.
 
-**Cost.** A sheet whose only doubtful number stands in a String, as in `1.600 ccm`, needs `decimal`. So does one whose only proof stands before an unusual unit.
+**Cost.** A sheet whose only doubtful number stands in a String, as in `1.600 ccm`, needs `decimal`. If that column has `2.0 TDI` too, it proves a point for the whole sheet.
 
-**Tests.** The first two in `tests/scenario/test_models_units.py`.
+**Tests.** The first three in `tests/scenario/test_models_units.py`.

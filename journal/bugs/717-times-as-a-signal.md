@@ -7,6 +7,6 @@ Its test showed the same for an MDF master with no unit, and for plain seconds i
 
 **Fix.** The signal gets `time_unit`, so it is checked and converted like any other. Without that key, a sheet's plain times are refused for an input in another unit of time, and an MDF file's are in seconds.
 
-**Cost.** Such a connection needs `convert`, a `factor`, or a unit in its heading.
+**Cost.** Such a connection needs a `factor`, or else `convert` with `time_unit` or a unit in its heading. The refusal of plain times speaks of an "s" in the header's line, which is only the default.
 
 **Tests.** `tests/scenario/test_times_as_signals.py`.

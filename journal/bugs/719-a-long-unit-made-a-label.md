@@ -4,8 +4,10 @@
 
 **Cause.** A cell looked like a value only if its unit had at most six characters.
 
-**Fix.** A longer one counts if it is made of short names joined by `/`, `.`, `*` or the like. `2 passengers` is still a label.
+**Fix.** A longer one counts if every word in it is a usual unit. `2 passengers` is still a label.
 
-**Cost.** A label such as `2 old/new` must be named in `labels`.
+**What failed.** Going by its punctuation. A further tester (a model) found `50 km/h cruise` and `01_run.mat` refused, while `250 N m` still passed.
+
+**Cost.** A label such as `600 seconds` must be named in `labels`.
 
 **Test.** `test_a_column_of_numbers_with_a_long_unit_is_no_label` in `tests/scenario/test_models_units.py`.

@@ -1,6 +1,6 @@
 # 720. A batch's DataFrame rounded long integers
 
-**How it showed.** In an Int64 signal that some runs lack, -(2^53 + 1) came out as -2^53. Suspected by a tester (a model) who read the code, and shown by the test.
+**How it showed.** In an Int64 signal that some runs lack, -(2^53 + 1) came out as -2^53. Suspected by a tester (a model) who read the code, and shown on a fleet by another.
 
 **Cause.** pyarrow gives pandas floats for integers beside nulls.
 

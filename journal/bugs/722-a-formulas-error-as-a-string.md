@@ -1,6 +1,6 @@
 # 722. A formula's error passed as a String
 
-**How it showed.** A failed lookup leaves `#N/A` in a sheet of cases. A number was refused for it, but a String parameter got that text. Suspected by a tester (a model) who read the code, and shown by the test.
+**How it showed.** A failed lookup leaves `#N/A` in a sheet of cases. A number was refused for it, but a String parameter got that text. Suspected by a tester (a model) who read the code, and shown on a fleet by another.
 
 **Cause.** A String takes any cell as it is written.
 

@@ -130,7 +130,7 @@ static int moves(const char *from, const char *to) {
     right += !linkat(here, "a", there, "b", 0) && !unlink(b);
     right += !rename(a, b) && access(a, F_OK) && rename(a, b) && errno == ENOENT;
     right += !renameat(there, "b", here, "a") && !unlink(a);
-    right += !mkdir(a, 0700) && !rename(strcat(a, "/"), b) && !rmdir(b);
+    right += !symlink("nowhere", a) && !rename(a, b) && !unlink(b);
     return right + (!close(creat(b, 0600)) && rename(b, "/dev/shm/b") && errno == EXDEV && !unlink(b));
 }"""
 
@@ -142,6 +142,24 @@ def test_files_move_between_all_of_an_instances_folders_on_disk(lab):
         for (int i = 0; i < 36; i++) R[9] += moves(folders[i / 6], folders[i % 6]);"""
     lab.fmu("m", [Y], top=MOVES, leave=start, step="R[2] = R[9] / 36;")
     assert lab.run({"a": "m", "b": "m"})["b.y"][-1] == 6 == lab.reference()["a.y"][-1]
+
+
+@pytest.mark.skipif(bool(namespaces.refusal()), reason="it has no /tmp of its own")
+def test_a_move_out_of_tmp_takes_little_stack_and_cuts_off_no_working_folder(lab):
+    top = """#include <fcntl.h>
+        #include <pthread.h>
+        #include <sys/stat.h>
+        static void *move(void *unused) { return (void *)(long)!rename("/tmp/a", "a"); }"""
+    start = """pthread_t thread; pthread_attr_t small; void *moved; char path[4096];
+        close(creat("/tmp/a", 0600)), pthread_attr_init(&small);
+        pthread_attr_setstacksize(&small, PTHREAD_STACK_MIN);
+        pthread_create(&thread, &small, move, 0), pthread_join(thread, &moved);
+        strcat(getcwd(path, 4000), "/job"), mkdir("/tmp/job", 0700), chdir("/tmp/job");
+        rename("/tmp/job", path);
+        R[9] = 3 * !!moved + 3 * !!getcwd(path, 4000);"""
+    lab.fmu("m", [Y], top=top, leave=start, step="R[2] = R[9];", link=["-pthread"])
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference()["a.y"][-1] == 6
 
 
 @pytest.mark.skipif(bool(namespaces.refusal()), reason="it has no /tmp of its own")

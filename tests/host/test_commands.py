@@ -166,6 +166,9 @@ def test_check_makes_no_vault_that_the_agents_user_could_not_use(write, convoy, 
     status, text = convoy("host", "check")
     assert not (tmp_path / "vault").exists()
     assert status == 2 and f"sudo -u '#{(tmp_path / sign).stat().st_uid}'" in text
+    if sign == "voltcell-1":  # nor does a drain make the agent's data
+        (tmp_path / "data").rmdir()
+        assert convoy("host", "drain", "--timeout", "0")[0] == 2 and not (tmp_path / "data").exists()
 
 
 def test_another_hosts_credentials_are_refused_at_the_start(write, convoy, tmp_path):

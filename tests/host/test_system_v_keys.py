@@ -167,12 +167,14 @@ def test_a_segment_keeps_its_creator(lab, key):
         shmat((long)made, 0, 0), shmctl((long)made, IPC_RMID, 0);
         if (!(child = fork())) create((void *){key}L), _exit(0);
         waitpid(child, 0, 0), timer(200);
-        for (int i = 0; i < 1500; i++) {{
+        for (int i = 0; i < 2100; i++) {{
             errno = 0, wrong += creator(id = shmget(i % 2, 8, NEW)) != getpid();
             wrong += errno && errno != EINTR;
             wrong += shmctl(id, IPC_RMID, 0) || creator(id) != -1;
         }}
         timer(0);
+        struct shmid_ds listed;
+        wrong += shmctl((long)made & 32767, SHM_STAT, &listed) != (long)made || listed.shm_cpid != getpid();
         wrong += creator((long)made) != getpid() || creator(shmget({key}, 8, NEW)) != child;"""
     lab.fmu("m", [Y], top=TOP + CREATORS, leave=start, step="R[2] = wrong;", link=["-pthread"])
     assert values(lab) == [{0}, {0}]

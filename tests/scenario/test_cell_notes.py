@@ -81,6 +81,7 @@ def test_counted_minutes_are_no_unit(tmp_path, note):  # bug 683
         "v_kmh_1",
         "Time_in_min",
         "t_in_h",
+        "FTP_75_mph",
         "Speed_in_knots",
         "Speed_km_per_h",
         "Speed in ft-s",
@@ -110,6 +111,7 @@ def test_a_sheets_name_counts_as_a_title(tmp_path, name):  # bug 683
         "Brake_1_min",
         "v_min",
         "Soak-h",
+        "Speed_in_m_per_s",
     ],
 )
 def test_other_names_of_sheets_pass(tmp_path, name):  # bug 683

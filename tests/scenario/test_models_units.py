@@ -35,6 +35,12 @@ def test_a_number_before_such_a_unit_may_have_decimals_or_thousands(tmp_path, ce
         rates(tmp_path, f"name;a.k\nsoft;{cell}\n")
 
 
+@pytest.mark.parametrize("name", ["N/m", "N per m"])
+def test_one_column_is_not_read_by_two_marks(tmp_path, name):
+    with pytest.raises(Refused, match="both decimal points"):
+        rates(tmp_path, f"name;a.k;stop\nsoft;0.875 {name};1,5\nhard;1.125 {name};2,5\n")
+
+
 @pytest.mark.parametrize(
     "sheet, rest, expected",
     [
@@ -42,6 +48,7 @@ def test_a_number_before_such_a_unit_may_have_decimals_or_thousands(tmp_path, ce
         ("name;a.k\nsoft;25.000 N/m\n", 'decimal = "."', [25]),
         ("name,a.k\nsoft,25.000 N/m\n", "", [25]),
         ("name;a.k\nsoft;25 000 N/m\n", "", [25000]),
+        ("name;a.k\nsoft;0.875 N per m\nhard;1.125 N/m\n", "", [0.875, 1.125]),
         ("name;a.k;a.engine\nsoft;1,5;2.0 TDI\nhard;2.500;1.6 TSI evo\n", "", [1.5, 2500]),
         ("name,a.k\nsoft,25 N/mm\nhard,0\n", "", [25000, 0]),
         ("name,a.k\nsoft,25 N per m\nhard,30\n", "", [25, 30]),
@@ -57,6 +64,8 @@ def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
     [
         ("name,a.k\nsoft,25 N/mm\nhard,30\n", CASES),
         (",N/mm\nname,a.k\nsoft,25\n", CASES),
+        (",Unit: N/mm\nname,a.k\nsoft,25\n", CASES),
+        ("Unit,N/mm\nDescription,Front spring\n\nname,a.k\nsoft,25\n", CASES),
         ("", '[sweep.grid]\na.k = [25, "30 N/mm"]'),
         (",N/mm\ntime,u\n0,25\n1,25\n", '[tables.c]\nfile = "c.csv"\n' + wire("c.u", "a.u")),
     ],
@@ -66,15 +75,24 @@ def test_a_plain_number_near_a_display_unit_is_refused(tmp_path, sheet, rest):
         plans(tmp_path, sheet, rest)
 
 
-@pytest.mark.parametrize("cell", ["250 N.m/rad", "900 J/(kg.K)", "12 W/(m2 K)"])
+@pytest.mark.parametrize("cell", ["250 N.m/rad", "900 J/(kg.K)", "12 W/(m2 K)", "250 N m", "5 kg m^2"])
 def test_a_column_of_numbers_with_a_long_unit_is_no_label(tmp_path, cell):  # bug 719
     with pytest.raises(Refused, match="only a label"):
         plans(tmp_path, f"name,Stiffness\nsoft,{cell}\n")
-    assert plans(tmp_path, "name,Stiffness\nsoft,2 passengers\n")
+    for label in "2 passengers", "50 km/h cruise", "4WD/Winter", "2 incl. trailer", "01_run.mat", "2 of 3":
+        assert plans(tmp_path, f"name,Stiffness\nsoft,{label}\n")
 
 
-@pytest.mark.parametrize("cell", ["#N/A", "#REF!", "#NV", "#DIV/0!"])
+@pytest.mark.parametrize("cell", ["#N/A", "#REF!", "#NV", "#DIV/0!", "#¡VALOR!", "Err:502"])
 def test_a_formulas_error_is_no_text_for_a_parameter(tmp_path, cell):  # bug 722
     with pytest.raises(Refused, match="formula's error"):
         plans(tmp_path, f"name,a.engine\nsoft,{cell}\n")
     assert plans(tmp_path, "name,a.engine\nsoft,#2\n")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug 716: remarks are searched for usual units"
+)
+def test_a_display_unit_in_a_spare_column_is_not_dropped(tmp_path):
+    with pytest.raises(Refused, match='"N/mm"'):
+        plans(tmp_path, "name,a.k,unit\nsoft,25,N/mm\n")

@@ -13,7 +13,7 @@ from typing import Any, Literal, NamedTuple
 
 from msgspec import structs
 
-from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.errors import ConvoyError, Unavailable
 from convoy.fmi import calls, confinement
 from convoy.fmi.model import Model
 from convoy.fmi.platform import platform_id
@@ -66,19 +66,12 @@ class _Listener:
 
 async def findings(config: HostConfig) -> AsyncIterator[Finding]:
     """Safe while the agent runs: it disturbs neither its connections nor its data."""
-    _require_the_agents_user(config)
+    report.require_the_agents_user(config)
     shared: list[Shared] = []
     parts = partial(network, shared=shared), vault, audit_log, instances, partial(models, shared=shared)
     for examine in parts:
         for finding in await examine(config):
             yield finding
-
-
-def _require_the_agents_user(config: HostConfig) -> None:
-    """Another has other rights, and what it made in the vault could be closed to the agent."""
-    sign = next(filter(os.path.exists, (report.status_file(config), config.credentials)), None)
-    if sign and (user := sign.stat().st_uid) not in (0, os.geteuid()):
-        raise Refused(f"run this as the agent's user, who owns {sign}: begin it with sudo -u '#{user}'")
 
 
 async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:

@@ -1,5 +1,6 @@
 """How the commands on a host and its running agent talk: through files, as the agent listens on nothing."""
 
+import os
 import time
 from pathlib import Path
 
@@ -41,7 +42,16 @@ def drain_file(config: HostConfig) -> Path:
     return config.data / "drain"
 
 
+def require_the_agents_user(config: HostConfig) -> None:
+    """Another has other rights, and what it made in the vault or as `data` could be closed to the agent."""
+    sign = next(filter(os.path.exists, (status_file(config), config.credentials)), None)
+    if sign and (user := sign.stat().st_uid) not in (0, os.geteuid()):
+        raise Refused(f"run this as the agent's user, who owns {sign}: begin it with sudo -u '#{user}'")
+
+
 def set_draining(config: HostConfig, draining: bool) -> None:
+    if draining and not os.path.exists(config.data):
+        require_the_agents_user(config)
     try:
         if draining:
             config.data.mkdir(parents=True, exist_ok=True)

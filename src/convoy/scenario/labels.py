@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterable, Sequence
 
 from convoy.errors import Refused
-from convoy.scenario import limits
+from convoy.scenario import limits, unit_words
 from convoy.scenario.definition import Scenario
 from convoy.scenario.interface import FLOATS, Interface
 from convoy.scenario.wording import quoted
@@ -19,8 +19,8 @@ _MAY_HOLD_NUMBERS = re.compile(
     r"(?i)(.*[ _-])?(id|no\.?|nr\.?|#)|labels?|tags?|index|ticket|issue|requirement|priority|revision|date"
 )
 _LIKE_A_KEY = re.compile(r"(?i).*\w\. ?[^\W\d].*|(step|stop)([\W_].*)?|(.*[\W_])?(model|version|file)")
-_UNIT = r"[^\d\s]\S{0,5}|[^\W\d]\w{0,3}([./*·^][\w(). ]{1,9}){1,3}"  # as in kg, N.m/rad and W/(m2 K)
-_LIKE_A_VALUE = re.compile(rf"(?i)[-+−]?[\d.,' ]*\d[.,]?(e[-+]?\d+)?( ?({_UNIT}))?|true|false")
+_LIKE_A_VALUE = re.compile(r"(?i)[-+−]?[\d.,' ]*\d[.,]?(?:e[-+]?\d+)?(?: ?([^\d\s].*))?|true|false")
+_SHORT = re.compile(r"\S{0,6}")
 
 
 def seems_label(heading: str, cells: Iterable[str]) -> bool:
@@ -29,7 +29,16 @@ def seems_label(heading: str, cells: Iterable[str]) -> bool:
         return False
     if _MAY_HOLD_NUMBERS.fullmatch(heading):
         return True
-    return not any(len(cell) < 100 and _LIKE_A_VALUE.fullmatch(cell) for cell in cells)
+    return not any(len(cell) < 100 and _is_like_a_value(cell) for cell in cells)
+
+
+def _is_like_a_value(cell: str) -> bool:
+    """After its number may stand a short word, or a unit made of usual ones, such as W/(m2 K)."""
+    if not (found := _LIKE_A_VALUE.fullmatch(cell)):
+        return False
+    if _SHORT.fullmatch(unit := found[1] or ""):
+        return True
+    return all(unit_words.quantity(word) is not None for word in re.findall(r"[^\W\d²³]+", unit))
 
 
 def are_row_names(cells: Sequence[str]) -> bool:

@@ -35,8 +35,9 @@ def number(text: str, mark: Mark) -> int | float | None:
     return int(plain) if plain.lstrip("+-").isdigit() else float(plain)
 
 
-def fits_both_marks(text: str) -> bool:
-    return all(pattern.fullmatch(text) for pattern in _NUMBER.values())
+def is_doubtful(text: str) -> bool:
+    """Whether it is one number with a decimal point, and another with a decimal comma."""
+    return len({number(text, "."), number(text, ",")} - {None}) > 1
 
 
 def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:

@@ -37,7 +37,7 @@ from convoy.scenario.workbook import Stored, clear
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
 _TEXT_KINDS = ("model", "version", "file")
-_FORMULAS_ERROR = re.compile(r"#N/[AD]|#NV|#[A-ZÄÖÜ/0]{3,12}[!?]")  # in several of Excel's languages
+_FORMULAS_ERROR = re.compile(r"#N/[ABD]|#NV|#[¡¿]?[A-ZÄÖÜ/0]{3,12}[!?]|Err:\d{3}")  # in several languages
 _TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat")
 
 Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
@@ -253,8 +253,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
         kinds = {p: (key.kind, unit) for p, (key, unit) in columns.items() if key.kind not in _TEXT_KINDS}
         used = {*columns} if name_place is None else {*columns, name_place}
         stray = case_sheet.stray_units(sheet, [*prose, *remarks], unit_rows, kinds, used)
-        unitless = [row._replace(cells=list(map(_as_evidence, row.cells))) for row in sheet.rows]
-        mark = entry.decimal or numerals.decimal_mark(sheet._replace(rows=unitless), list(kinds))
+        mark = entry.decimal or _decimal_mark(sheet, list(kinds))
         found = []
         lines: dict[str, int] = {}
         written = [clear(row.cells[name_place]) for row in sheet.rows] if name_place is not None else []
@@ -336,11 +335,16 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], pa
     return _Columns(name_place, columns, label_places, (*seeming,))
 
 
-def _as_evidence(text: str) -> str:
-    """Of the decimal mark. A number before an unknown word can be in doubt, but `2.0 TDI` proves nothing."""
-    quantity = QUANTITY.fullmatch(text)
-    counts = quantity and (measures.usual(quantity[2]) or numerals.fits_both_marks(quantity[1]))
-    return quantity[1] if quantity and counts else text
+def _decimal_mark(sheet: spreadsheet.Sheet, places: list[int]) -> Mark:
+    """A number before an unknown word, as in `2.0 TDI`, counts only in a column that has one in doubt."""
+    rows = [row._replace(cells=list(row.cells)) for row in sheet.rows]
+    for place in places:
+        found = [(cells, quantity) for _, cells in rows if (quantity := QUANTITY.fullmatch(cells[place]))]
+        has_doubt = any(numerals.is_doubtful(quantity[1]) for _, quantity in found)
+        for cells, quantity in found:
+            if has_doubt or measures.usual(quantity[2]):
+                cells[place] = quantity[1]
+    return numerals.decimal_mark(sheet._replace(rows=rows), places)
 
 
 def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:

@@ -46,6 +46,7 @@ _REWORDINGS = [
     (re.compile(r"(?<![\w.])0 ?(?:[-\u2013]|\.\.+) ?100 ?%"), "in %"),
 ]
 _DEGREES = {"C": "°C", "F": "°F", "oC": "°C", "oF": "°F"}
+_NEAR_LINES = 4  # of the header
 _PER_COLUMN = 20  # different units; a real title has a few
 
 
@@ -172,8 +173,8 @@ def mentions(
         for place, unit in itertools.chain(_spread(row, names), _spans_as_headings(row, found)):
             if place in found:
                 add(place, Mention(unit, row.line))
-        for place in wary if abs(row.line - header.line) == 1 else ():
-            word = "".join(row.cells[place : place + 1])
+        for place in wary if abs(row.line - header.line) <= _NEAR_LINES else ():
+            word = _LABEL.sub("", "".join(row.cells[place : place + 1]))
             if _WORD.fullmatch(word) and unit_words.quantity(word) is None:  # a model may know it as a unit
                 add(place, Mention(word, row.line))
     texts: list[tuple[Row, int | None]] = [(row, None) for row in rows]
@@ -325,7 +326,7 @@ def _unit_at(tokens: list[str], place: int) -> tuple[str | None, int]:
         words = tokens[place:end]
         is_long = "per" in words[1:-1] or token.casefold() in ("deg", "degree", "degrees", "°")
         if is_long and words[-1].isalpha() and (name := unit_words.named(" ".join(words))):
-            return name, end
+            return "m/s" if name == "ms" and "per" in words else name, end
     is_announced = tokens[place - 1].casefold() in _BEFORE_A_UNIT or _is_number(tokens[place - 1])
     if len(token) == 1 and (not tokens[place - 1] or tokens[place - 1].casefold().startswith("temp")):
         is_announced = True

@@ -306,7 +306,7 @@ def _text(cell: Any, written: Any) -> str:
 
 def _as_titles(name: str) -> set[str]:
     """A sheet's name can have no slash, and often has underscores for spaces. The last may lead to a unit."""
-    name = _RATE.sub(_with_a_slash, name)
+    name = _RATE.sub(_with_a_slash, re.sub(r"^([A-Z]{2,})_(\d+)_", r"\1-\2_", name))  # as in FTP-75
     last = name.rpartition("_")[2]
     is_unit = not last.isdigit() and (unit_words.quantity(last) is not None or unit_words.named(last))
     return {name.replace("_", " "), re.sub(r"_(?=.*_)" if is_unit else "_", " ", name)}

@@ -1,5 +1,6 @@
 /* An instance's /tmp is a mount of a folder that lies beside its others, and Linux moves or links no file between mounts.
  * A call that fails for that reason is repeated with paths that lead to the same files through one mount.
+ * A folder is not moved so: whoever works in it, or has it open, would be left outside its old mount, and lose its path.
  */
 #define _GNU_SOURCE
 #include "moves.h"
@@ -9,6 +10,7 @@
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -27,18 +29,17 @@ bool moves_allow(const char *shown, const char *kept) {
     return true;
 }
 
-/* Gives `path` itself, unless its folder lies in one of those mounts. `other` has PATH_MAX bytes. */
-static const char *unmounted(int at, const char *path, char *other) {
+/* Gives `path` itself, unless its folder lies in one of those mounts. Both buffers have PATH_MAX bytes. */
+static const char *unmounted(int at, const char *path, char *other, char *folder) {
     const char *name = path + strlen(path);
     while (name > path && name[-1] == '/') name--;
     while (name > path && name[-1] != '/') name--;
-    char folder[PATH_MAX] = "";
     struct stat seen, found;
     snprintf(other, PATH_MAX, "%.*s.", (int)(name - path), path);
     int fd = *name ? openat(at, other, O_PATH | O_CLOEXEC) : -1;
     if (fd < 0) return path;
     sprintf(other, "/proc/self/fd/%d", fd);
-    bool is_known = readlink(other, folder, sizeof folder - 1) > 0 && !fstat(fd, &seen);
+    bool is_known = readlink(other, memset(folder, 0, PATH_MAX), PATH_MAX - 1) > 0 && !fstat(fd, &seen);
     close(fd);
     for (size_t i = 0; is_known && i < mount_count; i++) {
         size_t skipped = strlen(mounts[i].shown);
@@ -54,17 +55,19 @@ static const char *unmounted(int at, const char *path, char *other) {
 
 typedef int Move(int from_fd, const char *from, int to_fd, const char *to, int flags);
 
-/* Inlined, its buffers would take a small thread's stack in every call. */
-__attribute__((noinline)) static int again(Move *move, int from_fd, const char *from, int to_fd, const char *to, int flags, int before) {
-    char others[2][PATH_MAX];
-    from = unmounted(from_fd, from, others[0]), to = unmounted(to_fd, to, others[1]);
-    errno = before;
-    return move(from_fd, from, to_fd, to, flags);
-}
-
 static int across(Move *move, int from_fd, const char *from, int to_fd, const char *to, int flags) {
     int before = errno, result = move(from_fd, from, to_fd, to, flags);
-    return result && errno == EXDEV && mount_count ? again(move, from_fd, from, to_fd, to, flags, before) : result;
+    if (!result || errno != EXDEV || !mount_count) return result;
+    struct stat moved;
+    if (!fstatat(from_fd, from, &moved, AT_SYMLINK_NOFOLLOW) && S_ISDIR(moved.st_mode)) return errno = EXDEV, result;
+    /* A thread's stack may have no room for these, and a signal's handler may not call malloc. */
+    char(*buffers)[PATH_MAX] = mmap(NULL, 3 * PATH_MAX, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (buffers == MAP_FAILED) return errno = EXDEV, result;
+    from = unmounted(from_fd, from, buffers[0], buffers[2]), to = unmounted(to_fd, to, buffers[1], buffers[2]);
+    errno = before;
+    result = move(from_fd, from, to_fd, to, flags);
+    munmap(buffers, 3 * PATH_MAX);
+    return result;
 }
 
 static int plain_move(int from_fd, const char *from, int to_fd, const char *to, int flags) { return plain_renameat(from_fd, from, to_fd, to); }

@@ -92,7 +92,9 @@ static int steady_msgget(key_t key, int flags) { return TEMP_FAILURE_RETRY(plain
  * which gives 0 for a segment that it has not made. Where keys are not watched, the call fails. */
 static int steady_shmctl(int id, int command, struct shmid_ds *about) {
     int result = plain_shmctl(id, command, about), before = errno;
-    int creator = !result && command == IPC_STAT ? steady_shmget((key_t)(id + 1u), 0xC0DEC0DE00000000, 0) : -1;
+    bool is_shown = result >= 0 && (command == IPC_STAT || command == SHM_STAT || command == SHM_STAT_ANY);
+    if (command != IPC_STAT) id = result; /* the others take an index */
+    int creator = is_shown ? steady_shmget((key_t)(id + 1u), 0xC0DEC0DE00000000, 0) : -1;
     if (creator > 0) about->shm_cpid = creator;
     errno = before;
     return result;
