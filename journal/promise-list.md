@@ -7,7 +7,7 @@ The open bugs 115, 370, 386, 448 and 499 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, and N is `07ec8d4`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, and O is `dd07e3c` or `66920dc`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -28,7 +28,7 @@ Neither the independent checker nor the scripts are part of the project.
 | B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 241, 347, 481, 487, 488, 590 | their tests: another run's solver, port or files, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H) |
 | B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 475 | test 24: a scout that first differs after the probe. Test 475: another run's values. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B) |
 | B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E) |
-| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375, 461, 462, 508 | their tests: input is misread with no word, or a run is accepted and then fails over a port. Held in records (A to N), and scripts 19 and 21 (H) |
+| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375, 461, 462, 508, 716 | their tests: input is misread with no word, or a run is accepted and then fails over a port. Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed |
 | B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
 | B10 | No connection is ever opened into a supplier's host, and no host listens. | **broken**: 234 | test 234: a join greets each address of its invitation, also a local one. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass |
@@ -49,10 +49,10 @@ Neither the independent checker nor the scripts are part of the project.
 | G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to N); chaos (C, D, E) |
 | G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to N); chaos (C, D, E) |
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | held | as G1, and scripts 6 (H) |
-| G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers |
+| G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A) |
 | G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158, 629 | test 158: a licence that is refused for over 10 minutes. Test 629: a move between two units that serve at one port. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529) |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 463 | test 463: a sound instance that picks ports by chance is ended and started again. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 463, 712 | test 463: a sound instance that picks ports by chance is ended and started again. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496) |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B) |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C) |
@@ -91,22 +91,22 @@ Neither the independent checker nor the scripts are part of the project.
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M, N); scripts 9 and 231 (C) |
 | F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 652, 653 | their tests (N): a backup from an undone history writes off a live broker, or holds up its peers. No row was lost. Held in the records of F5, and scripts 8 and 74 (H) |
-| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N) |
+| F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
 
 ## What a run means
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 343, 481, 487, 488, 625, 626, 700, 701 | their tests: a call is interrupted, a name is bound otherwise than in a plain loop, a model gets the host's library for its own, a `rename` fails, a model is ended over a library that it loads, or it is not its segment's creator. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 343, 481, 487, 488, 625, 626, 700, 701 | their tests: a call is interrupted, a name is bound otherwise than in a plain loop, a model gets the host's library for its own, a program's `rename` fails, a model is ended over a library that it loads, or its segment shows another key. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213, 294, 375, 508 | their tests. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 147, 213, 294, 375, 508, 716 | their tests. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A) |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N) |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H) |
 | R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B). A passing crash in step 1 changed a start at J, which is fixed (529) |
 | R9 | Units that share a process or a host do not see each other's globals or files. | **broken**: 241, 590 | test 241, for a solver that units share, and test 590, for a host without namespaces. Scripts 13, 16 and 17 pass (A, B) |
-| R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held in part | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B). A model that took its seed from the clock was shown at M to finish, which is fixed (661, 702). Those entries admit that a seed from the date, or from clocks that differ, could still pass, which was not tried |
+| R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held in part | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B). A model that took its seed from the clock was shown at M to finish, which is fixed (661, 702). Those entries admit that a seed from the date, or from clocks that differ, could still pass, which was not tried. A seed that was drawn after a host's death was shown at O to finish, which is fixed (714) |
 | R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to N) |
 | R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to N); scripts 11, 59 and 60 (A, B). The formats were not compared |
 | R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | **broken**: 136 | test 136: a unit in a constant's name. Held in records (B, C, M, N) and script 29 (A) |
@@ -143,7 +143,7 @@ Neither the independent checker nor the scripts are part of the project.
 | T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | held in part | scripts 6 and 74 (H) |
 | T9 | No message makes a host give out a file, a binary or a state, or run code that its owner did not install. | held in part | script 73 (B) only |
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
-| T11 | A malformed or oversized message closes only its own connection. | **broken**: 660 | test 660: a host's offer takes gigabytes of a broker's memory. 83 and 591 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
+| T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
 
 ## Upgrades
@@ -165,6 +165,7 @@ Neither the independent checker nor the scripts are part of the project.
 | M | No record had a wrong or lost row. Planted records showed that the chaos still excused a slow start too often (437). |
 | After M | Directed tests of the fixes found 654, which is fixed, and further forms of 488 and 652, which are open. |
 | N | No record had a wrong or lost row. |
+| O | No record had a wrong or lost row. 712, which is open. Directed tests found 710, 711 and 713 to 728. |
 
 In `audits` at N, three runs saved nothing for 9 to 10 s while a unit whose snapshots restore wrongly was replayed, on full cores. Status named that replay, which is bug 113.
 
@@ -349,6 +350,46 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `heavy` | 115023 | N | 21 | 1,362,831 | None |
 | `slow` | 115024 | N | 9 | 994,259 | A run stands while its slow model starts, 3 times |
 | `seats-links` | 115025 | N | 13 | 402,526 | None |
+| `seats` | 120001 | O | 46 | 738,544 | None |
+| `endings` | 120002 | O | 37 | 1,064,175 | Only lost units are rebuilt: 712 |
+| `clocks` | 120003 | O | 27 | 730,420 | None |
+| `rollback` | 120011 | O | 21 | 666,831 | None |
+| `io` | 120012 | O | 28 | 412,082 | Nodes stay up, and the record is whole: the checker's own fault, mended for 120055 |
+| `replace` | 120013 | O | 33 | 579,031 | None |
+| `resets` | 120021 | O | 47 | 392,596 | None |
+| `starve` | 120022 | O | 50 | 382,651 | Only lost units are rebuilt, twice, probably 712. One exit and one traceback came from the checker's own fault; it was not repeated |
+| `rollback-whole` | 120023 | O | 31 | 777,310 | None |
+| `lagging` | 120024 | O | 52 | 320,025 | None |
+| `resets-audits` | 120025 | O | 34 | 2,164,681 | None |
+| chaos, `production` | 120026 | O | 18 | 391,357 | None |
+| `write-off` | 120027 | O | 13 | 526,764 | None |
+| `members` | 120028 | O | 22 | 524,661 | None |
+| `flawed` | 120029 | O | 22 | 4,476,824 | Others go on, once: a replay, 113 |
+| `slow` | 120030 | O | 9 | 1,354,799 | A run stands while its slow model starts, 17 times |
+| `hiccups` | 120052 | O | 30 | 232,014 | None |
+| `sleepers` | 120053 | O | 31 | 588,551 | None |
+| `sleepers-loss` | 120054 | O | 5 | 446,657 | None |
+| `io` | 120055 | O | 28 | 452,959 | None |
+| `tiny` | 120056 | O | 49 | 626 | None |
+| `torn` | 120057 | O | 59 | 738,926 | None |
+| `power` | 120101 | O | 19 | 389,251 | None |
+| `full` | 120102 | O | 17 | 670,382 | None |
+| `storm` | 120111 | O | 30 | 1,009,819 | None |
+| chaos, with seats | 120112 | O | 10 | 254,680 | None |
+| `thin` | 120113 | O | 17 | 260,260 | None |
+| `two-disks` | 120114 | O | 10 | 522,926 | None |
+| `audits` | 120115 | O | 43 | 4,062,810 | None |
+| `tables` | 120116 | O | 16 | 592,456 | None |
+| `seats-links` | 120117 | O | 29 | 346,286 | A host that is cut off keeps its instances, twice: 109 |
+| `five` | 120118 | O | 35 | 525,353 | None |
+| `late` | 120119 | O | 19 | 214,696 | None |
+| `endings-loops` | 120120 | O | 29 | 299,491 | None |
+| chaos | 120121 | O | 10 | 257,113 | None |
+| `no-witness` | 120122 | O | 31 | 472,087 | None |
+| `endings-defaults` | 120123 | O | 39 | 146,640 | None |
+
+The checker at O was written anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
+runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
 
 ## The scripts
 
@@ -391,3 +432,5 @@ At `a180e18`, between M and N, all 159 scripts of bugs 1 to 118 were run again, 
 | 87 | It got 1,045 MB ahead, as above. | The script |
 | 88 | Its time ended during the second computation, as above. | Time limits |
 | 101 | Its second run stayed queued, as above. | The script |
+
+At O, 46 scripts were run again, and 43 passed. The others were 117, and those of 111 and 87, for the reasons above.

@@ -21,7 +21,7 @@ as any others, and the master asks again if one still reaches past it. Each roun
 
 **Why it is not in.** Time ran out with about 70% of `tests/master` and of `tests/sim` run, and a few hundred new seeds still to run. One of those tests failed on crowded cores, and its cause
 is not known: `test_an_early_copy_gives_its_licence_to_a_unit_of_its_own_run` in `tests/master/test_repeats_fleet.py`. With `exits`, it failed in two tries of two with the fix
-(in the second, the run ended `failed`), and passed its one try without. The fix changes how rows are forgotten and checked, which is too much to risk unverified for the price of a replay.
+(in the second, the run ended `failed`), and passed its one try without. Two more tries without it, which shared one core, passed too, so the fix is the likelier cause. The fix changes how rows are forgotten and checked, which is too much to risk unverified for the price of a replay.
 
 **Not built.** Cutting the block at the failure takes one round, but needs a new field in `Attach`: a cut at `held_step` would mix rows that the master holds with rows that it lacks.
 Feeding `a` past the failure would stall the run if `a` cannot get that far.
