@@ -7,6 +7,7 @@ from support.restores import back_up, cut, reboot, restore_past_later_runs, with
 from convoy.broker import rehoming
 from convoy.broker.entries import Site, Stated
 from convoy.host.receipts import KeptReceipts
+from convoy.log.model import DIRECTORY
 from convoy.wire import requests as rq
 from convoy.wire.terms import Statement, Terms
 
@@ -358,3 +359,28 @@ def test_a_backup_with_an_undone_batch_holds_up_no_peer():
         reboot(cluster, [name], images)
         cluster.run(15)
     assert cluster["b2"].broker.state == "up"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 723: the best copy is no member's, and its broker does not stand")
+@pytest.mark.parametrize("seed", range(3))
+def test_restored_founders_go_on_from_a_followers_directory_that_ends_in_an_idle_epoch(seed):  # bug 723
+    cluster, run = with_known_hosts(seed, brokers=4)
+    backups = back_up(cluster)
+    del backups["b1"]
+    remove(cluster, "b1", seen_by="b2")
+    cluster["b1"].kill()
+    cluster.demand(rq.AddBroker("b5", "b5:443", "b5"), "b2", OPERATOR)
+    cluster.start_machine("b5")
+    cluster.finish(cluster.submit([ring(2)], "b2"))
+    for name in backups:  # the directory changes its master, and no entry follows
+        reboot(cluster, [name])
+        cluster.run(5)
+    assert "b5" not in cluster["b5"].logs.members(DIRECTORY)
+    reboot(cluster, [*backups, "b5"], back_up(cluster) | backups)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), "b2", OPERATOR)
+    cluster.run(30)
+    for name in cluster.live():
+        assert cluster[name].broker.state == "up"
+        assert "b1" in cluster[name].broker.cluster.directory.removed  # which only the newer disk held
+    assert {status.state for status in cluster.status([run], "b2")} == {"finished"}
