@@ -134,3 +134,12 @@ def test_the_evidence_sweeps_an_inputs_range_if_the_model_can_take_it(tmp_path, 
 def test_a_model_that_ends_within_the_probe_may_have_snapshots(bench, monkeypatch):
     monkeypatch.setattr(qualify, "_FEWEST_PROBED_STEPS", 4)  # this one ends at step 5
     assert qualify.probe(bench.model("terminate")).restores
+
+
+@pytest.mark.parametrize("failing_step", [5, 19])
+def test_a_pause_hides_no_early_failure_from_a_probe(tmp_path, failing_step):
+    """Bug 728. The sleep stands for a busy machine, and outlasts the probe's budget."""
+    top = "#include <math.h>\n#include <unistd.h>\nint taken;"
+    step = f"if (++taken == 2) usleep(50000); y = taken == {failing_step} ? NAN : 0;"
+    model = unpack(snippets.build(tmp_path / "m.fmu", top, "", step), tmp_path / "m")
+    assert f"failed at step {failing_step}:" in str(qualify.probe(model).problem)

@@ -1,0 +1,21 @@
+# 728. A busy host could end its probe after four steps, and offer a model differently from its peers
+
+**How it showed.** In one `make test` on two cores, the dashboard's fixture waited 600 s for a model to be counted on both of its supplier's hosts. Both listed it, and no log had an error.
+Found by a tester (a model).
+
+**Cause.** The directory held two versions of that one build, which differed only in `exact_state`. The model gives a NaN at step 5. One host's probe had recorded that, and so denied it snapshots,
+as it does any model that fails within 20 rows. The other's had recorded no problem. A probe took four steps, and more only within 20 ms by the clock, so one wait for a core could end it before the failure.
+The catalogue counts the hosts whose offer equals the current version, and so counted one. Placement goes by build and platform, and is not affected.
+
+**Fix.** A probe may overrun its budget by a second to reach step 20, the last that this rule looks at.
+
+**Cost.** A model whose step takes 1 to 250 ms is probed for up to a second longer in each pass, of which there are usually two to four. If it fails within those steps on its defaults,
+it now gets no snapshots, like a quicker model.
+
+**What it does not reach.** A pause of over a second, a model too slow for 20 steps in that time, and whatever a model first shows between steps 20 and 100. There, two hosts can still judge a build differently,
+and `convoy models` then counts only those that agree with the current version.
+
+**Test.** `test_a_pause_hides_no_early_failure_from_a_probe` in `tests/fmi/test_state.py` pauses for 50 ms in step 2. Without the fix, the probe finds no problem.
+The fixture's own hang was not reproduced.
+
+**What failed.** The first guess was a lost offer or statement of terms. The directory had every statement of both hosts.
