@@ -104,6 +104,62 @@ def test_a_torn_commit_is_undone_whole_and_the_witness_notices(tmp_path):
         assert (disk.record("run", 1), disk.record("run", 2)) == (record(1), None)
 
 
+def contents(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+def test_a_backup_copied_over_a_crashed_store_is_refused_untouched(tmp_path):
+    data, crashed = tmp_path / "data", tmp_path / "crashed"
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+    shutil.copytree(data, tmp_path / "backup" / "data")
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(2, bytes(100_000))))
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(3)))
+        shutil.copytree(data, crashed / "data")
+    shutil.copytree(tmp_path / "backup", crashed, dirs_exist_ok=True)
+    before = contents(crashed / "data")
+    for _ in range(2):
+        with pytest.raises(Refused, match="put the backup into an empty one"), opened(crashed):
+            pass
+        assert contents(crashed / "data") == before
+    with opened(tmp_path / "backup") as (_, stored):
+        assert stored.heads == {"run": b"head 1"}
+
+
+def test_no_power_cut_leaves_the_note_of_a_clean_stop_beside_a_write_ahead_log(tmp_path, monkeypatch):
+    """Names reach the disk in any order, so a sync that sees neither must part the one from the other."""
+    data, fsync, synced = tmp_path / "data", os.fsync, []
+
+    def watch(descriptor):
+        synced.append({path.name for path in data.iterdir()})
+        fsync(descriptor)
+
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+        monkeypatch.setattr(os, "fsync", watch)
+    assert (data / "logs.closed").exists()
+    with opened(tmp_path) as (disk, _):
+        assert synced == [{"logs.sqlite"}] * 2
+        disk.commit(batch(record(2)))
+        shutil.copytree(data, tmp_path / "crashed" / "data")
+    with opened(tmp_path / "crashed") as (_, stored):
+        assert stored.heads == {"run": b"head 2"}
+
+
+def test_a_store_opens_after_a_reader_has_left_or_kept_its_write_ahead_log(tmp_path):
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1)))
+    uri = f"file:{tmp_path}/data/logs.sqlite?mode=ro"
+    with closing(sqlite3.connect(uri, uri=True)) as reader:
+        reader.execute("SELECT * FROM heads").fetchall()
+        with opened(tmp_path) as (disk, _):
+            disk.commit(batch(record(2)))
+    with opened(tmp_path) as (_, stored):
+        assert stored.heads == {"run": b"head 2"}
+
+
 def test_a_damaged_record_reads_as_missing_until_it_is_put_again(tmp_path):
     with opened(tmp_path) as (disk, _):
         disk.commit(batch(record(1), record(2, b"precious")))

@@ -66,6 +66,8 @@ class Disk:
         self._name = name
         self._path = folder / "logs.sqlite"
         self._damage_note = folder / "logs.damaged"
+        self._wal = folder / "logs.sqlite-wal"
+        self._closed_note = folder / "logs.closed"  # the store was closed, and left no write-ahead log
         self._witness = witness
         self._count = count
         self._commits = 0
@@ -90,6 +92,9 @@ class Disk:
         Raises Damaged, and changes nothing, while the disk cannot be read.
         """
         try:
+            self._refuse_mixed_files()
+            self._closed_note.unlink(missing_ok=True)
+            os.fsync(self._folder_fd)  # or a power cut could bring the note back, beside the store's own log
             if not self._damage_note.exists():
                 with suppress(Damaged):
                     return self._load()
@@ -105,6 +110,18 @@ class Disk:
             ) from None
         self._damage_note.unlink(missing_ok=True)
         return self._load()
+
+    def _refuse_mixed_files(self) -> None:
+        """SQLite replays any write-ahead log that lies beside a database, and one of another time ruins it.
+
+        A reader of a closed store can leave an empty one, which does no harm.
+        """
+        if self._closed_note.exists() and self._wal.exists() and self._wal.stat().st_size:
+            raise Refused(
+                f"{self._path.parent} has files of two different times, as when a backup is copied over "
+                f"other data: a store with {self._closed_note.name} has no {self._wal.name}. Nothing was "
+                "changed. Move the folder aside, and put the backup into an empty one"
+            )
 
     def _flaw(self) -> str | None:
         """The first that a check of the whole database finds."""
@@ -128,7 +145,12 @@ class Disk:
             self._store_fd = None
 
     def close(self) -> None:
+        was_open = self._store_fd is not None
         self._disconnect()
+        with suppress(OSError):  # a store without the note opens as well
+            if was_open and not self._wal.exists():
+                os.fsync(self._folder_fd)  # or a power cut could bring the log back, beside the note
+                self._closed_note.touch(0o600)
         os.close(self._folder_fd)
 
     def commit(self, batch: Batch) -> None:
