@@ -156,6 +156,8 @@ class OperatorRequests:
         for other, known in self._directory.brokers.items():
             if other != name and known.address == site.address and other not in self._directory.leaving:
                 raise Refused(f"{other} has the address {site.address}; remove it first, or choose another")
+        if request.replaces:
+            self._require_enough_without(request.replaces, self._directory.machines() | {name: site.machine})
         known_before = name in self._directory.brokers
         text = f"{name} is {'now' if known_before else 'added,'} at {site.address}"
         text += f", on the machine {site.machine}"
@@ -171,7 +173,12 @@ class OperatorRequests:
         if name in self._directory.removed:
             return Proposal(None, f"{name} is removed")
         self._require_broker(name)
-        before = self._directory.machines()
+        self._require_enough_without(name, self._directory.machines())
+        text = f"the logs of {name} are moving; `convoy broker list` drops it when the others hold them all"
+        return Proposal(entries.BrokerLeaving(name), text)
+
+    def _require_enough_without(self, name: str, before: dict[str, str]) -> None:
+        """`before` has the machine of each broker that is not leaving."""
         after = {other: machine for other, machine in before.items() if other != name}
         replicas = self._cluster.replicas
         machines = min(replicas, len(set(before.values())))
@@ -180,8 +187,6 @@ class OperatorRequests:
                 f"without {name}, too few brokers or machines are left for {replicas} replicas of each log; "
                 "add another first, with `convoy broker add`"
             )
-        text = f"the logs of {name} are moving; `convoy broker list` drops it when the others hold them all"
-        return Proposal(entries.BrokerLeaving(name), text)
 
     def at_risk(self, question: AtRisk) -> Risks:
         heard = [name for name in question.lost if name in self._cluster.peers.beats]

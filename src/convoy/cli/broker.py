@@ -157,8 +157,11 @@ def replace(
     known = [broker.name for broker in _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).brokers]
     if old == name or old not in known:
         raise Refused(f"OLD must be one of {', '.join(known)}, and NEW another name")
-    add(name, address, machine, public_address, profile)
-    remove(old, wait, profile)
+    _order(profile, rq.AddBroker(name, address, machine, public_address, replaces=old))
+    try:
+        remove(old, wait, profile)
+    except Refused as refusal:  # the cluster has changed meanwhile, and a refusal would say that nothing has
+        raise ConvoyError(f"{name} is in the cluster, but the removal of {old} failed: {refusal}") from None
 
 
 @app.command()

@@ -145,7 +145,7 @@ def revoke(
     force: Annotated[bool, typer.Option("--force", help="Even if the brokers know no such party.")] = False,
     profile: options.Profile = None,
 ) -> None:
-    """Void credentials and close their connections. Only a new invitation lets the party back."""
+    """Void credentials and close their connections. An invitation or `deploy` can issue new ones."""
     request: requests.Request
     if invitation is not None:
         if company or everyone:

@@ -356,6 +356,7 @@ class AddBroker(Change):
     address: str
     machine: str | None = None
     public_address: str | None = None  # where hosts and customers reach it, if not at `address`
+    replaces: str | None = None  # refuse unless this broker could then be removed
 
 
 class RemoveBroker(Change):
