@@ -13,7 +13,7 @@ from convoy.broker.resolving import Order, pieces
 from convoy.scenario import patterns
 from convoy.scenario.interface import Interface, Variable
 from convoy.wire.hosting import Offer, Offered
-from convoy.wire.offers import Output, in_parts, kept, outputs_of
+from convoy.wire.offers import Kept, Output, in_parts, outputs_of
 from convoy.wire.packing import pack_scenarios
 from convoy.wire.terms import Statement, Terms
 
@@ -43,7 +43,12 @@ def test_an_oversized_model_is_left_out_of_an_offer_which_counts_only_once_it_is
     for part in parts:
         catalogue.gather("ash", "ash-1", part.models)
     assert len(parts) == 3 and not catalogue.visible(None)
-    assert catalogue.hear("ash", "ash-1", last).models == list(map(kept, large))
+    outputs = msgpack.encode([(each.name, each.shape, each.cells) for each in toys.interface("ash").outputs])
+    dropped = {"inputs": (), "outputs": (), "parameters": (), "customers": ()}
+    dropped |= {"description": "", "version": "", "fmi_version": ""}
+    assert catalogue.hear("ash", "ash-1", last).models == [
+        Kept(structs.replace(each.interface, **dropped), 1e-6, 1, encoded_outputs=outputs) for each in large
+    ]
     assert list(catalogue.visible(None)) == [each.interface.model for each in large]
 
 
@@ -93,6 +98,36 @@ def test_models_on_offer_and_remembered_take_a_few_times_their_size(many, traced
     assert traced()[0] < 5 * sent_bytes
 
 
+@pytest.mark.parametrize("field", ["description", "version", "fmi_version", "scouts_problem"])
+def test_a_long_text_with_one_wide_character_is_kept_only_as_it_was_sent(field, traced):
+    sent = msgpack.encode(Offer([model("m", **{field: "x" * 1_000_000 + "\U0001f697"})], 1.0, 1))
+    catalogue, before_bytes = Catalogue(Directory({})), traced()[0]
+    offer = catalogue.hear("ash", "ash-1", msgpack.decode(sent, type=Offer))
+    assert traced()[0] - before_bytes < 2 * len(sent)
+    assert catalogue.visible(None) == {
+        "ash/m": [msgpack.encode(msgpack.decode(sent, type=Offer).models[0].interface)]
+    }
+    assert len(offer.models) == 1
+
+
+@pytest.mark.parametrize("field", ["name", "sha256", "platform"])
+def test_a_model_is_left_out_if_a_text_that_placement_needs_is_longer_than_any_hosts(field):
+    sound = model("n" * 255, platform="p" * 255)
+    odd = structs.replace(sound, interface=structs.replace(sound.interface, **{field: "x" * 1024}))
+    held = Catalogue(Directory({})).hear("ash", "ash-1", Offer([odd, sound], 1.0, 1)).models
+    assert len(held) == 1 and getattr(held[0].interface, field) == getattr(sound.interface, field)
+
+
+@pytest.mark.parametrize("flag", [None, "scouts", "exact_state", "repeatable", "own_process", "one_a_host"])
+def test_placement_keeps_a_models_build_platform_and_abilities(flag):
+    flags = {"repeatable": False} | ({flag: True} if flag else {})
+    interface = Interface("ash", "m", "a" * 64, "aarch64-linux", "", customers=(), **flags)
+    figures = 2e-6, 3, False, 4, 5
+    offer = Offer([Offered(interface, *figures)], 1.0, 1)
+    held = Catalogue(Directory({})).hear("ash", "ash-1", offer).models
+    assert held == [Kept(interface, *figures, encoded_outputs=msgpack.encode([]))]
+
+
 def test_placement_keeps_an_offers_outputs_and_figures():
     offered = structs.replace(model("m", outputs=(Variable("y", shape=(2, 3), cells=6),)), seats=2)
     (held,) = Catalogue(Directory({})).hear("ash", "ash-1", Offer([offered], 1.0, 1)).models
@@ -131,3 +166,37 @@ def test_a_replaced_version_is_remembered_for_an_outage_only_while_a_host_may_ha
         for host in ["ash-2"] + ["ash-1"] * (how == "no host has it"):
             offer(host, new)
     assert len(Catalogue(directory).versions("ash/lag")) == 1 + (how == "its host is away")
+
+
+@pytest.mark.parametrize("why", ["a stand-in", "a returning build", "a draining host"])
+def test_a_versions_build_is_read_once_and_without_its_variables(why, monkeypatch):
+    directory, new = Directory({}), model("lag", sha256="b" * 64)
+    old = structs.replace(model("lag", sha256="a" * 64), current=False)
+    catalogue = Catalogue(directory)
+    catalogue.hear("ash", "ash-1", Offer([new, old], 1.0, 1))
+    directory.apply(1, *catalogue.news())
+    types, decode = [], msgpack.decode
+    monkeypatch.setattr(msgpack, "decode", lambda data, type: types.append(type) or decode(data, type=type))
+    if why == "a stand-in":
+        catalogue.hear("ash", "ash-1", Offer([new, old], 1.0, 1, unready=["lag"]))
+    elif why == "a returning build":
+        catalogue.hear("ash", "ash-1", Offer([new], 1.0, 1, coming=[("lag", "a" * 64)]))
+    else:
+        catalogue.offer("ash-2", [model("lag", sha256="b" * 64, platform="other")])
+        catalogue.note_draining("ash-1", True)
+    for _ in range(10):
+        list(catalogue.news())
+        catalogue.offer("birch-1", [])
+    assert 1 <= len(types) <= 2 and Interface not in types
+
+
+def test_a_version_is_not_kept_for_its_build_once_it_is_forgotten(traced):
+    directory = Directory({})
+    catalogue = Catalogue(directory)
+    for number in range(20):
+        offered = model("lag", sha256=f"{number:064}", description="x" * 500_000)
+        for unready in [], ["lag"]:
+            catalogue.hear("ash", "ash-1", Offer([offered], 1.0, 1, unready=unready))
+            for entry in list(catalogue.news()):
+                directory.apply(directory.version + 1, entry)
+    assert traced()[0] < 10 * 500_000

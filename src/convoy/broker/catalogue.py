@@ -64,8 +64,10 @@ def _entry(offered: Offered) -> _Entry:
     return offered.interface.model, msgspec.msgpack.encode(offered.interface), offered.current
 
 
-def _build(version: Version) -> str:
-    return msgspec.msgpack.decode(version, type=Interface).sha256
+class _Build(msgspec.Struct):
+    """Of an Interface. Decoding this skips the variables."""
+
+    sha256: str
 
 
 class Catalogue:
@@ -75,6 +77,7 @@ class Catalogue:
         self._directory = directory
         self.statements = Statements(directory)
         self._narrowed: dict[Version, tuple[tuple[Terms, ...], _Narrowed | None]] = {}
+        self._builds: dict[Version, str] = {}  # hashes, as `versions` compares them several times a second
         self._baskets: dict[str, tuple[Basket, list[_Entry]]] = {}  # by host: what has come of its next offer
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
@@ -163,6 +166,7 @@ class Catalogue:
         self._pending = dict(quota.fitting(self._offered_first(unrecorded)))
         held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: each for version, each in self._narrowed.items() if version in held}
+        self._builds = {version: self._builds[version] for version in held if version in self._builds}
 
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, quota.Versions]]:
         """With the versions that are worth remembering."""
@@ -195,28 +199,35 @@ class Catalogue:
         known = self._directory.models.get(model, ())
         votes = self._current.get(model)
         if votes and known and model in self._stand_ins:
-            votes = votes - self._outdated(model, _build(known[0]))
+            votes = votes - self._outdated(model, self._build(known[0]))
         if not votes:
             return self._known.get(model, ())
         current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
         if votes[current] == self._drained[current]:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
-            alike = [version for version in serving if _build(version) == _build(current)]
+            alike = [version for version in serving if self._build(version) == self._build(current)]
             current = max(alike, key=lambda v: (serving[v], v), default=current)
         return (current, *sorted({*self._offered[model], *self._returning(model)} - {current}))
+
+    def _build(self, version: Version) -> str:
+        if version not in self._builds:
+            self._builds[version] = msgspec.msgpack.decode(version, type=_Build).sha256
+        return self._builds[version]
 
     def _returning(self, model: str) -> list[Version]:
         """The known versions whose builds no host offers just now, though one is about to."""
         absent = set(self._directory.models.get(model, ())) - self._offered[model].keys()
         if not (absent and self._coming):
             return []
-        offered = {_build(version) for version in self._offered[model]}
-        builds = {version: build for version in absent if (build := _build(version)) not in offered}
+        offered = {self._build(version) for version in self._offered[model]}
+        builds = {version: build for version in absent if (build := self._build(version)) not in offered}
         return [v for v, build in builds.items() if any((model, build) in of for of in self._coming.values())]
 
     def _outdated(self, model: str, current: str) -> Counter[Version]:
         """A host that was down while a build was replaced stands in with the old one."""
-        return Counter(version for version in self._stand_ins[model].values() if _build(version) != current)
+        return Counter(
+            version for version in self._stand_ins[model].values() if self._build(version) != current
+        )
 
     def news(self) -> Iterator[ModelKnown]:
         """What the directory lacks or should forget. A version that merely went out of reach is no news."""

@@ -21,6 +21,7 @@ MAX_OFFER_BYTES = 256 << 20  # of all its interfaces
 MAX_STATEMENT_BYTES = 4 << 20  # of its terms for all its models
 _PART_BYTES = 1 << 20
 _MAX_DIMENSIONS = 64
+_MAX_NAMING_CHARACTERS = 1024  # a broker keeps these decoded. A file's name has at most 255
 _ADVICE = "publish fewer `parameters` or `outputs`"
 
 
@@ -32,6 +33,8 @@ def weigh(interface: Interface) -> int:
     """Its size in bytes. Raises Refused if no offer may hold it."""
     size_bytes = len(msgspec.msgpack.encode(interface))
     limits.require(size_bytes, MAX_INTERFACE_BYTES, "bytes of published names and start values", _ADVICE)
+    naming = len(interface.name) + len(interface.sha256) + len(interface.platform)
+    limits.require(naming, _MAX_NAMING_CHARACTERS, "characters of name, hash and platform")
     for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
         variables = (*interface.inputs, *others)
         if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
@@ -81,9 +84,9 @@ class Output(msgspec.Struct, array_like=True, gc=False):
 
 
 class Kept(Offered, kw_only=True):
-    """As a broker keeps it for placement. Its interface lists no variables and no customers.
+    """As a broker keeps it for placement. Its interface has no variables, customers or free text.
 
-    Decoded, those would take up to 20 times their size.
+    Decoded, those would take up to 20 times their size. One emoji makes a text take 4 bytes a character.
     """
 
     encoded_outputs: bytes
@@ -91,6 +94,7 @@ class Kept(Offered, kw_only=True):
 
 def kept(offered: Offered) -> Kept:
     bare = msgspec.structs.replace(offered.interface, inputs=(), outputs=(), parameters=(), customers=())
+    bare = msgspec.structs.replace(bare, description="", version="", fmi_version="", scouts_problem=None)
     fields = msgspec.structs.asdict(msgspec.structs.replace(offered, interface=bare))
     return Kept(**fields, encoded_outputs=msgspec.msgpack.encode(outputs_of(offered)))
 
