@@ -4,9 +4,9 @@
 
 **Cause.** A cell looked like a value only if its unit had at most six characters.
 
-**Fix.** A longer one counts if every word in it is a usual unit. `2 passengers` is still a label.
+**Fix.** A longer one counts if every word in it is a usual unit, or if it is one ratio with a usual unit in it. `2 passengers` is still a label.
 
-**What failed.** Going by its punctuation. A further tester (a model) found `50 km/h cruise` and `01_run.mat` refused, while `250 N m` still passed.
+**What failed.** Going by its punctuation. A further tester (a model) found `50 km/h cruise` and `01_run.mat` refused, while `250 N m` still passed. A third found that usual units alone let `Nms/rad` and `mg/stroke` pass.
 
 **Cost.** A label such as `600 seconds` must be named in `labels`.
 

@@ -64,6 +64,7 @@ def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
     [
         ("name,a.k\nsoft,25 N/mm\nhard,30\n", CASES),
         (",N/mm\nname,a.k\nsoft,25\n", CASES),
+        (",in N/mm\nname,a.k\nsoft,25\n", CASES),
         (",Unit: N/mm\nname,a.k\nsoft,25\n", CASES),
         ("Unit,N/mm\nDescription,Front spring\n\nname,a.k\nsoft,25\n", CASES),
         ("", '[sweep.grid]\na.k = [25, "30 N/mm"]'),
@@ -75,7 +76,9 @@ def test_a_plain_number_near_a_display_unit_is_refused(tmp_path, sheet, rest):
         plans(tmp_path, sheet, rest)
 
 
-@pytest.mark.parametrize("cell", ["250 N.m/rad", "900 J/(kg.K)", "12 W/(m2 K)", "250 N m", "5 kg m^2"])
+@pytest.mark.parametrize(
+    "cell", ["250 N.m/rad", "900 J/(kg.K)", "12 W/(m2 K)", "250 N m", "5 kg m^2", "2 Nms/rad", "7 l/100km"]
+)
 def test_a_column_of_numbers_with_a_long_unit_is_no_label(tmp_path, cell):  # bug 719
     with pytest.raises(Refused, match="only a label"):
         plans(tmp_path, f"name,Stiffness\nsoft,{cell}\n")

@@ -33,12 +33,13 @@ def seems_label(heading: str, cells: Iterable[str]) -> bool:
 
 
 def _is_like_a_value(cell: str) -> bool:
-    """After its number may stand a short word, or a unit made of usual ones, such as W/(m2 K)."""
+    """After its number may stand a short word, or a compound unit, such as W/(m2 K) or mg/stroke."""
     if not (found := _LIKE_A_VALUE.fullmatch(cell)):
         return False
     if _SHORT.fullmatch(unit := found[1] or ""):
         return True
-    return all(unit_words.quantity(word) is not None for word in re.findall(r"[^\W\d²³]+", unit))
+    usual = [unit_words.quantity(word) is not None for word in re.findall(r"[^\W\d²³]+", unit)]
+    return any(usual) if "/" in unit and " " not in unit else all(usual)
 
 
 def are_row_names(cells: Sequence[str]) -> bool:

@@ -174,7 +174,7 @@ def mentions(
             if place in found:
                 add(place, Mention(unit, row.line))
         for place in wary if abs(row.line - header.line) <= _NEAR_LINES else ():
-            word = _LABEL.sub("", "".join(row.cells[place : place + 1]))
+            word = _LABEL.sub("", "".join(row.cells[place : place + 1])).removeprefix("in ")
             if _WORD.fullmatch(word) and unit_words.quantity(word) is None:  # a model may know it as a unit
                 add(place, Mention(word, row.line))
     texts: list[tuple[Row, int | None]] = [(row, None) for row in rows]
