@@ -361,7 +361,6 @@ def test_a_backup_with_an_undone_batch_holds_up_no_peer():
     assert cluster["b2"].broker.state == "up"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 723: the best copy is no member's, and its broker does not stand")
 @pytest.mark.parametrize("seed", range(3))
 def test_restored_founders_go_on_from_a_followers_directory_that_ends_in_an_idle_epoch(seed):  # bug 723
     cluster, run = with_known_hosts(seed, brokers=4)

@@ -71,8 +71,21 @@ class Losses:
         replica = self._state.replicas.get(search.log)
         if replica is None or replica.position < search.position:
             self._state.outbox.send(peer, self._not_found(search.log, search.serial))
+            if replica and self._should_join_rescue(replica, search.position):
+                self.was_saved(replica, search.position)
         elif replica.tries >= _PATIENT_TRIES:
             replica.sought = True
+
+    def _should_join_rescue(self, replica: Replica, missing: Position) -> bool:
+        """No merge tells a follower of the directory what it lacks, yet its copy may be the best one left.
+
+        Once it knows, it needs a rescue as the members do. It then stands, and wins only by every vote.
+        """
+        state, involved = self._state, replica.head.involved
+        follows = replica.log == DIRECTORY and state.name not in involved
+        stuck = replica.tries >= _PATIENT_TRIES and not state.ledger.hears_all
+        given_up = state.overridden(Members(involved)) and era(missing[0]) < state.overrides
+        return follows and stuck and given_up
 
     def _not_found(self, log: str, serial: int) -> NotFound:
         """It names those who may hold more: members, former members that are still brokers, and followers."""
