@@ -21,5 +21,4 @@ stopped broker's data gives the same names. That mix is sound, but is refused to
 **Test.** `test_a_backup_copied_over_a_crashed_store_is_refused_untouched` and the two after it, in `tests/log/test_disk.py`.
 A real broker also refused the mix, and started once the backup was in an empty folder.
 
-**What failed.** `test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore[unwritable]` failed once, with six tests at a time on two cores: the brokers halted for lost data,
-where it expects them to wait for the host. It passed with three at a time. The cause was not found, and that load was not tried without this fix.
+A test that failed once beside this fix was [729](729-a-receipt-newer-than-the-backup.md).

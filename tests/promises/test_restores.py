@@ -144,9 +144,9 @@ def test_hosts_learn_of_a_broker_that_is_added_after_a_restore(lab):
 def test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore(lab, flaw):
     cluster = Cluster(lab)
     cluster.finish()
+    cluster.fleet.kill("s")  # first, or it could get a receipt that is newer than the backup
     back_up(cluster, "data", "credentials")
     (file,) = lab.dir.glob("nodes/s-1/credentials/receipts-*")
-    cluster.fleet.kill("s")
     older = file.read_bytes()
     cluster.fleet.start("s")
     cluster.fleet.wait_ready("s")
