@@ -2,12 +2,12 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code. Of 99 promises, 65 held, some in part, and 34 are broken in some part.
+The checks were made by testers (models) who wrote none of the code. Of 99 promises, 66 held, some in part, and 33 are broken in some part.
 The open bugs 115, 370, 386, 448 and 499 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, and O is `dd07e3c` or `66920dc`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -58,7 +58,7 @@ Neither the independent checker nor the scripts are part of the project.
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C) |
 | G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | By that bug's fix, a rerun that gets other bits, after the update of a library that no probe saw, fails and says so. Held in records (A to N) and script 53 (L) |
 | G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | held | records `clocks` (H, J, M, N) and script 4 (H); a lone broker's retention across a reboot |
-| G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed |
+| G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
 | G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 
@@ -72,14 +72,14 @@ Neither the independent checker nor the scripts are part of the project.
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
 | F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | **broken**: 653 | test 653 (N): after a backup from an undone history, runs are not refilled for two minutes. 402 and 643 are fixed. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N) |
 | F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M, N) and scripts 8 and 85 (H) |
-| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | **broken**: 652 | test 652 (N), and a script after M: an undone history's write-offs stay, so a second restore can have no majority. No row was lost. 540, 542, 543, 640 and 645 are fixed. Held in records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B) |
+| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | **broken**: 652 | test 652 (N), and a script after M: an undone history's write-offs stay, so a second restore can have no majority. No row was lost. 540, 542, 543, 640 and 645 are fixed. Held in records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B). 723 and 724 were shown at O, and are fixed |
 | F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` (G, J, M) and `io` (G, J, M, N) |
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
 | F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J, M, N) |
 | F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567, 651 | their tests (N). In 651, a queued run takes the seat of a worker that crashed. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). Part of that is fixed since M |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found) |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
@@ -140,7 +140,7 @@ Neither the independent checker nor the scripts are part of the project.
 | T5 | Where a supplier's hosts disagree, the strictest policy holds, also while that host is down. | held | directed (G): with the strict host down, and after all other nodes restarted |
 | T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. | held | directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s. At J a refusal outlasted its policy, which is fixed (524) |
 | T7 | Each party proves who it is and can do only what its role allows; a viewer changes nothing. | held in part | directed (G): a viewer is refused nine changes, and a customer five. A host's role was not tried |
-| T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | held in part | scripts 6 and 74 (H) |
+| T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | held in part | scripts 6 and 74 (H). A revoked key stays revoked, but `convoy deploy` can give its name a new one (O). The manual had denied that (726) |
 | T9 | No message makes a host give out a file, a binary or a state, or run code that its owner did not install. | held in part | script 73 (B) only |
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
@@ -387,9 +387,13 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | chaos | 120121 | O | 10 | 257,113 | None |
 | `no-witness` | 120122 | O | 31 | 472,087 | None |
 | `endings-defaults` | 120123 | O | 39 | 146,640 | None |
+| `audits` | 130001 | P | 45 | 589,029 | None |
+| `restores` | 130002 | P | 17 | 1,048,554 | Others go on, 3 times, on overloaded cores. A run stands while a unit replays, 4 times: 113 |
+| `flawed` | 130003 | P | 19 | 2,034,413 | A run stands during its audit, 3 times: 113 |
 
-The checker at O was written anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
+The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
+Another tester read those changes. Broken connections and a lack of descriptors excuse rebuilds on every host that they may touch, so those plans say little about G12.
 
 ## The scripts
 

@@ -263,3 +263,9 @@ The results are as of `f53021f`.
 
 libcosim steps as Convoy does. OMSimulator passes values through models with direct feedthrough within a step, so expect
 other transients from a system that has such a loop.
+
+## After the loader's last change
+
+At `040c837`, a tester (a model) ran 155 FMUs from the same five repositories and 14 coupled systems by `convoy reference`, for at most 500 steps. As at `dd07e3c`, 39 were refused and 4 failed.
+The other 112 and the systems had that commit's bits, and so they had on fleets as root, with and without namespaces. No host was killed. Seven of Maestro's files were not at hand.
+On crowded cores, `reference` lost the closing lines of Wheel's log in about half of all tries, at both commits. That was not traced.
