@@ -18,6 +18,9 @@ stopped broker's data gives the same names. That mix is sound, but is refused to
 **Limits.** Only the docs protect a backup without the note: one from 0.4.0, one whose disk had no room for it, or `logs.sqlite` copied alone.
 `broker override` still does not tell an empty store from an old one. No real power cut was tried; a test checks what each sync sees.
 
+**Tried by another tester (a model).** A broker restarted after each of 11 kills and disk errors at its start or stop, and 26 batches kept their rows through 18 rounds of backups and restores.
+A snapshot that is copied into an older backup's folder keeps that one's note, and is refused even in an empty `data`, until `logs.closed` is deleted. The docs now ask for a new folder.
+
 **Test.** `test_a_backup_copied_over_a_crashed_store_is_refused_untouched` and the two after it, in `tests/log/test_disk.py`.
 A real broker also refused the mix, and started once the backup was in an empty folder.
 
