@@ -3,11 +3,11 @@
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
 The checks were made by testers (models) who wrote none of the code. Of 99 promises, 66 held, some in part, and 33 are broken in some part.
-The open bugs 115, 370, 386, 448 and 499 break none of them.
+The open bugs 115, 370, 386, 448, 499 and 728 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -390,6 +390,18 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `audits` | 130001 | P | 45 | 589,029 | None |
 | `restores` | 130002 | P | 17 | 1,048,554 | Others go on, 3 times, on overloaded cores. A run stands while a unit replays, 4 times: 113 |
 | `flawed` | 130003 | P | 19 | 2,034,413 | A run stands during its audit, 3 times: 113 |
+| `audits` | 140002 | Q | 36 | 1,511,331 | None |
+| `rollback` | 140001 | Q | 13 | 455,520 | None |
+| `write-off` | 140003 | Q | 7 | 416,833 | None |
+| chaos, `production` | 140004 | Q | 12 | 315,562 | None |
+| `replace` | 140005 | Q | 28 | 532,982 | None |
+| `endings` | 140006 | Q | 24 | 1,258,555 | None |
+| `power` | 140007 | Q | 17 | 272,865 | None |
+| `flawed` | 140008 | Q | 15 | 3,806,248 | None |
+| `seats` | 140009 | Q | 28 | 460,759 | None |
+| `two-disks` | 140010 | Q | 6 | 451,228 | None |
+| `io` | 140011 | Q | 22 | 488,709 | Others go on, 4 times, on crowded cores; not traced. One traceback on a host whose disk fails |
+| `storm` | 140012 | Q | 34 | 917,360 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).

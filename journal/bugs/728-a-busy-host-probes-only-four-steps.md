@@ -1,4 +1,4 @@
-# 728. A busy host could end its probe after four steps, and offer a model differently from its peers
+# 728. A busy host could end its probe after four steps, and offer a model differently from its peers (open)
 
 **How it showed.** In one `make test` on two cores, the dashboard's fixture waited 600 s for a model to be counted on both of its supplier's hosts. Both listed it, and no log had an error.
 Found by a tester (a model).
@@ -7,15 +7,13 @@ Found by a tester (a model).
 as it does any model that fails within 20 rows. The other's had recorded no problem. A probe took four steps, and more only within 20 ms by the clock, so one wait for a core could end it before the failure.
 The catalogue counts the hosts whose offer equals the current version, and so counted one. Placement goes by build and platform, and is not affected.
 
-**Fix.** A probe may overrun its budget by a second to reach step 20, the last that this rule looks at.
+**Built, and taken out.** A probe could overrun its budget by a second to reach step 20, the last that this rule looks at. The test below then passed, but
+`test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker` failed twice of twice, as its slow model got no snapshots. By reading, a probe now reached the step at which that model fails on its defaults.
+So the fix took snapshots from slow models that have them today, to mend a count. It also left a pause of over a second, and whatever a model first shows between steps 20 and 100.
 
-**Cost.** A model whose step takes 1 to 250 ms is probed for up to a second longer in each pass, of which there are usually two to four. If it fails within those steps on its defaults,
-it now gets no snapshots, like a quicker model.
+**Left to try.** Counting hosts by build and platform, as placement does.
 
-**What it does not reach.** A pause of over a second, a model too slow for 20 steps in that time, and whatever a model first shows between steps 20 and 100. There, two hosts can still judge a build differently,
-and `convoy models` then counts only those that agree with the current version.
-
-**Test.** `test_a_pause_hides_no_early_failure_from_a_probe` in `tests/fmi/test_state.py` pauses for 50 ms in step 2. Without the fix, the probe finds no problem.
+**Test.** `test_a_pause_hides_no_early_failure_from_a_probe` in `tests/fmi/test_state.py` pauses for 50 ms in step 2. It is expected to fail.
 The fixture's own hang was not reproduced.
 
 **What failed.** The first guess was a lost offer or statement of terms. The directory had every statement of both hosts.

@@ -136,6 +136,7 @@ def test_a_model_that_ends_within_the_probe_may_have_snapshots(bench, monkeypatc
     assert qualify.probe(bench.model("terminate")).restores
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 728: a probe stops after 20 ms")
 @pytest.mark.parametrize("failing_step", [5, 19])
 def test_a_pause_hides_no_early_failure_from_a_probe(tmp_path, failing_step):
     """Bug 728. The sleep stands for a busy machine, and outlasts the probe's budget."""

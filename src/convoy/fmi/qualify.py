@@ -71,8 +71,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
     lives = 4 if model.can_serialize else 2
     with _trials(model, model.default_step_s, timeout_s, min(lives, seats or lives) - 1) as trials:
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
-        brief = Pass(PROBED_STEPS, budget_s=0.02, fewest_steps=_FEWEST_PROBED_STEPS)
-        first, *saving = trials.baseline(brief, *saves)
+        first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
             return replace(_verdict(first, first, first.problem), ports=trials.ports(first))
         plain = Pass(max(first.rows), scouts=True)

@@ -34,7 +34,6 @@ PROGRESS = "progress"  # a file beside `task`, as are the next two
 PASS = "pass"  # for a task that came with none
 OUTCOME = "outcome"
 _STATES = "states"
-_GRACE_S = 1.0  # a busy machine can keep a process waiting for longer than a probe's whole budget
 _WIDEST_RANGE = 1e9  # a wider one only stands for no limit
 
 
@@ -43,7 +42,6 @@ class Pass(Struct):
 
     steps: int | None  # None: as many as the pass before took, which `Processes` fills in
     budget_s: float = math.inf  # it stops early once this is spent
-    fewest_steps: int = 0  # for these it may overrun the budget by `_GRACE_S`
     save_at: tuple[int, ...] = ()  # fractions of the steps, in percent
     restore_from: int | None = None  # the step of a state that an earlier pass saved
     scouts: bool = False
@@ -151,10 +149,6 @@ class _Life:
         group, outcome = self._group, self._outcome
         self._nudged_from = one.nudged_from
         deadline_s = time.monotonic() + one.budget_s
-
-        def has_time() -> bool:
-            return time.monotonic() < deadline_s + _GRACE_S * (group.step < one.fewest_steps)
-
         if one.restore_from is None:
             outcome.rows[0] = zlib.crc32(self._first_rows[0])
         else:
@@ -163,7 +157,7 @@ class _Life:
         save_at = {min(steps * percent // 100, steps - 1) for percent in one.save_at}
         costs_s: list[float] = []
         windows = SCOUTED_WINDOWS if one.scouts else 0
-        while group.step < steps and (group.step < footing.COMPARED_STEPS or has_time()):
+        while group.step < steps and (group.step < footing.COMPARED_STEPS or time.monotonic() < deadline_s):
             if group.step in save_at:
                 group.save(path := self._states / f"state-{group.step}")
                 outcome.saved[group.step] = path.stat().st_size
