@@ -67,7 +67,7 @@ connections = [
 LASTING_CERTIFICATES = """\
 from convoy.wire import identity
 build = identity._builder
-identity._builder = lambda subject, issuer, key, _: build(subject, issuer, key, 30 * identity.LIFETIME_S)
+identity._builder = lambda *given, **named: build(*given[:3], 30 * identity.LIFETIME_S, **named)
 """
 LEFT_OUT = ("*key.pem", "log.txt", "process.json", "ready", "*-shm", "prepared-*", "*.claim")
 

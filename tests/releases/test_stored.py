@@ -42,9 +42,19 @@ pytestmark = pytest.mark.xdist_group("releases")
 
 
 @pytest.fixture(scope="module", params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda p: p.name)
-def stored(request, tmp_path_factory) -> Path:
+def archive(request) -> Path:
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def release(archive) -> tuple[int, ...]:
+    return tuple(map(int, archive.name.split(".")[:3]))
+
+
+@pytest.fixture(scope="module")
+def stored(archive, tmp_path_factory) -> Path:
     folder = tmp_path_factory.mktemp("stored")
-    with tarfile.open(request.param) as tar:
+    with tarfile.open(archive) as tar:
         for entry in tar:  # dated today, or the vault would sweep them away as abandoned
             (folder / entry.name).parent.mkdir(parents=True, exist_ok=True)
             (folder / entry.name).write_bytes(tar.extractfile(entry).read())
@@ -130,11 +140,11 @@ def test_an_open_run_finishes_with_the_bits_of_that_releases_reference(night, st
     assert night.client.result(name).manifest().digest == manifest(stored, name)["digest"]
 
 
-def test_units_go_on_by_replay_as_nothing_proves_who_wrote_the_stored_snapshots(night, stored):
+def test_units_go_on_from_a_stored_snapshot_only_if_it_is_signed(night, stored, release):
     """Releases before 0.5.0 signed none."""
     assert any(stored.glob("fleet/**/snapshots/*/*"))
     from_steps = {each.unit: each.from_step for each in reversed(night.client.run("unfinished").recoveries)}
-    assert from_steps == {"first": 0, "second": 0, "third": 0}
+    assert from_steps == {"first": 3742 if release == (0, 5, 0) else 0, "second": 0, "third": 0}
 
 
 def test_a_rerun_gives_the_same_bits(night, stored, facts):
@@ -142,10 +152,14 @@ def test_a_rerun_gives_the_same_bits(night, stored, facts):
     assert night.client.result(run).manifest().digest == manifest(stored, "finished")["digest"]
 
 
-def test_a_key_from_before_the_upgrade_names_its_batch(night, stored):  # bug 496
+def test_a_key_from_before_the_upgrade_names_its_batch(night, stored, release):  # bug 496
     logs = b"".join(path.read_bytes() for path in stored.glob("fleet/nodes/b*/data/**/*") if path.is_file())
     key = re.search(rb"\xa3key\xd9 ([0-9a-f]{32})", logs)[1].decode()
-    with pytest.raises(Refused, match=r"before the upgrade.* see convoy status \w+\. A new key would"):
+    if release < (0, 5, 0):  # those stored no digest of the scenarios
+        refusal = r"before the upgrade.* see convoy status \w+\. A new key would"
+    else:
+        refusal = r"used for other scenarios, in batch \w+ of engineer"
+    with pytest.raises(Refused, match=refusal):
         night.client.submit(stored / "finished.toml", key=key)
 
 
