@@ -20,7 +20,7 @@ from bench.support import Fleet, arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.layout import Connection, Example, Scenario, Supplier, Unit
 from convoy.fleet.fleet import Fleet as Nodes
-from convoy.wire.status import RunStatus
+from convoy.wire.messages.status import RunStatus
 
 PACKS = 5
 STEPS = 3000

@@ -23,7 +23,7 @@ import numpy as np
 from bench.support import Fleet, arguments, machine
 from convoy import Client
 from convoy.errors import Unavailable
-from convoy.wire.status import ENDED, HostStatus, RunStatus
+from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
 
 PROGRESS_GAP_S = 15
 

@@ -23,14 +23,15 @@ from msgspec.structs import replace
 
 from bench.support import add_program, arguments, machine, scratch_folder
 from convoy.examples.write import make, save
-from convoy.scenario import file
-from convoy.scenario.plan import Group
-from convoy.scenario.resolve import resolve
-from convoy.wire import stepping as st
-from convoy.wire.changes import Changes, pack_rows
-from convoy.wire.hosting import Offer, Pulse
-from convoy.wire.identity import Authority, Identity
-from convoy.wire.link import Link, listen
+from convoy.scenario.model.plan import Group
+from convoy.scenario.read import file
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.formats.row_deltas import Changes, pack_rows
+from convoy.wire.link.channel import Link
+from convoy.wire.link.server import listen
+from convoy.wire.messages import stepping as st
+from convoy.wire.messages.hosting import Offer, Pulse
+from convoy.wire.trust.identity import Authority, Identity
 
 WINDOW_STEPS, PROVEN_STEPS, FEED_S, AWAY_S = 500, 20, 0.4, (0.08, 0.12)
 

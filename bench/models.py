@@ -13,9 +13,9 @@ from bench.support import arguments
 from convoy.examples.build import build
 from convoy.examples.catalogue import RECIPES
 from convoy.examples.layout import STEP_S
-from convoy.fmi.describe import unpack
-from convoy.fmi.group import Group
-from convoy.scenario.plan import GroupSpec, UnitSpec
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.run.group import Group
+from convoy.scenario.model.plan import GroupSpec, UnitSpec
 
 
 def step_cost_s(fmu: Path) -> float:

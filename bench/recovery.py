@@ -39,8 +39,8 @@ from convoy.client.api import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
-from convoy.wire.route import split_address
-from convoy.wire.status import RunStatus
+from convoy.wire.link.route import split_address
+from convoy.wire.messages.status import RunStatus
 
 SUPPLIER = "voltcell"
 HEAVY = ("heavy", "snapshots")

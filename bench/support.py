@@ -33,7 +33,7 @@ import pyarrow.parquet
 from convoy.client.api import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import save
-from convoy.wire.status import RunStatus
+from convoy.wire.messages.status import RunStatus
 
 THIS_CONVOY = (sys.executable, "-m", "convoy")
 SAMPLE_GAP_S = 1.0

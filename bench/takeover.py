@@ -26,8 +26,8 @@ from bench.support import Fleet, arguments, machine, running
 from convoy.client.api import Client
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet as Nodes
-from convoy.wire.requests import BrokerList, GetBrokers
-from convoy.wire.status import ENDED
+from convoy.wire.messages.requests import BrokerList, GetBrokers
+from convoy.wire.messages.status import ENDED
 
 CURES = {"kill": "start", "cut": "heal", "pause": "resume"}
 LOGGED = {"run taken over": "opened", "run saves again": "saved"}

@@ -12,7 +12,7 @@ from bench.deployed import Pauses
 from bench.support import running
 from convoy import Client
 from convoy.examples.write import make
-from convoy.wire.status import RunStatus
+from convoy.wire.messages.status import RunStatus
 
 CONVOY = Path(sys.executable).with_name("convoy")
 MOMENTS = {  # the arguments, and something that the output must hold; the slowest come first

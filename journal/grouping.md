@@ -52,5 +52,5 @@ The probe knows only default parameters, and is noisy, so a model near the line 
 - **Tarjan's algorithm has its own stack.** A recursive one would meet Python's limit of 1,000 frames on the
   longest chain that a scenario may hold.
 
-`tests/scenario/test_meaning.py` steps 150 random graphs by their plans alone, one stage after another, and
+`tests/scenario/resolve/test_meaning.py` steps 150 random graphs by their plans alone, one stage after another, and
 compares every value with the plain loop. It checks the groups against a transitive closure.

@@ -16,8 +16,8 @@ reasoning; only the chosen one was built.
 The proof is not bound to the TLS session, because behind such a proxy there are two. So whoever can end TLS
 can relay a proof. That is why only brokers' certificates carry `serverAuth`, and why a public authority counts
 only for a certificate whose hash the broker has signed ([boundaries](boundaries.md#a-public-certificate)). Each signature covers its direction, the broker's name, both nonces and the
-protocol version. `tests/wire/test_identity.py` tries a replayed proof, a stolen certificate, and a host that
-poses as a broker; `tests/wire/test_proxies.py` goes through squid 5.7 and mitmproxy 11.
+protocol version. `tests/wire/trust/test_identity.py` tries a replayed proof, a stolen certificate, and a host that
+poses as a broker; `tests/wire/link/test_proxies.py` goes through squid 5.7 and mitmproxy 11.
 
 ## Smaller choices
 

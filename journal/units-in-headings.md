@@ -4,7 +4,7 @@
 the time heading and on a short list. Anything else counted as no unit, and a value with no unit passes unchanged. The layout of
 the EPA's drive schedules (`Target Speed, mph`) gave a model 10 m/s for 10 mph, and `time_mins` ran 60 times too fast.
 
-**Options.** They were judged by reasoning and by the spellings in `tests/scenario/test_heading_units.py`; only the last was built.
+**Options.** They were judged by reasoning and by the spellings in `tests/scenario/read/tables/test_heading_units.py`; only the last was built.
 
 - A longer list of units. It repeats the fault for the next spelling, and `min`, `in`, `ms` and `C` each have two meanings.
 - Demand a unit on every column that feeds an input with one. It is safe, but refuses `time,speed`, the commonest file.

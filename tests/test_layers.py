@@ -2,6 +2,7 @@
 
 import ast
 import graphlib
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -11,10 +12,10 @@ import pytest
 import convoy
 
 ROOT = Path(convoy.__file__).parent
-BASE = {"errors", "scenario", "wire"}
+BASE = {"errors", "text", "scenario", "wire"}
 MAY_IMPORT = {
-    "scenario": {"errors"},
-    "wire": {"errors", "scenario"},
+    "scenario": {"errors", "text"},
+    "wire": {"errors", "text", "scenario"},
     "fmi": BASE,
     "vault": BASE,
     "log": BASE,
@@ -57,6 +58,22 @@ def test_imports_point_down(package):
     assert upward == []
 
 
+@pytest.mark.parametrize("package", ["broker", "host", "fmi", "scenario", "wire"])
+def test_imports_point_down_the_folders_that_a_package_lists(package):
+    home = ROOT / package
+    listed = re.findall(r"^    ([\w/]+)  ", (home / "__init__.py").read_text(), re.MULTILINE)
+    folders = [home, *(home / name for name in listed)]
+    folders.sort(key=lambda folder: folder.name != "commands")  # those are above the service too
+    assert set(folders) == {path.parent for path in home.rglob("__init__.py")}
+    upward = []
+    for path, name in imports(package):
+        if name.startswith(f"convoy.{package}.") and "._native" not in name:
+            target = next(each for each in ROOT.parent.joinpath(*name.split(".")).parents if each in folders)
+            if folders.index(target) < folders.index(path.parent):
+                upward.append(f"{path.relative_to(ROOT)}: {name}")
+    assert upward == []
+
+
 @pytest.mark.parametrize("package", ["log", "master"])
 def test_protocol_logic_has_no_clock_and_does_no_input_or_output(package):
     assert [
@@ -67,8 +84,8 @@ def test_protocol_logic_has_no_clock_and_does_no_input_or_output(package):
 @pytest.mark.parametrize(
     ("module", "unwanted"),
     [
-        ("convoy.host.nursery", {"numpy", "fmpy", "asyncio", "cryptography"}),
-        ("convoy.host.service", {"numpy", "fmpy", "convoy.fmi.group"}),
+        ("convoy.host.workers.fork_server", {"numpy", "fmpy", "asyncio", "cryptography"}),
+        ("convoy.host.service", {"numpy", "fmpy", "convoy.fmi.run.group"}),
         ("convoy.broker.service", {"fmpy", "convoy.fmi", "convoy.vault"}),
     ],
 )

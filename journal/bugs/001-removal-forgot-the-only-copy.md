@@ -11,4 +11,4 @@ that was stored on the leaver and is committed later is placed again.
 
 **Cost.** A removal waits while any staying broker is down, and `broker list` says why. A dead broker with the only copies needs an override. The time of a census was not measured.
 
-**Test.** The first three in `tests/broker/test_membership.py`. `tests/sim/operations` fails with the old rule planted.
+**Test.** The first three in `tests/broker/upkeep/test_membership.py`. `tests/sim/operations` fails with the old rule planted.

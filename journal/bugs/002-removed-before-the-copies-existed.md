@@ -9,4 +9,4 @@ If a newcomer that lacks it is no longer wanted, the log goes back to its old me
 
 **Cost.** A removal waits for a newcomer that is full or slow.
 
-**Test.** `test_a_leaving_broker_keeps_its_copies_until_the_newcomer_has_them` and the next in `tests/broker/test_membership.py`. `tests/sim/operations` fails with the old rule planted.
+**Test.** `test_a_leaving_broker_keeps_its_copies_until_the_newcomer_has_them` and the next in `tests/broker/upkeep/test_membership.py`. `tests/sim/operations` fails with the old rule planted.

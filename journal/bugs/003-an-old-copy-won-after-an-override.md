@@ -12,5 +12,5 @@ brokers too, and a broker whose disk may be old hears all that are up before it 
 **Cost.** A log that has lost its majority waits until every other broker is up or written off; the override names those that are down.
 A broker that starts without a witness while another is down stands for no log for 3 s.
 
-**Test.** In `tests/broker/test_membership.py`, from `test_a_former_member_with_an_old_copy_loses_to_a_member_that_it_never_heard_of` to the override that outlasts a crash.
+**Test.** In `tests/broker/upkeep/test_membership.py`, from `test_a_former_member_with_an_old_copy_loses_to_a_member_that_it_never_heard_of` to the override that outlasts a crash.
 `tests/sim/operations` fails with the old rule planted, and `tests/sim/write_offs` tries the log alone.

@@ -14,7 +14,7 @@ brokers that are up, and only if those are a majority. The brokers log a clock t
 
 **Cost.** A clock that is behind holds the retention up until it is set or its broker stops. Stamps that earlier releases stored are believed.
 
-**Test.** `tests/broker/test_clocks.py`.
+**Test.** `tests/broker/cluster/test_clocks.py`.
 
 **Tried.** With the time only in routine beats, an invitation outlived its end by a quarter of a second when all clocks were
 stepped together. A broker whose clock is set now beats at once.

@@ -17,7 +17,7 @@ starts this check. A store that is set aside never takes an earlier one's name.
 and the broker passes for dead meanwhile. It is skipped if even the first page could not be read when the error came. A sector that stays unreadable
 keeps the broker out until it is given another disk.
 
-**Test.** `test_brokers_outlast_read_errors_by_themselves_and_discard_nothing` in `tests/broker/test_failing_stores.py`,
+**Test.** `test_brokers_outlast_read_errors_by_themselves_and_discard_nothing` in `tests/broker/storage/test_failing_stores.py`,
 and those on notes, failing reads and the two indexes in `tests/log/test_disk.py`.
 
 **Tried.** On paper, going on in place as after a failed write. But a write fails in one place, and a read in the middle of

@@ -21,7 +21,7 @@ The checker now fails a record in which a deleted run is shown or exported after
 brokers on four cores of a busy machine). Results cannot be read without a majority of the directory's replicas, even if the
 run's own are up, nor from a broker whose disk takes no writes. After an override they can.
 
-**Test.** `tests/broker/test_freshness.py` and `test_freshness_fleet.py`. Two older tests asked for the bug: that a last
+**Test.** `tests/broker/cluster/test_read_barrier.py` and `test_freshness_fleet.py`. Two older tests asked for the bug: that a last
 replica serves a finished run with no override, and that a broker with a failed disk does. Both now expect Unavailable there.
 
 **Tried.** Showing an ended run as stalled whenever the proof failed: `status` of a deleted run then still exited with 0.

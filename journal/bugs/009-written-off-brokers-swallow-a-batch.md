@@ -24,7 +24,7 @@ With a majority restarted, a third broker down and most hosts down too, customer
 
 ## Tests
 
-`test_written_off_brokers_that_start_again_accept_no_batch` in `tests/promises/test_restores.py`, and `tests/wire/test_write_offs.py`.
+`test_written_off_brokers_that_start_again_accept_no_batch` in `tests/promises/test_restores.py`, and `tests/wire/trust/test_write_offs.py`.
 
 ## What failed on the way
 

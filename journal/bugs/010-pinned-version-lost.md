@@ -17,4 +17,4 @@ refused unless another host has it or the file is put back.
 
 **What failed.** Depositing only pinned builds, as first planned, misses a run that is accepted while the supplier is down.
 
-**Test.** `tests/host/test_pinned_builds.py` and `tests/trust/test_pins.py`.
+**Test.** `tests/host/models/test_pinned_builds.py` and `tests/trust/test_pins.py`.

@@ -60,6 +60,6 @@ The [public FMUs](../figures/public-fmus.md) keep their bits.
 
 **As in a plain interpreter,** libc's name is still what `dlsym(RTLD_DEFAULT)` gives, and what a library gets whose own definition is loaded only after it. The AArch64 code was not run.
 
-**Test.** `tests/fmi/test_own_symbols.py` and `test_ctypes.py`. A first version asked only `dlsym` what the process defines, and missed libc's obsolete `step`.
+**Test.** `tests/fmi/sandbox/test_own_symbols.py` and `test_ctypes.py`. A first version asked only `dlsym` what the process defines, and missed libc's obsolete `step`.
 A second listed the files of `resources` at the start, and took any definition for a clash. A tester (a model) found that an unused function then changed a model's rows, that a program
 lost its allocator, that constructors ran in another folder, and that a library copied elsewhere was missed. Each library is now judged as it is loaded.

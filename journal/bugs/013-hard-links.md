@@ -13,4 +13,4 @@ process that held leases are gone. [The earlier decision](../own-files.md) took 
 **Cost.** Without reflinks each instance takes its model's unpacked size on the disk and in the page cache, libraries included. Laying
 out 20 MB took 9 ms, and 500 MB 214 ms (median of 3, ext4, a busy machine), where links had taken 2 and 35 ms.
 
-**Tests.** `tests/fmi/test_own_files.py`, `tests/host/test_own_files_fleet.py`. Those of the links' check and of leases went with that code.
+**Tests.** `tests/fmi/sandbox/test_own_files.py`, `tests/host/sandbox/test_own_files_fleet.py`. Those of the links' check and of leases went with that code.

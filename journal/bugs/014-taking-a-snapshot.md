@@ -12,4 +12,4 @@ fork would still have let the model write to its files, sockets and shared memor
 **Cost.** A clone for each unit and snapshot, whose CPU counts towards the 2% that snapshots may take. A model that needs files, threads or
 another process to give its state gets no snapshots. The 96 public FMUs that load have the same verdict on restores as before.
 
-**Tests.** `tests/fmi/test_copies.py`, and `tests/host/test_copies_fleet.py`, which waits for a snapshot in the vault.
+**Tests.** `tests/fmi/sandbox/test_copies.py`, and `tests/host/workers/test_copies_fleet.py`, which waits for a snapshot in the vault.

@@ -12,4 +12,4 @@ The holder of leases, a child too, went with [the hard links](013-hard-links.md)
 
 **Cost.** That wait, for each new scout. A model that waits with `__WALL`, or lists its children in `/proc`, still finds one.
 
-**Tests.** `tests/fmi/test_copies.py`, `tests/host/test_copies_fleet.py`.
+**Tests.** `tests/fmi/sandbox/test_copies.py`, `tests/host/workers/test_copies_fleet.py`.

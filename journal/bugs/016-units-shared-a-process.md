@@ -18,4 +18,4 @@ instructions, so it cannot lose its place, but raises false alarms: two example 
 
 **What remains.** A snapshot does not hold `errno`.
 
-**Tests.** `tests/fmi/test_sharing.py`, `tests/host/test_own_processes.py`.
+**Tests.** `tests/fmi/sandbox/test_sharing.py`, `tests/host/sandbox/test_own_processes.py`.

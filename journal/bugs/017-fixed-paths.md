@@ -17,4 +17,4 @@ a pair before gave the bits that they gave then.
 
 **What failed.** A probe could at first write to the folder above its own, where its states lay, and so a model that wrote to `../../..` did not repeat itself.
 
-**Tests.** `tests/host/test_fixed_paths.py`. Models that signal through marker files now share their test's folder.
+**Tests.** `tests/host/sandbox/test_fixed_paths.py`. Models that signal through marker files now share their test's folder.

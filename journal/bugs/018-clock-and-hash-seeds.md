@@ -13,4 +13,4 @@ Skipping the pause for libraries that import no clock was not built: a helper pr
 
 **Cost.** A probe takes a second where it took a quarter, once for each build and host. A seed from the minute or the date still passes it.
 
-**Test.** `tests/fmi/test_repeating.py`.
+**Test.** `tests/fmi/probe/test_repeating.py`.

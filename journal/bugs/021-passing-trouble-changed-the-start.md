@@ -11,5 +11,5 @@ leaves odds, which [starting and ending](../starting-and-ending.md) gives with t
 
 **Cost.** A model that needs one treatment is started 19 times, not 4. Its neighbours are no longer started again unless their inputs change.
 
-**Test.** `tests/fmi/test_initialising.py` tries every series of up to eight answers, and periodic ones. It replaces a test of the two searches.
+**Test.** `tests/fmi/run/test_initialising.py` tries every series of up to eight answers, and periodic ones. It replaces a test of the two searches.
 `tests/master/test_opening_fleet.py` has a real model.

@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** A loop that never settles takes up to 100 round trips before row 0, saves that many rounds, and has other bits than before.
 
-**Test.** `tests/fmi/test_initialising.py`: the last two tests. The plain loops in `tests/support` follow the new rule.
+**Test.** `tests/fmi/run/test_initialising.py`: the last two tests. The plain loops in `tests/support` follow the new rule.

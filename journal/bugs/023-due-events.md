@@ -10,4 +10,4 @@ The checker's loop does the same. Doing so for any due time would fail a model t
 
 **Cost.** Such models' rows change, row 0 included, so a run of theirs that is under way cannot be replayed.
 
-**Test.** `tests/fmi/test_events.py`.
+**Test.** `tests/fmi/run/test_events.py`.

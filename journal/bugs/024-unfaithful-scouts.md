@@ -39,5 +39,5 @@ None of these escapes that argument, so none was built:
 
 A supplier whose model must never see such an input leaves `scouts` off, which keeps its loops in lockstep.
 
-**Tests.** `tests/fmi/test_scouts.py`, `tests/host/test_copies_fleet.py`, `tests/host/test_scouts_withdrawn.py`.
+**Tests.** `tests/fmi/run/test_scouts.py`, `tests/host/workers/test_copies_fleet.py`, `tests/host/models/test_scouts_withdrawn.py`.
 The last test of that file shows what remains, and is expected to fail.

@@ -11,4 +11,4 @@ a model gives to `initstate` is no longer replaced at its next call. Snapshots o
 
 **Cost.** With the flags, about 20 ns a step. Files, `numpy.random`, and the libc of a unit with a loader namespace are not saved; the audit finds those.
 
-**Test.** `tests/fmi/test_copies.py`.
+**Test.** `tests/fmi/sandbox/test_copies.py`.

@@ -28,4 +28,4 @@ Since [bug 277](277-a-hidden-output-changed-the-platform.md), only published out
 **What no platform shows.** A difference that comes from no library and first shows after step 4. The second computation fails the run if it meets both hosts, and
 a rerun fails if it [differs from its original](../checking-reruns.md).
 
-**Test.** `tests/host/test_platforms_fleet.py`.
+**Test.** `tests/host/models/test_platforms_fleet.py`.

@@ -9,6 +9,6 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** A check on a heading with an unknown last word is refused, as a connection is. An old run with such a check is `not judged`.
 
-**Test.** `tests/scenario/test_column_units.py`.
+**Test.** `tests/scenario/read/tables/test_column_units.py`.
 
 **Set aside.** Converting whatever a connection would. A connection needs `convert = true`, and a check has no such consent, so `gap_min` beside a time would have become minutes in silence. Units that are also plain words are refused instead.

@@ -11,4 +11,4 @@ would outvote the header, a tall heading would become a case, and a case two row
 
 **Cost.** One more pass over the sheet's XML.
 
-**Test.** `test_a_merged_cell_sets_all_that_it_covers` in `tests/scenario/test_workbooks.py`.
+**Test.** `test_a_merged_cell_sets_all_that_it_covers` in `tests/scenario/read/tables/test_workbooks.py`.

@@ -12,4 +12,4 @@ where they are used, including those that an array formula fills. The attributes
 **Cost.** A marked workbook whose saved values happen to be right is refused too; nothing tells them from stale ones. Placeholders
 that a spreadsheet saved again without recalculating carry no mark, and cannot be seen.
 
-**Test.** `test_a_formula_that_awaits_calculation_is_refused_where_it_is_used` in `tests/scenario/test_workbooks.py`.
+**Test.** `test_a_formula_that_awaits_calculation_is_refused_where_it_is_used` in `tests/scenario/read/tables/test_workbooks.py`.

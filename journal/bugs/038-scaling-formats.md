@@ -10,4 +10,4 @@ differ in unit. A unit before the number, in `[$...]` or followed by padding now
 
 **Cost.** Such a column must be reformatted. Formats that conditional formatting applies are not read.
 
-**Test.** `test_a_format_that_shows_another_number_is_refused_where_it_is_used` in `tests/scenario/test_workbooks.py`.
+**Test.** `test_a_format_that_shows_another_number_is_refused_where_it_is_used` in `tests/scenario/read/tables/test_workbooks.py`.

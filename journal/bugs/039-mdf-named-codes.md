@@ -13,4 +13,4 @@ other name among measured values is refused. The units of the channel and of its
 **Cost.** The names are a list of English and German words. In a channel with no unit and no scale, an unlisted name counts as a
 state.
 
-**Test.** `test_a_code_for_no_value_is_left_out_and_a_state_is_kept` and the two after it in `tests/scenario/test_workbooks.py`.
+**Test.** `test_a_code_for_no_value_is_left_out_and_a_state_is_kept` and the two after it in `tests/scenario/read/tables/test_workbooks.py`.

@@ -13,4 +13,4 @@ now encoded only when used.
 **Cost.** An unscaled integer channel that feeds a floating-point input now always follows `interpolation`, as it did when read
 alone.
 
-**Test.** `test_a_channel_gives_the_same_bits_whichever_others_are_read` in `tests/scenario/test_workbooks.py`.
+**Test.** `test_a_channel_gives_the_same_bits_whichever_others_are_read` in `tests/scenario/read/tables/test_workbooks.py`.

@@ -31,5 +31,5 @@ The readers' output was compared before any model saw it. So the others are chan
 the same values, text that is refused once the parameter's type is known, and one failure of the comparing script to print in an
 ASCII locale.
 
-**Test.** `tests/scenario/test_nothing_dropped.py`, and `test_hours_and_minutes_do_not_pass_as_minutes_and_seconds` and
-`test_a_key_that_a_measurement_contradicts_is_refused` in `tests/scenario/test_workbooks.py`.
+**Test.** `tests/scenario/read/tables/test_nothing_dropped.py`, and `test_hours_and_minutes_do_not_pass_as_minutes_and_seconds` and
+`test_a_key_that_a_measurement_contradicts_is_refused` in `tests/scenario/read/tables/test_workbooks.py`.

@@ -12,4 +12,4 @@ converted, only to refuse them.
 
 **Cost.** An unknown word that ends in k, m, u or h and is joined to a unit needs brackets.
 
-**Test.** `test_a_prefix_stays_with_its_unit` and the one after it in `tests/scenario/test_heading_units.py`.
+**Test.** `test_a_prefix_stays_with_its_unit` and the one after it in `tests/scenario/read/tables/test_heading_units.py`.

@@ -10,4 +10,4 @@ header, and a header repeated among the cases.
 
 **Cost.** Blocks must be joined by hand. A block above whose every setting is misspelt still looks like a title.
 
-**Test.** `test_a_sheet_that_would_lose_a_case_or_a_value_is_refused` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_sheet_that_would_lose_a_case_or_a_value_is_refused` in `tests/scenario/read/tables/test_nothing_dropped.py`.

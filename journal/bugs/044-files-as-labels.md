@@ -10,4 +10,4 @@ models. A first column of numbers without a heading must look like row numbers.
 
 **Cost.** A real label called `cycle` needs `labels = ["cycle"]`.
 
-**Test.** `test_a_column_of_files_or_models_is_no_label_until_declared` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_column_of_files_or_models_is_no_label_until_declared` in `tests/scenario/read/tables/test_nothing_dropped.py`.

@@ -11,4 +11,4 @@ one. If all rows are too long, as loggers write them, only a sheet of cases whos
 **Cost.** A stray last separator on a row with text is refused. `high,0,8` with no last comma is a valid row, and cannot be told
 from one.
 
-**Test.** `test_a_sheet_that_would_lose_a_case_or_a_value_is_refused` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_sheet_that_would_lose_a_case_or_a_value_is_refused` in `tests/scenario/read/tables/test_nothing_dropped.py`.

@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Nothing.
 
-**Test.** `test_a_folder_holds_scenarios_in_any_letter_case` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_folder_holds_scenarios_in_any_letter_case` in `tests/scenario/read/tables/test_nothing_dropped.py`.

@@ -9,6 +9,6 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Such connections need a `factor`, and such parameters a plain number.
 
-**Test.** `tests/scenario/test_declarations.py`.
+**Test.** `tests/scenario/resolve/test_declarations.py`.
 
 **Set aside.** Refusing every difference between name and definition. `g` as an acceleration, `Hz` as 2π rad/s and `rpm` as 1/60 of 1/s are sound, and converted rightly before.

@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Such a connection needs a `factor`, even where both ends say `K`.
 
-**Test.** `test_a_difference_and_an_absolute_value_are_not_wired_even_without_base_units` in `tests/scenario/test_declarations.py`.
+**Test.** `test_a_difference_and_an_absolute_value_are_not_wired_even_without_base_units` in `tests/scenario/resolve/test_declarations.py`.

@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Enumerations that agree in meaning but not in names, as `P` and `park`, need `factor = 1`.
 
-**Test.** The last test of `tests/scenario/test_declarations.py`.
+**Test.** The last test of `tests/scenario/resolve/test_declarations.py`.

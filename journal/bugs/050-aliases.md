@@ -9,6 +9,6 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** A model with aliases publishes a new interface for the same build. Until an upgraded host has offered it, brokers know the old one.
 
-**Test.** `tests/fmi/test_aliases.py` and `tests/scenario/test_assignment.py`.
+**Test.** `tests/fmi/package/test_aliases.py` and `tests/scenario/resolve/test_assignment.py`.
 
 **Set aside.** Publishing the name that an alias stands for, and renaming to it. That would show a name which the owner hides, and policies give terms by name.

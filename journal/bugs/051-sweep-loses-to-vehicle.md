@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** A sweep that relied on merging must repeat the vehicle's patterns.
 
-**Test.** `tests/scenario/test_assignment.py`.
+**Test.** `tests/scenario/resolve/test_assignment.py`.

@@ -9,6 +9,6 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** `Unit.spelled` is gone. A submission's key from before the upgrade no longer matches a sweep that sets parameters.
 
-**Test.** `test_what_code_sets_wins_over_a_sheets_cell` in `tests/scenario/test_assignment.py`.
+**Test.** `test_what_code_sets_wins_over_a_sheets_cell` in `tests/scenario/resolve/test_assignment.py`.
 
 **Set aside.** Wrapping the value with its spelling. Programs that read `unit.parameters` would have got wrappers instead of numbers.

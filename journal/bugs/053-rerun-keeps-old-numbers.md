@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Larger plans. Some old runs must be submitted again from their files.
 
-**Test.** The last three tests of `tests/scenario/test_assignment.py`, and `tests/releases`.
+**Test.** The last three tests of `tests/scenario/resolve/test_assignment.py`, and `tests/releases`.

@@ -18,4 +18,4 @@ pass again; the last gets `convert = true`.
 **Cost.** Two of the 24 still need their models on offer, or a unit on their connectors: they have a `LinearTransformation`, which
 the standard applies after converting between units that only the models know.
 
-**Test.** `test_an_extra_file_wins_wherever_it_meets_a_values_way` and those after it in `tests/scenario/test_ssp.py`.
+**Test.** `test_an_extra_file_wins_wherever_it_meets_a_values_way` and those after it in `tests/scenario/ssp/test_ssp.py`.

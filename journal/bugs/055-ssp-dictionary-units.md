@@ -10,4 +10,4 @@ connector, each with its unit.
 
 **Cost.** A dictionary whose file is missing is refused.
 
-**Test.** `test_a_signal_takes_the_unit_that_its_dictionary_gives_it` in `tests/scenario/test_ssp.py`.
+**Test.** `test_a_signal_takes_the_unit_that_its_dictionary_gives_it` in `tests/scenario/ssp/test_ssp.py`.

@@ -10,4 +10,4 @@ would have refused OMSimulator's numbered copies of one FMU.
 
 **Cost.** Such files are read once for their checksum if they lie in a folder. Missing ones need `--map`.
 
-**Test.** `test_different_fmus_of_one_name_need_a_mapping_but_copies_do_not` in `tests/scenario/test_ssp.py`.
+**Test.** `test_different_fmus_of_one_name_need_a_mapping_but_copies_do_not` in `tests/scenario/ssp/test_ssp.py`.

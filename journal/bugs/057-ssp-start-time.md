@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Nothing.
 
-**Test.** `test_libcosims_step_is_found_and_a_late_start_is_every_units` in `tests/scenario/test_ssp.py`.
+**Test.** `test_libcosims_step_is_found_and_a_late_start_is_every_units` in `tests/scenario/ssp/test_ssp.py`.

@@ -16,7 +16,7 @@ Read: a revoked operator kept the invitations that it had made, and a request th
 **Limits.** A broker that is cut off ends a download only once it hears of the revocation.
 Invitations from before 0.5.0 do not say who made them.
 
-**Test.** `tests/broker/test_register.py`, `tests/trust/test_revoking.py`, and `tests/releases`. The race with a repeated join is rare: in one rerun of 8 tries
+**Test.** `tests/broker/directory/test_identities.py`, `tests/trust/test_revoking.py`, and `tests/releases`. The race with a repeated join is rare: in one rerun of 8 tries
 it did not show on 0.4.0 either. A repeated join now gives a certificate that follows the same revocations, so there is nothing left to race.
 
 **`--all`** at first went by time for a key from `deploy` that no broker knew. Nothing can put such a key in order with a revocation, so it now voids them all, as revoking an unknown name does.

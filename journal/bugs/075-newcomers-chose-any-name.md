@@ -11,4 +11,4 @@ refused, for a cluster that has just been upgraded. `revoke` takes a member of a
 **Cost.** A person who has lost a key must be revoked before joining under the same name. If a newcomer has taken a name before the brokers learn of
 directly issued credentials for it, those are refused.
 
-**Test.** `tests/broker/test_register.py`, `tests/trust/test_revoking.py`.
+**Test.** `tests/broker/directory/test_identities.py`, `tests/trust/test_revoking.py`.

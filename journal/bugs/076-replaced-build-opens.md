@@ -17,4 +17,4 @@ release left on the shelf keeps the terms that it has at the upgrade, if its fil
 **Not taken.** Fixing the terms when the successor is ready: a broken successor would leave the old build current, and open. Letting every
 later narrowing stick: closing a model for a minute would strand the runs on its older versions.
 
-**Test.** `tests/host/test_closed_builds.py`.
+**Test.** `tests/host/models/test_closed_builds.py`.

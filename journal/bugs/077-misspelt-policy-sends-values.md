@@ -14,4 +14,4 @@ whose own file has gone.
 
 **Limit.** A table whose name is unlike any model's closes none, as hosts with different models may share one file. It is reported.
 
-**Test.** `tests/host/test_closed_builds.py`.
+**Test.** `tests/host/models/test_closed_builds.py`.

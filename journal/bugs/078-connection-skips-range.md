@@ -19,4 +19,4 @@ through while initial values settle. Inputs are not checked: they are signals, w
 **Not taken.** Refusing every connection to a parameter with a range would have ended gain scheduling. Checking in the master
 would have left the host to trust a broker.
 
-**Test.** `tests/host/test_connected_parameters.py`.
+**Test.** `tests/host/workers/test_connected_parameters.py`.

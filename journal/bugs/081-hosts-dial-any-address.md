@@ -19,4 +19,4 @@ broker hands its runs to those that hear the supplier.
 **Not taken.** Allowing a whole private range once one broker is in it: a supplier that reaches its brokers through a VPN has its
 own servers in 10/8 too. Allowing only the same address: brokers on a private network would never be learnt.
 
-**Test.** `tests/host/test_reach.py`.
+**Test.** `tests/host/links/test_reach.py`.

@@ -14,4 +14,4 @@ They remember 512 MiB for each supplier (`broker/quota.py`).
 
 **Limit.** The entries stay in the directory's log, which is never shortened, and are read at each start.
 
-**Test.** The tests of what hosts sent and of the quota in `tests/broker/test_register.py`.
+**Test.** The tests of what hosts sent and of the quota in `tests/broker/directory/test_identities.py`.

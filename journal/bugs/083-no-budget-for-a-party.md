@@ -20,4 +20,4 @@ has a budget for each of its members. Pausing the socket in place of turning req
 Counting the first kind 32 times was rejected on paper: a few sound offers would then fill the budget, and a busy broker would take its whole backlog in one pass of its loop.
 Offers, seat ledgers and readings cost one more encoding and decoding, and steps none. What one parcel takes while it is decoded was limited later, in [591](591-one-hosts-message-takes-a-gigabyte.md).
 
-**Test.** `tests/broker/test_party_budget.py`.
+**Test.** `tests/broker/api/test_party_budget.py`.

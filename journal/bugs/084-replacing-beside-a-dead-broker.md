@@ -9,4 +9,4 @@ replacing the first of them, and the second replacement could not be added.
 
 **Cost.** Such a removal waits until the other dead broker is started or removed too, and `broker list` says so. Runs go on meanwhile.
 
-**Test.** `test_a_replacement_that_would_stall_the_logs_waits_for_the_next` in `tests/broker/test_membership.py`. `tests/sim/operations` fails with the old rule planted.
+**Test.** `test_a_replacement_that_would_stall_the_logs_waits_for_the_next` in `tests/broker/upkeep/test_membership.py`. `tests/sim/operations` fails with the old rule planted.

@@ -10,5 +10,5 @@ neither's directory listed the other; brokers now dial those that their peers li
 
 **Cost.** Each heartbeat carries the brokers' addresses.
 
-**Test.** `test_one_override_ends_a_halt` and `test_disks_that_were_refilled_in_turn_raise_no_alarm_at_a_power_cut` in `tests/broker/test_membership.py`.
+**Test.** `test_one_override_ends_a_halt` and `test_disks_that_were_refilled_in_turn_raise_no_alarm_at_a_power_cut` in `tests/broker/upkeep/test_membership.py`.
 `tests/sim/operations` fails with the old rule planted.

@@ -16,5 +16,5 @@ stalled and asked another host. That wait is now counted up to the last heartbea
 
 **Cost.** One `getsockopt` for each link in each quarter of a second without a frame. The batch now takes 40 s, of which the link needs 37.
 
-**Test.** `test_a_host_whose_block_of_rows_takes_many_seconds_does_not_pass_for_dead` in `tests/host/test_full_links_fleet.py`, and
-`test_a_frame_that_takes_longer_than_the_silence_limit_keeps_its_link` in `tests/wire/test_link.py`.
+**Test.** `test_a_host_whose_block_of_rows_takes_many_seconds_does_not_pass_for_dead` in `tests/host/links/test_full_links_fleet.py`, and
+`test_a_frame_that_takes_longer_than_the_silence_limit_keeps_its_link` in `tests/wire/link/test_link.py`.

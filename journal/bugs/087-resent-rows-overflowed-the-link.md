@@ -13,5 +13,5 @@ way for each copy: its answer brings the next, so nothing needs waking.
 
 **Cost.** A link still holds up to 256 KiB for each copy beyond its budget.
 
-**Test.** `test_workers_wait_for_a_full_link_and_go_on_when_it_has_room` in `tests/host/test_full_links_fleet.py`, and
+**Test.** `test_workers_wait_for_a_full_link_and_go_on_when_it_has_room` in `tests/host/links/test_full_links_fleet.py`, and
 `test_over_a_full_link_a_copy_has_one_block_under_way_and_still_catches_up` in `tests/master/test_long_replays.py`.

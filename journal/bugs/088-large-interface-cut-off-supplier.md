@@ -14,4 +14,4 @@ quietly failed `test_no_lie_harms_another_run_or_the_broker`. An offer travels i
 **Cost.** Each change still sends the whole offer. A host's policy for all its models is one statement of at most 4 MiB. Beyond
 that, the models with the longest are named and stated as closed, since leaving terms out would open what they close.
 
-**Test.** `tests/host/test_unfit_models.py` and `tests/broker/test_catalogue.py`.
+**Test.** `tests/host/models/test_unfit_models.py` and `tests/broker/directory/test_catalogue.py`.

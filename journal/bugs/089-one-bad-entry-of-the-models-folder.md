@@ -10,4 +10,4 @@ preparing it reports the error, and a version that is on offer stays so. Taking 
 
 **Cost.** None.
 
-**Test.** `test_a_bad_entry_of_the_folder_is_named` in `tests/host/test_unfit_models.py`.
+**Test.** `test_a_bad_entry_of_the_folder_is_named` in `tests/host/models/test_unfit_models.py`.

@@ -15,7 +15,7 @@ for one company; the rest wait.
 
 **Cost.** The first request after an idle minute waits for a process to start, about 0.3 s.
 
-**Test.** `tests/broker/test_resolver.py`.
+**Test.** `tests/broker/submit/test_resolver.py`.
 
 **Tried.** On paper: the judge's process, which runs errands in threads. There one request cannot be killed or capped without the
 others.

@@ -10,5 +10,5 @@ is named and left out. A version is narrowed again only when its terms change.
 
 **Cost.** A model with over 5,000 patterns with wildcards, or 10,000,000 pairs of one and a variable, is not offered.
 
-**Test.** `test_a_policy_that_lists_names_needs_no_pattern_and_is_applied_once` in `tests/broker/test_catalogue.py`, and
-`test_a_policy_with_too_many_wildcards_closes_only_its_model` in `tests/host/test_unfit_models.py`.
+**Test.** `test_a_policy_that_lists_names_needs_no_pattern_and_is_applied_once` in `tests/broker/directory/test_catalogue.py`, and
+`test_a_policy_with_too_many_wildcards_closes_only_its_model` in `tests/host/models/test_unfit_models.py`.

@@ -22,7 +22,7 @@ cyclic garbage, which is now collected once it comes to 512 MiB; without that th
 budget is by estimate and not by measure, and a run larger than the budget still runs. Runs that earlier releases accepted count
 as nothing.
 
-**Test.** `tests/master/test_memory.py`, `tests/broker/test_room.py`.
+**Test.** `tests/master/test_memory.py`, `tests/broker/runs/test_memory_budget.py`.
 
 **Tried.** On paper: counting each run's whole credit against the budget, which would queue an ordinary night; and holding runs
 back only when they ask for places, which leaves thousands of decoded plans in memory.

@@ -13,4 +13,4 @@ statuses is limited in bytes.
 **Cost.** Pages are not of one moment. Each page of runs that lack their brokers waits out its own grace, of 1 to 6 s. A program that
 sends `GetStatus`, `Cancel` or `GetModels` itself must follow `rest` or `next`.
 
-**Test.** `tests/broker/test_pages.py`.
+**Test.** `tests/broker/api/test_pages.py`.

@@ -9,4 +9,4 @@ run that is nowhere, and its master ends it as failed. Without an override, such
 
 **Cost.** Lost runs fail only once every broker is up or written off. A census of all logs follows each override, and each start without a witness; its time was not measured.
 
-**Test.** The two tests of runs that had moved, and `test_an_override_does_not_excuse_a_later_loss`, in `tests/broker/test_membership.py`. `tests/sim/operations` fails with the old rule planted.
+**Test.** The two tests of runs that had moved, and `test_an_override_does_not_excuse_a_later_loss`, in `tests/broker/upkeep/test_membership.py`. `tests/sim/operations` fails with the old rule planted.

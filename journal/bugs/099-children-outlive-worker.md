@@ -15,4 +15,4 @@ adopted, and a variable of the environment does not survive `env -i`.
 
 **What remains.** A program that changes its user or resets its limits escapes. It may keep a licence, or [a port](../fixed-ports.md).
 
-**Test.** `tests/host/test_offspring.py`.
+**Test.** `tests/host/sandbox/test_child_programs.py`.

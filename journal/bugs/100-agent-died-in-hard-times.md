@@ -17,4 +17,4 @@ as long as a broken one. The worker waited with `select`.
 
 **Cost.** Eight idle threads. An agent whose folder cannot be made still exits at its start, when it has nothing to lose.
 
-**Test.** `tests/host/test_hard_times.py`. The first report had 96 units with ten files each. Those now have a process each, so the test has one with 1,100.
+**Test.** `tests/host/models/test_hard_times.py`. The first report had 96 units with ten files each. Those now have a process each, so the test has one with 1,100.

@@ -10,5 +10,5 @@ depend on it, so nothing is prepared twice. A host refuses, in those words, a ru
 
 **Cost.** Runs that an earlier release accepted pin nothing, and still need the value that they were accepted with.
 
-**Test.** `tests/host/test_text_room_fleet.py`, and `test_a_run_has_no_more_room_for_a_text_signal_than_its_owner_now_allows` in
-`tests/host/test_policy.py`.
+**Test.** `tests/host/models/test_text_room_fleet.py`, and `test_a_run_has_no_more_room_for_a_text_signal_than_its_owner_now_allows` in
+`tests/host/owner/test_policy.py`.

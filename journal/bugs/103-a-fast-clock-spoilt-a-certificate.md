@@ -8,4 +8,4 @@
 
 **Cost.** A certificate that was renewed at a date far ahead lasts that much longer. A revocation voids it as any other.
 
-**Test.** `tests/wire/test_wrong_dates.py`.
+**Test.** `tests/wire/trust/test_wrong_dates.py`.

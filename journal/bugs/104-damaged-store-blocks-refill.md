@@ -10,7 +10,7 @@ directory, and some broker shows a saved end or a proven master for each log tha
 
 **Cost.** Until room is short the files stay, with any runs that were deleted since.
 
-**Test.** The two on damaged stores in `tests/broker/test_failing_stores.py`.
+**Test.** The two on damaged stores in `tests/broker/storage/test_failing_stores.py`.
 
 **Tried.** On paper, removing it as soon as the logs are held. After an accepted loss that would destroy what an operator might
 still salvage, with no need.

@@ -33,4 +33,4 @@ It was taken out. The replay grows with the run, and would hit every licensed mo
 No rule can serve both rows. A host hears the same silence in each, and must end its instances in the first and keep them in the second. Brokers hear the same silence from a host that is cut
 off and from a dead one, and must keep the seats of the first and give away those of the second. A paused host can end nothing. The extra instances take no steps beyond the inputs that they have.
 
-**Tests.** `tests/master/test_seats.py`, which has the open part as expected to fail, and `tests/host/test_seats_fleet.py`.
+**Tests.** `tests/master/test_seats.py`, which has the open part as expected to fail, and `tests/host/admission/test_seats_fleet.py`.

@@ -15,4 +15,4 @@ with a scenario's parameters. Now every opening takes it, and the master keeps t
 
 **Cost.** Row 0 is saved one step later. A run that fails in step 1 starts its models once more, and a hang there takes one more timeout.
 
-**Test.** `tests/master/test_opening_fleet.py` and `tests/fmi/test_initialising.py`.
+**Test.** `tests/master/test_opening_fleet.py` and `tests/fmi/run/test_initialising.py`.

@@ -36,4 +36,4 @@ No probe can be right for all. For any steps and parameters that it tries, there
 `models` is asked before there is a scenario, and a build can keep its scouts in one scenario and lose them in another. So no yes or no for a build is right for all its runs,
 unless no run has scouts. The wrong answer costs time only: such a run goes on in lockstep, with the same rows, and its status gives the reason.
 
-**Test.** `tests/host/test_lost_scouts_fleet.py`.
+**Test.** `tests/host/models/test_lost_scouts_fleet.py`.

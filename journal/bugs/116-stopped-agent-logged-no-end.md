@@ -6,4 +6,4 @@
 
 **Fix.** It evicts them before it closes the log. That costs nothing.
 
-**Test.** `tests/host/test_hard_times.py`.
+**Test.** `tests/host/models/test_hard_times.py`.

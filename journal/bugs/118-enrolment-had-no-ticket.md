@@ -10,4 +10,4 @@ is void if there is one more; a caller who is still there is told to try again. 
 
 **Cost.** A join whose answer was lost must be repeated with the same name, and is told which.
 
-**Test.** The two tests of late enrolments in `tests/broker/test_register.py`, on simulated brokers.
+**Test.** The two tests of late enrolments in `tests/broker/directory/test_identities.py`, on simulated brokers.

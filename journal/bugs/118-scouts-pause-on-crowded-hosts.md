@@ -28,4 +28,4 @@ A worker that gets through the gate can still lose its core in the fork. It is w
 
 No row is affected. `submit --no-scouts` avoids it.
 
-**Test.** `test_a_fork_that_is_kept_waiting_holds_up_no_real_step` in `tests/fmi/test_scouts.py` is expected to fail.
+**Test.** `test_a_fork_that_is_kept_waiting_holds_up_no_real_step` in `tests/fmi/run/test_scouts.py` is expected to fail.

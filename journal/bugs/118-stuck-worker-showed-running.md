@@ -10,4 +10,4 @@ waited in the kernel for 6 s. The host lists these in its heartbeat, so a new ma
 **Cost.** None was measured. The worker is given up no sooner than before: it may go on, and a rebuild can cost a whole replay. A model that sleeps in a long call while
 the disk hangs is taken to wait for that.
 
-**Test.** `tests/host/test_standstill_fleet.py`.
+**Test.** `tests/host/workers/test_stuck_worker_fleet.py`.

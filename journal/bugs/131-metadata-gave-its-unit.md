@@ -13,4 +13,4 @@ unless the name's is also a word, as in `p_atm`.
 **Cost.** `Time (min),Gear` above `t,g` now needs `time_unit`.
 
 **Test.** `test_a_key_and_its_value_give_no_unit_to_the_column_below` and the one after it in
-`tests/scenario/test_nothing_dropped.py`.
+`tests/scenario/read/tables/test_nothing_dropped.py`.

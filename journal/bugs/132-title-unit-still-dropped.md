@@ -13,4 +13,4 @@ as `wind` does.
 **Cost.** `Ambient [degC],23` above a temperature in kelvins is refused until its heading says `[K]`.
 
 **Test.** `test_a_unit_that_may_be_a_columns_is_not_lost` and
-`test_a_case_is_refused_if_its_number_may_be_in_a_titles_unit` in `tests/scenario/test_nothing_dropped.py`.
+`test_a_case_is_refused_if_its_number_may_be_in_a_titles_unit` in `tests/scenario/read/tables/test_nothing_dropped.py`.

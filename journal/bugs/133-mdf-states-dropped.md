@@ -14,4 +14,4 @@ but faults and gaps. It loses only codes whose whole name means no value. The re
 other name.
 
 **Test.** `test_a_code_for_no_value_is_left_out_and_a_state_is_kept` and
-`test_a_code_that_may_be_a_state_or_a_gap_is_refused` in `tests/scenario/test_workbooks.py`.
+`test_a_code_that_may_be_a_state_or_a_gap_is_refused` in `tests/scenario/read/tables/test_workbooks.py`.

@@ -12,4 +12,4 @@ code's, and an element wins among equals.
 grow.
 
 **Test.** `test_code_wins_over_a_vehicle_that_has_no_sweep` in
-`tests/scenario/test_assignment.py`.
+`tests/scenario/resolve/test_assignment.py`.

@@ -18,7 +18,7 @@ kelvin. `aft` and `lift` are no feet. Only refusing every plain constant for an 
 those are ordinary and right today. The manual states the rule: a plain number is in its input's unit.
 
 **Test.** `test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored` in
-`tests/scenario/test_column_units.py`, and in `tests/scenario/test_everyday_files.py` by this bug's number, where one
+`tests/scenario/read/tables/test_column_units.py`, and in `tests/scenario/read/tables/test_everyday_files.py` by this bug's number, where one
 case is expected to fail.
-`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/test_everyday_files.py` has the ordinary reading of such a file, which any
+`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.

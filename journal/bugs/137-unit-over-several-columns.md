@@ -11,7 +11,7 @@ another. A bare unit that is merged from the first column counts for all that it
 
 **Cost.** A column under an empty cell, in another unit of the same quantity as its left neighbour, needs its own unit.
 
-**Test.** `test_a_case_is_refused_if_its_number_may_be_in_a_titles_unit` in `tests/scenario/test_nothing_dropped.py`,
-and `test_so_is_one_that_begins_in_the_first_column_but_a_title_is_not` in `tests/scenario/test_workbooks.py`.
+**Test.** `test_a_case_is_refused_if_its_number_may_be_in_a_titles_unit` in `tests/scenario/read/tables/test_nothing_dropped.py`,
+and `test_so_is_one_that_begins_in_the_first_column_but_a_title_is_not` in `tests/scenario/read/tables/test_workbooks.py`.
 
 **Set aside.** Using the unit for the empty cells would be a guess, as a column without a unit has one too.

@@ -13,4 +13,4 @@ edition 0 too.
 `different` for the same two reasons.
 
 **Test.** `test_a_rerun_of_an_earlier_releases_run_stops_where_that_did` in `tests/judge/test_float32.py`, and
-`test_a_rerun_of_an_earlier_releases_run_keeps_its_columns_as_they_were` in `tests/scenario/test_column_units.py`.
+`test_a_rerun_of_an_earlier_releases_run_keeps_its_columns_as_they_were` in `tests/scenario/read/tables/test_column_units.py`.

@@ -12,4 +12,4 @@ enumeration that it sets, and a column of settings shows items where numbers and
 settings' numbers.
 
 **Test.** `test_signals_that_mean_different_things_make_no_one_column` in `tests/client/test_batch_table.py`, and
-`test_enumerations_that_are_numbered_differently_show_their_items` in `tests/scenario/test_settings.py`.
+`test_enumerations_that_are_numbered_differently_show_their_items` in `tests/scenario/resolve/test_settings.py`.

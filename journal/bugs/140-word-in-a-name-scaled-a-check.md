@@ -14,7 +14,7 @@ holds for columns and constants in checks, for constants on connections, and for
 such as `p_atm` or `t_min` needs its unit or a `factor`, also where 0.4.0 took it rightly.
 
 **Test.** `test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored` and the two after it in
-`tests/scenario/test_column_units.py`.
+`tests/scenario/read/tables/test_column_units.py`.
 
 **Set aside.** Adding `atm` to the list leaves `p_bar`, `T_C` and `day_length`. Ignoring constants' names brings 29
 back.

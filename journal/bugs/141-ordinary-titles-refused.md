@@ -15,7 +15,7 @@ model's unit.
 `ClutchNm` is read, but `CrankNm`, `DrumNm`, `vacuumPa` and `armA` stay refused, as they may hold kNm, mNm, mPa and mA.
 
 **Test.** `test_a_data_loggers_lines_change_nothing` and `test_a_title_about_another_quantity_leaves_the_cases_alone` in
-`tests/scenario/test_nothing_dropped.py`.
+`tests/scenario/read/tables/test_nothing_dropped.py`.
 
 **Checked.** A table and a sheet of cases, as CSV and as workbooks, were saved again in 201 ways. Each variant had the same
 outcome before and after the fixes of 131 to 147. Of 35 lines as data loggers write them, two that 0.4.0 read above a table

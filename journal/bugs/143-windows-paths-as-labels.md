@@ -9,4 +9,4 @@ of the clients.
 
 **Cost.** None.
 
-**Test.** `test_a_column_of_files_with_backslashes_is_no_label` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_column_of_files_with_backslashes_is_no_label` in `tests/scenario/read/tables/test_nothing_dropped.py`.

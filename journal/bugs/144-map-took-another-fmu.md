@@ -11,4 +11,4 @@ names no component.
 
 **Cost.** Different files under one FMU's name need a `--map` each, as the manual says.
 
-**Test.** `test_one_mapping_does_not_take_over_a_different_fmu` in `tests/scenario/test_ssp.py`.
+**Test.** `test_one_mapping_does_not_take_over_a_different_fmu` in `tests/scenario/ssp/test_ssp.py`.

@@ -14,6 +14,6 @@ column would be given.
 its unit in brackets.
 
 **Test.** `test_a_plain_number_does_not_take_a_constants_unit_away` and
-`test_a_factor_that_shows_another_unit_is_not_overlooked` in `tests/scenario/test_column_units.py`.
+`test_a_factor_that_shows_another_unit_is_not_overlooked` in `tests/scenario/read/tables/test_column_units.py`.
 
 **Set aside.** Giving the number the vehicle's unit would be a guess, as a parameter's plain number is in the model's.

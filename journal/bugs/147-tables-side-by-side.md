@@ -18,7 +18,7 @@ whose author set two groups of settings apart, and that is read rightly today. A
 as its last rows have no name. A shorter one equals cells left empty to keep the vehicle's value. The manual states the
 rule: a row is one case across the whole sheet.
 
-**Test.** `test_two_tables_of_cases_side_by_side_are_not_merged` in `tests/scenario/test_nothing_dropped.py`, and those
+**Test.** `test_two_tables_of_cases_side_by_side_are_not_merged` in `tests/scenario/read/tables/test_nothing_dropped.py`, and those
 after it. The last shows what remains, and is expected to fail.
-`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/test_everyday_files.py` has the ordinary reading of such a file, which any
+`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.

@@ -14,4 +14,4 @@ version begins with the number of overrides, so one from before a restore counts
 
 **Cost.** One small file. While no broker can prove the list, a host also dials removed brokers, and `host status` shows them.
 
-**Test.** `tests/host/test_brokers.py`.
+**Test.** `tests/host/links/test_brokers.py`.

@@ -11,4 +11,4 @@ its own file, and the brokers waited for that host. Found by a tester (a model) 
 **Cost.** One round of catching up for the hosts that have dialled in the last 0.25 s. Hosts hear of a new broker up to 0.25 s later.
 
 **Test.** `test_a_list_that_is_not_proven_only_adds_brokers` and `test_a_broker_proves_its_list_only_with_a_majority` in
-`tests/host/test_brokers.py`.
+`tests/host/links/test_brokers.py`.

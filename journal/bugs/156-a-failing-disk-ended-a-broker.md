@@ -11,4 +11,4 @@ full disk only if it holds the reserve, or has found no room for it.
 
 **Cost.** A full disk may be logged a second later.
 
-**Test.** `test_a_broker_outlasts_a_disk_that_fails_every_call_and_does_not_call_it_full` in `tests/broker/test_failing_stores.py`.
+**Test.** `test_a_broker_outlasts_a_disk_that_fails_every_call_and_does_not_call_it_full` in `tests/broker/storage/test_failing_stores.py`.

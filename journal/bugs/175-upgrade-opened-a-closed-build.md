@@ -10,7 +10,7 @@ run the old build. Found by a tester (a model) of operating.
 **Cost.** A rerun on a build that was replaced before the upgrade is refused until its file is put back, unless a run of that customer has
 pinned it since.
 
-**Test.** `test_the_upgrade_opens_no_build_whose_file_is_gone` in `tests/host/test_closed_builds.py`.
+**Test.** `test_the_upgrade_opens_no_build_whose_file_is_gone` in `tests/host/models/test_closed_builds.py`.
 
 **What remains.** For the customers who pin it, such a build keeps the parameters and outputs that its model has at the host's first start on this release.
 If the owner opened more for its successor before that, they get those too. No fix is possible: 0.4.0 stored nothing of the earlier policy, and had itself opened the build

@@ -9,4 +9,4 @@ model) of operating.
 
 **Cost.** One entry in the directory for each withdrawal.
 
-**Test.** `test_a_replaced_version_is_remembered_for_an_outage_only_while_a_host_may_have_it` in `tests/broker/test_catalogue.py`.
+**Test.** `test_a_replaced_version_is_remembered_for_an_outage_only_while_a_host_may_have_it` in `tests/broker/directory/test_catalogue.py`.

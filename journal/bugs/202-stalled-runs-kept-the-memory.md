@@ -15,7 +15,7 @@ master: its copies stay on their hosts. It then *rests*, or it would take its ro
 **Cost.** Only on a broker where runs wait for memory. A resting run is rebuilt from its log, and repeats its unsaved steps. If
 others have filled the room meanwhile, it may wait for one of them to end. Its status lacks its hosts and recoveries while it rests.
 
-**Test.** `tests/broker/test_room.py`: `test_runs_that_a_supplier_has_stalled_keep_no_other_out_and_go_first_on_its_return`,
+**Test.** `tests/broker/runs/test_memory_budget.py`: `test_runs_that_a_supplier_has_stalled_keep_no_other_out_and_go_first_on_its_return`,
 `test_stalled_runs_that_have_left_their_room_can_be_cancelled` and `test_runs_that_no_host_will_take_back_keep_no_other_batch_out`.
 
 **Tried.** On paper: putting an ousted run straight back into the queue. As it is under way it goes first, and is rebuilt for ever.

@@ -12,5 +12,5 @@ way that lacks a seat is idle as well: see [202](202-stalled-runs-kept-the-memor
 
 **Cost.** A starting run that is taken over may use the half budget that is kept for runs under way.
 
-**Test.** `tests/broker/test_room.py::test_a_run_that_takes_the_only_seat_as_its_master_dies_blocks_no_other`, with its places
+**Test.** `tests/broker/runs/test_memory_budget.py::test_a_run_that_takes_the_only_seat_as_its_master_dies_blocks_no_other`, with its places
 saved and not.

@@ -10,5 +10,5 @@ has enough (`Balancer._give_up_crowded_out`). Evening out gives no run to a brok
 
 **Cost.** Such a run changes master twice. Where no survivor has room, it still waits for another run's end, and says so.
 
-**Test.** `tests/broker/test_room.py::test_a_run_under_way_goes_from_a_full_heir_to_one_with_room`.
+**Test.** `tests/broker/runs/test_memory_budget.py::test_a_run_under_way_goes_from_a_full_heir_to_one_with_room`.
 `test_every_run_under_way_gets_on_though_no_surviving_broker_has_room_for_it` shows that wait, and is expected to fail.

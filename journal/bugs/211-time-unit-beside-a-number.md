@@ -12,4 +12,4 @@ loggers write such a line.
 **Cost.** `Elapsed [min],30` above `time` now needs `time_unit`. So does `Time [ms],1,2` above `t`, which 0.4.0 read.
 
 **Test.** `test_a_unit_of_time_above_the_header_is_neither_dropped_nor_guessed` and `test_nor_is_one_above_a_cases_stop`
-in `tests/scenario/test_nothing_dropped.py`.
+in `tests/scenario/read/tables/test_nothing_dropped.py`.

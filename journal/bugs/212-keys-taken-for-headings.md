@@ -12,4 +12,4 @@ only mentions, which refuse.
 **Cost.** `Time (s),Gear,Speed (km/h)` above `t,g,v` is refused until the headings have the units.
 
 **Test.** `test_a_unit_of_time_above_the_header_is_neither_dropped_nor_guessed` in
-`tests/scenario/test_nothing_dropped.py`.
+`tests/scenario/read/tables/test_nothing_dropped.py`.

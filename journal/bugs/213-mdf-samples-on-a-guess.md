@@ -28,5 +28,5 @@ is a gap. The bytes are the same. With a unit, an unknown name at 0 has the stru
 right today in any language.
 
 **Test.** `test_no_sample_is_fed_or_dropped_on_a_guess` and `test_a_code_for_no_value_is_left_out_and_a_state_is_kept`
-in `tests/scenario/test_workbooks.py`, and in `tests/scenario/test_everyday_files.py` by this bug's number, where one is
+in `tests/scenario/read/tables/test_workbooks.py`, and in `tests/scenario/read/tables/test_everyday_files.py` by this bug's number, where one is
 expected to fail. Its bytes are also in a test that passes, as the ordinary file.

@@ -11,4 +11,4 @@ than the chosen one, stands apart from it, rises, and has other values or anothe
 **Cost.** A log with `time,speed,timestamp,gear` needs `time = "time"`. Only headings that start with `time`,
 `timestamp`, `Zeit` or `t` are seen as times.
 
-**Test.** `test_a_second_table_does_not_run_on_the_first_ones_times` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_second_table_does_not_run_on_the_first_ones_times` in `tests/scenario/read/tables/test_nothing_dropped.py`.

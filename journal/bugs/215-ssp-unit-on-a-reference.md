@@ -9,4 +9,4 @@ there. Found by a tester (a model) of the readers.
 
 **Cost.** None beyond that refusal.
 
-**Test.** `test_a_unit_counts_on_the_component_that_refers_to_a_subsystem` in `tests/scenario/test_ssp.py`.
+**Test.** `test_a_unit_counts_on_the_component_that_refers_to_a_subsystem` in `tests/scenario/ssp/test_ssp.py`.

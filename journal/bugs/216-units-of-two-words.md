@@ -11,4 +11,4 @@ the like. Found by a tester (a model) of the readers.
 still no unit, since it more often means a cell or a coolant.
 
 **Test.** `test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored` in
-`tests/scenario/test_column_units.py`.
+`tests/scenario/read/tables/test_column_units.py`.

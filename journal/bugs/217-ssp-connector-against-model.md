@@ -14,5 +14,5 @@ refused too, unless the way only converts between two known units. An `Integer` 
 **Cost.** Two names for one unit are refused if neither is defined, and they differ by more than punctuation or a known
 spelling. `1` and `-` contradict only another ratio, since people write them for a unit that they do not know.
 
-**Test.** `test_a_connector_that_contradicts_its_model_is_refused_where_it_matters` in `tests/scenario/test_ssp.py`, and
-in `tests/scenario/test_everyday_files.py` by this bug's number.
+**Test.** `test_a_connector_that_contradicts_its_model_is_refused_where_it_matters` in `tests/scenario/ssp/test_ssp.py`, and
+in `tests/scenario/read/tables/test_everyday_files.py` by this bug's number.

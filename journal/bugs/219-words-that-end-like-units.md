@@ -9,4 +9,4 @@ by a tester (a model) of the readers.
 
 **Cost.** Two capitals after an unknown word in capitals, as in `RATEDHP`, count as part of it.
 
-**Test.** `test_any_other_constant_is_taken_as_it_is` in `tests/scenario/test_column_units.py`.
+**Test.** `test_any_other_constant_is_taken_as_it_is` in `tests/scenario/read/tables/test_column_units.py`.

@@ -10,4 +10,4 @@ model) of the readers.
 
 **Cost.** `Revision,C` above a column of temperatures is refused until its heading has a unit.
 
-**Test.** `test_degrees_need_no_sign` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_degrees_need_no_sign` in `tests/scenario/read/tables/test_nothing_dropped.py`.

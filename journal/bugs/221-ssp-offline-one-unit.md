@@ -21,5 +21,5 @@ offline than with the models. Now none does.
 the import must be repeated without `--offline`. That now holds for an `Integer` value on a connector with a unit too,
 which is all that the 3,250 show as newly refused offline where it was right.
 
-**Test.** `test_offline_a_connectors_unit_is_not_lost` in `tests/scenario/test_ssp.py`, and in
-`tests/scenario/test_everyday_files.py` by this bug's number.
+**Test.** `test_offline_a_connectors_unit_is_not_lost` in `tests/scenario/ssp/test_ssp.py`, and in
+`tests/scenario/read/tables/test_everyday_files.py` by this bug's number.

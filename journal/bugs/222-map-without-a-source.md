@@ -9,4 +9,4 @@ model) of the readers.
 
 **Cost.** The other component needs its own `--map`.
 
-**Test.** `test_mapping_a_component_without_a_source_takes_over_no_other` in `tests/scenario/test_ssp.py`.
+**Test.** `test_mapping_a_component_without_a_source_takes_over_no_other` in `tests/scenario/ssp/test_ssp.py`.

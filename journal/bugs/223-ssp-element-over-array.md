@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_offline_a_higher_binding_of_an_array_wins_over_an_element` in `tests/scenario/test_ssp.py`.
+**Test.** `test_offline_a_higher_binding_of_an_array_wins_over_an_element` in `tests/scenario/ssp/test_ssp.py`.

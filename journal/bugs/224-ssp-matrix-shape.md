@@ -9,4 +9,4 @@ readers.
 
 **Cost.** Where neither states a fixed shape, as can happen offline, only the number was checked, until 380.
 
-**Test.** `test_a_matrix_must_have_its_parameters_shape` in `tests/scenario/test_ssp.py`.
+**Test.** `test_a_matrix_must_have_its_parameters_shape` in `tests/scenario/ssp/test_ssp.py`.

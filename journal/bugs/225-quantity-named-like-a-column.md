@@ -8,4 +8,4 @@
 
 **Cost.** Other columns of that quantity need a unit in their headings.
 
-**Test.** `test_a_quantitys_unit_is_not_only_for_the_column_of_that_name` in `tests/scenario/test_nothing_dropped.py`.
+**Test.** `test_a_quantitys_unit_is_not_only_for_the_column_of_that_name` in `tests/scenario/read/tables/test_nothing_dropped.py`.

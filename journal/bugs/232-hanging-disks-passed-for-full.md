@@ -10,4 +10,4 @@
 
 **Not taken.** `Logs.is_full`: any failed write gives up the reserve, and the logs then count as full with plenty of room.
 
-**Test.** `tests/broker/test_operating.py`: `test_a_run_is_not_deleted_while_most_of_its_disks_fail_with_room_to_spare`.
+**Test.** `tests/broker/api/test_operating.py`: `test_a_run_is_not_deleted_while_most_of_its_disks_fail_with_room_to_spare`.

@@ -16,4 +16,4 @@ sign a list of them is the inviter's own. So no rule tells a sound invitation fr
 Refusing local addresses unless an option allows them would refuse every fleet's invitation.
 `test_a_join_greets_no_local_service_that_an_invitation_names` is expected to fail.
 
-**Test.** `tests/host/test_commands.py`: `test_one_command_joins_and_may_be_repeated`.
+**Test.** `tests/host/commands/test_commands.py`: `test_one_command_joins_and_may_be_repeated`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/broker/test_register.py`: `test_a_namesake_of_an_earlier_release_locks_no_directly_issued_key_out`.
+**Test.** `tests/broker/directory/test_identities.py`: `test_a_namesake_of_an_earlier_release_locks_no_directly_issued_key_out`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/broker/test_register.py`: `test_a_newcomers_certificate_is_valid_by_the_clusters_time`.
+**Test.** `tests/broker/directory/test_identities.py`: `test_a_newcomers_certificate_is_valid_by_the_clusters_time`.

@@ -46,4 +46,4 @@ That also holds up runs whose hidden binds are harmless ([476](476-protected-mod
 
 A call that is let through can also reach a solver that binds in the same moment, if no probe or earlier clash has shown that port. Only the second computation guards against that.
 
-**Tests.** `tests/host/test_fixed_ports.py`, `test_real_ports.py` and `test_sockets_as_usual.py`, and `tests/fmi/test_switchboard.py`. What is not seen is expected to fail there, but for io_uring.
+**Tests.** `tests/host/sandbox/test_fixed_ports.py`, `test_real_ports.py` and `test_sockets_as_usual.py`, and `tests/fmi/sandbox/test_switchboard.py`. What is not seen is expected to fail there, but for io_uring.

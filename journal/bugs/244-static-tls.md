@@ -11,4 +11,4 @@ the loader acts on; the flag `DF_STATIC_TLS` only announces it. Enlarging the bl
 
 **Cost.** That of [bug 16](016-units-shared-a-process.md), for such models alone.
 
-**Tests.** `test_units_do_not_compete_for_static_thread_local_storage` in `tests/host/test_own_processes.py`, and `tests/fmi/test_sharing.py`.
+**Tests.** `test_units_do_not_compete_for_static_thread_local_storage` in `tests/host/sandbox/test_own_processes.py`, and `tests/fmi/sandbox/test_sharing.py`.

@@ -14,4 +14,4 @@ session and descent, which the solver had left.
 of the agent does. A program that a probe detached has another mark, and is the subject of [301](301-a-probes-solver-outlived-its-host.md).
 A program that is left keeps its ports ([301](301-a-probes-solver-outlived-its-host.md)).
 
-**Test.** `test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once` in `tests/host/test_offspring.py`.
+**Test.** `test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once` in `tests/host/sandbox/test_child_programs.py`.

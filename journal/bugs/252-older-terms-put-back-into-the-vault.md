@@ -15,4 +15,4 @@ up to the owner's present policy for the model. A revocation is how an owner lif
 
 **Cost.** Once no host that had the owner's file is left to offer a replaced build, a customer with no run on it cannot begin one.
 
-**Tests.** `test_older_terms_in_the_vault_open_a_build_to_no_other_customer` in `tests/host/test_closed_builds.py`. The test after it has an emptied host, and a revoked one, for which it is expected to fail.
+**Tests.** `test_older_terms_in_the_vault_open_a_build_to_no_other_customer` in `tests/host/models/test_closed_builds.py`. The test after it has an emptied host, and a revoked one, for which it is expected to fail.

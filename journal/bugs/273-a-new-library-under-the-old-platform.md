@@ -11,4 +11,4 @@ A file that was written again with the same content has not changed. It costs a 
 
 **What failed.** The first fix checked only around instantiation, so a library that a model opened in a step went unseen for up to 2 s.
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py`.

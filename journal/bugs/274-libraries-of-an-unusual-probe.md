@@ -11,4 +11,4 @@ That left a model that cannot take four steps with its default parameters, or op
 a refused licence stops a model half way through its libraries, and would set its host apart. So a rerun's rows are now
 [compared with its original's](../checking-reruns.md), and it fails if they differ. Such a library is still in no platform.
 
-**Test.** `tests/host/test_platform_changes_fleet.py` and `tests/broker/test_reruns_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py` and `tests/broker/runs/test_reruns_fleet.py`.

@@ -13,4 +13,4 @@ a model may open libraries of one name from several folders, by a parameter, and
 
 **What no platform shows.** A new file in a folder that only the `RPATH` of an opened library names. A rerun then [fails if it differs](../checking-reruns.md).
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py`.

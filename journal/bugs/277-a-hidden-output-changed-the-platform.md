@@ -10,4 +10,4 @@ the same, so a change of policy strands no run. Hosts that publish other outputs
 **What failed.** A host that kept its earlier platform if only hidden outputs had changed. A first probe had nothing to compare with: on another host, after the
 loss of the shelf, or after an upgrade.
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py`.

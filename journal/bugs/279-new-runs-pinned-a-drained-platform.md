@@ -14,4 +14,4 @@ Units whose scenario names a platform keep it. A finished run's rerun may move, 
 
 **Cost.** A batch can have runs on two platforms. Each status and manifest says which. For a run that has begun, see [bug 352](352-a-begun-run-outlived-its-platform.md).
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py`.

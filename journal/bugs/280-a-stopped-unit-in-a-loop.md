@@ -12,4 +12,4 @@ It does the same while a call waits for room in the socket.
 
 **Cost.** No further system call while units answer.
 
-**Test.** `tests/host/test_stopped_units_fleet.py`, with a signal, a debugger and a call of 8 MiB.
+**Test.** `tests/host/workers/test_stopped_units_fleet.py`, with a signal, a debugger and a call of 8 MiB.

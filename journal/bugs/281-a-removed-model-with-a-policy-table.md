@@ -8,4 +8,4 @@ With the host down it was accepted, and stalled after the host's return.
 **Fix.** A statement lists the models that its host only names. Their terms still bind the other hosts, but customers see a model only while some host holds it.
 The same now goes for a supplier's last model, whose removal left an empty statement that passed for none.
 
-**Test.** `tests/host/test_removed_models_fleet.py` and `tests/broker/test_statements.py`.
+**Test.** `tests/host/models/test_removed_models_fleet.py` and `tests/broker/directory/test_statements.py`.

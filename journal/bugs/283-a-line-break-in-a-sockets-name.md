@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_socket_whose_name_has_a_line_break_is_found_too` in `tests/promises/test_models_stay_home.py`, and `test_a_locks_name_is_plain_text` in `tests/host/test_fixed_ports.py`.
+**Tests.** `test_a_socket_whose_name_has_a_line_break_is_found_too` in `tests/promises/test_models_stay_home.py`, and `test_a_locks_name_is_plain_text` in `tests/host/sandbox/test_fixed_ports.py`.

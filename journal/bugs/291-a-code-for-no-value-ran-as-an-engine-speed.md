@@ -11,4 +11,4 @@ suggests a fault is refused.
 **Cost.** A list of states with a word such as `Stufe` in its unit field is refused where it records `Error`. Under an
 unknown unit, a name that suggests no fault is still judged as in 213.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

@@ -12,4 +12,4 @@ temperature's, such as `t_oil` or `tCoolant`.
 **Cost.** A rising `t1` with no unit stays refused, since `t,v,t1,w` is also how two tables are headed. The tester's
 case for it was changed to expect that.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

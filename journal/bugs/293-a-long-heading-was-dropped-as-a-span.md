@@ -10,4 +10,4 @@ figure. The sheet is then refused until the time's unit is stated.
 
 **Cost.** `Duration [min],,30` above a time column with no unit is refused too.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

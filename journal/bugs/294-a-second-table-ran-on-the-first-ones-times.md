@@ -19,6 +19,6 @@ drifts by over half a row, until `time = ...` names one.
 are one log with a distance `x`, which is read rightly today. Likewise second times that start elsewhere, under a heading
 such as `GPS time [s]`, with no empty column before it. The manual states the rule.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number. One shows what remains, and is expected to fail.
-`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/test_everyday_files.py` has the ordinary reading of such a file, which any
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number. One shows what remains, and is expected to fail.
+`test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.

@@ -10,4 +10,4 @@ has no definition. Found by a tester (a model) of the readers, `compare` and the
 **Cost.** If the model has another unit than such a connector, the submission is refused, and the import must be
 repeated without `--offline`.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

@@ -11,4 +11,4 @@ whatever its code.
 **Cost.** `Test time`, `Total time`, `Run time` and `Operating hours` still need the time's unit stated: each may as
 well head the time column.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

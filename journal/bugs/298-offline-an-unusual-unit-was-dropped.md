@@ -10,4 +10,4 @@ refuses it.
 
 **Cost.** Offline, a connector's unit such as `cells` is refused at submission if the model declares none.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

@@ -17,5 +17,5 @@ A port at which a program with a model's mark listens counts as taken, and the m
 The look is shared, and made at most once a second. It reads only the descriptors of marked processes, and none if all of those are the host's own.
 A solver that is started and left within one second is noticed at the first dial after that second. The program lives until someone ends it, and the run waits and says so in its host's log.
 
-**Tests.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/test_fixed_ports.py`, `test_no_instance_asks_a_solver_that_a_killed_command_has_left` in `tests/host/test_real_ports.py`,
-and `test_none_reaches_a_solver_that_was_left_on_a_real_port` in `tests/fmi/test_switchboard.py`.
+**Tests.** `test_no_run_talks_to_the_solver_of_a_killed_probe` in `tests/host/sandbox/test_fixed_ports.py`, `test_no_instance_asks_a_solver_that_a_killed_command_has_left` in `tests/host/sandbox/test_real_ports.py`,
+and `test_none_reaches_a_solver_that_was_left_on_a_real_port` in `tests/fmi/sandbox/test_switchboard.py`.

@@ -16,4 +16,4 @@ Now a lock tells whether another unit of the same run has it. A run that meets t
 **Third fix.** A run still stalled if two of its units first bound one port in a step. Now a rebuilt copy's clash counts too. So that a machine's death does not fail a run,
 the group must have clashed on every host that has its model, away or not, with no step in between, and while the run has none but working copies.
 
-**Tests.** `tests/host/test_real_ports.py`.
+**Tests.** `tests/host/sandbox/test_real_ports.py`.

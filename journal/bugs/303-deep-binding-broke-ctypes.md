@@ -21,4 +21,4 @@ as did what the model's C code loaded. Now nothing that a Python model loads get
 
 **Cost.** See bug 12.
 
-**Tests.** `tests/fmi/test_ctypes.py`, each with and without a clash, and the last of `tests/fmi/test_own_symbols.py`.
+**Tests.** `tests/fmi/sandbox/test_ctypes.py`, each with and without a clash, and the last of `tests/fmi/sandbox/test_own_symbols.py`.

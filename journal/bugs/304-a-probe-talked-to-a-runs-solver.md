@@ -15,4 +15,4 @@ The other option was for a new build to inherit its predecessor's addresses. Tha
 **Second fix.** A `sendto` was not seen, nor a `connect` to one of the machine's other addresses held back. Now each call of a trial that names an address of this machine is
 [held back](../fixed-ports.md) from another instance's port.
 
-**Tests.** `test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone` in `tests/host/test_fixed_ports.py`, and `tests/fmi/test_switchboard.py`.
+**Tests.** `test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone` in `tests/host/sandbox/test_fixed_ports.py`, and `tests/fmi/sandbox/test_switchboard.py`.

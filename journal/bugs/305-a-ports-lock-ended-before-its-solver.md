@@ -9,4 +9,4 @@ saving another run's values. With the gap held open, a run finishes with them. F
 
 **Cost.** See that page.
 
-**Test.** `test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run` in `tests/host/test_fixed_ports.py`.
+**Test.** `test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run` in `tests/host/sandbox/test_fixed_ports.py`.

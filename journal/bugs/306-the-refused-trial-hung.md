@@ -8,4 +8,4 @@
 
 **Cost.** A model that tries its port for longer than that, and only then takes another, is limited too.
 
-**Test.** `test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang` in `tests/host/test_fixed_ports.py`.
+**Test.** `test_the_probe_of_a_model_that_waits_for_its_solver_is_shorter_than_a_hang` in `tests/host/sandbox/test_fixed_ports.py`.

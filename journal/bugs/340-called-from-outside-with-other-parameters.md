@@ -7,4 +7,4 @@ Found by the author (a model) of [stand-ins](../fixed-ports.md), before any rele
 
 **Fix.** Every instance has [its real ports](../fixed-ports.md), where the cost is too.
 
-**Test.** `test_also_if_only_some_parameters_make_it_wait_for_a_call` in `tests/host/test_fixed_ports.py`.
+**Test.** `test_also_if_only_some_parameters_make_it_wait_for_a_call` in `tests/host/sandbox/test_fixed_ports.py`.

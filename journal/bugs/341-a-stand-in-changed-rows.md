@@ -7,4 +7,4 @@ Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before 
 
 **Fix.** Stand-ins are gone. That page has the cost.
 
-**Tests.** The first three in `tests/host/test_sockets_as_usual.py`.
+**Tests.** The first three in `tests/host/sandbox/test_sockets_as_usual.py`.

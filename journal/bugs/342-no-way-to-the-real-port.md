@@ -7,4 +7,4 @@ Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before 
 
 **Fix.** Stand-ins are gone. That page has the cost.
 
-**Tests.** `test_a_port_that_only_some_parameters_use` in `tests/host/test_sockets_as_usual.py`.
+**Tests.** `test_a_port_that_only_some_parameters_use` in `tests/host/sandbox/test_sockets_as_usual.py`.

@@ -14,5 +14,5 @@ Python's `socket` was bound to libc's own calls before any model was loaded. The
 would bring back [241](241-fixed-ports.md), as solvers are programs. Preloading a library would miss static and 32-bit ones, and those that clear their environment.
 A patch for Linux adds `SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV`, which would settle it. The test machine's 7.3 refuses a further flag.
 
-**Tests.** `test_a_timer_interrupts_no_datagram` and the three after it, of which one is expected to fail, in `tests/host/test_sockets_as_usual.py`.
-`test_a_timer_interrupts_no_call_of_a_python_model` in `tests/fmi/test_switchboard.py`.
+**Tests.** `test_a_timer_interrupts_no_datagram` and the three after it, of which one is expected to fail, in `tests/host/sandbox/test_sockets_as_usual.py`.
+`test_a_timer_interrupts_no_call_of_a_python_model` in `tests/fmi/sandbox/test_switchboard.py`.

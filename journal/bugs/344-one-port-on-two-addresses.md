@@ -7,4 +7,4 @@ Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before 
 
 **Fix.** Stand-ins are gone, and `addresses.take` passes over a listener with the caller's own mark. It costs nothing.
 
-**Tests.** `test_a_port_that_the_kernel_picked_may_be_bound_on_a_second_address` in `tests/host/test_sockets_as_usual.py`.
+**Tests.** `test_a_port_that_the_kernel_picked_may_be_bound_on_a_second_address` in `tests/host/sandbox/test_sockets_as_usual.py`.

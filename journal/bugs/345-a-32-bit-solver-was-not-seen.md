@@ -7,4 +7,4 @@ Found by a tester (a model) of [fixed ports](../fixed-ports.md).
 
 **Fix.** It stops `bind` and `connect` of i386, through `socketcall` too, and of 32-bit Arm, which is untested. Their datagrams are not seen, even in a probe.
 
-**Tests.** `test_a_solver_of_32_bits_is_kept_apart_too` in `tests/host/test_sockets_as_usual.py`.
+**Tests.** `test_a_solver_of_32_bits_is_kept_apart_too` in `tests/host/sandbox/test_sockets_as_usual.py`.

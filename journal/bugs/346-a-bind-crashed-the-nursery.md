@@ -7,4 +7,4 @@ Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before 
 
 **Fix.** That code is gone. Any fault in answering a call ends only its instance, and never becomes the call's error.
 
-**Tests.** `test_a_fault_of_the_switchboard_ends_only_the_caller` in `tests/fmi/test_switchboard.py`, and `test_a_socket_pair_may_take_the_place_of_a_connected_socket` in `tests/host/test_sockets_as_usual.py`.
+**Tests.** `test_a_fault_of_the_switchboard_ends_only_the_caller` in `tests/fmi/sandbox/test_switchboard.py`, and `test_a_socket_pair_may_take_the_place_of_a_connected_socket` in `tests/host/sandbox/test_sockets_as_usual.py`.

@@ -21,5 +21,5 @@ No rule serves both this and 302: the two models make the same calls, and the sa
 | Letting the `bind` seem to succeed | It is a [stand-in](../fixed-ports.md), which nobody outside can call. |
 | Giving the port to the other unit in the second computation | It would show the fault for two units, but not for three. |
 
-**Tests.** `test_a_port_that_the_probe_did_without_may_matter_with_other_parameters` in `tests/host/test_sockets_as_usual.py`. The one after it shows what remains, and is expected to fail.
-`test_runs_of_models_with_optional_ports_take_turns_and_all_finish` and the one after it, in `tests/host/test_real_ports.py`.
+**Tests.** `test_a_port_that_the_probe_did_without_may_matter_with_other_parameters` in `tests/host/sandbox/test_sockets_as_usual.py`. The one after it shows what remains, and is expected to fail.
+`test_runs_of_models_with_optional_ports_take_turns_and_all_finish` and the one after it, in `tests/host/sandbox/test_real_ports.py`.

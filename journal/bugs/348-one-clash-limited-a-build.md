@@ -9,4 +9,4 @@ Found by a model that read the code of [fixed ports](../fixed-ports.md), before 
 
 **Cost.** Each such run is ended once on a host before it waits.
 
-**Test.** `test_a_clash_limits_no_later_run_that_needs_no_port` in `tests/host/test_real_ports.py`.
+**Test.** `test_a_clash_limits_no_later_run_that_needs_no_port` in `tests/host/sandbox/test_real_ports.py`.

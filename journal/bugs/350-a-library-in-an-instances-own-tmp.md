@@ -6,4 +6,4 @@
 
 **Fix.** A library that the host itself does not have counts in the platform, and is not watched. It costs nothing.
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py`.

@@ -7,4 +7,4 @@ and the other four stayed queued for good, though they had the new platform.
 
 **Fix.** Once all rows are saved, a working copy whose host no longer offers its model on that platform is released. It is of no more use.
 
-**Test.** `tests/host/test_platform_changes_fleet.py`.
+**Test.** `tests/host/models/test_platform_changes_fleet.py`.

@@ -18,4 +18,4 @@ If that gives every row again, the run finishes, with the rows and the manifest 
 
 **Cost.** None but a stall that was there before. Drain the last host, and let its runs finish before updating it.
 
-**Tests.** `tests/host/test_platform_changes_fleet.py`. One case of `test_a_run_that_loses_its_unit_in_an_update_ends_with_the_bits_of_the_old_library` is expected to fail, and the other shows why.
+**Tests.** `tests/host/models/test_platform_changes_fleet.py`. One case of `test_a_run_that_loses_its_unit_in_an_update_ends_with_the_bits_of_the_old_library` is expected to fail, and the other shows why.

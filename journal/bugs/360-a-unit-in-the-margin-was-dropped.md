@@ -13,4 +13,4 @@ column that describes most rows, a unit counts only alone, in brackets or after 
 letter alone counts only under a heading such as `unit`. Only the first 200 different texts of a column are read. A
 footnote without `# ` is still a case that changes nothing, as it looks like a baseline's name.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -10,4 +10,4 @@ and no other heading shows a time. Otherwise `time = ...` is asked for.
 
 **Cost.** `speed,T` needs `time = "T"`.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

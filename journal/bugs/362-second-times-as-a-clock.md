@@ -10,4 +10,4 @@ count if they hold a colon and differ.
 
 **Cost.** One table with an empty column before its time stamps is refused.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

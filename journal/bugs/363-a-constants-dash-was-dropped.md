@@ -10,4 +10,4 @@ quantity.
 
 **Cost.** None known.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

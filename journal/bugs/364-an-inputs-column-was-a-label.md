@@ -8,4 +8,4 @@
 
 **Cost.** A label of such a name needs `labels = [...]`, as the message says.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

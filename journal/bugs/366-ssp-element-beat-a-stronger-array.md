@@ -10,4 +10,4 @@ it.
 
 **Cost.** None known.
 
-**Test.** In `tests/scenario/test_ssp.py`, by this bug's number.
+**Test.** In `tests/scenario/ssp/test_ssp.py`, by this bug's number.

@@ -9,4 +9,4 @@ itself was refused. Found by a tester (a model) of the clients.
 
 **Cost.** A few bytes in such a plan.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -12,4 +12,4 @@ others are scaled. The flag refuses the channel, and its comment counts like a t
 
 **Cost.** A channel with no unit whose comment names another one than its input's needs a `factor`.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -11,4 +11,4 @@ fails is refused, and so is one with `^`, which is a power to some tools and an 
 
 **Cost.** A scaled channel of Float32 codes changes in its last bits, as it is no longer scaled in single precision.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

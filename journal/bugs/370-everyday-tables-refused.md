@@ -14,5 +14,5 @@ refused. Each has the form of a title that does state the column's unit (211, 22
 `Time [ms],1` do. Only a longer list of harmless words would tell them apart, and 293 came of such a list. The message
 says what to add, and nothing runs wrongly.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number. The last in `tests/scenario/test_everyday_files.py`
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number. The last in `tests/scenario/read/tables/test_everyday_files.py`
 shows what remains, and is expected to fail.

@@ -11,4 +11,4 @@ input's items than like that of its number: equal, or one the start or the end o
 **Cost.** Names that resemble none of the input's, as in another language, are still fed by number, as a CSV column is.
 Refusing them would refuse right files.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -10,4 +10,4 @@ to set.
 
 **Cost.** Such sweeps give other results than before.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -20,5 +20,5 @@ input is. The two files have the same bytes, and the second is the manual's read
 list has: `Speed in klicks` has the structure of `Speed in town`. A longer list narrows this, but only refusing every title would
 end it. Refusing any unknown word after `Units:` or `values in` was weighed, and would refuse `Units: SI` and `values in red`.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number. Two show what remains, and are expected to fail. The
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number. Two show what remains, and are expected to fail. The
 bytes of the first are also in a test that passes, as the ordinary file.

@@ -9,4 +9,4 @@ times of `t`. Found by a tester (a model) of the clients.
 
 **Cost.** None known.
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number.

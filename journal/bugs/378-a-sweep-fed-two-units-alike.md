@@ -11,4 +11,4 @@ factor, a constant's unit in the vehicle counts too.
 **Cost.** A sweep that sets a model's unit by a parameter, along with its file, must be split. The vehicle's own file
 counts only if a case reads it.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

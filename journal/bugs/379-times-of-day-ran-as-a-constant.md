@@ -11,4 +11,4 @@ column spans the same time only in some other unit.
 **Cost.** A table whose first event is after 1 h needs a row for time 0 in a shorter run. Refusing every table that
 starts after the end was not taken: a short trial of a long scenario is ordinary.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -10,4 +10,4 @@ compares the shapes.
 
 **Cost.** Offline, a matrix for a flat vector of as many elements is refused at submission.
 
-**Test.** In `tests/scenario/test_ssp.py` and `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/ssp/test_ssp.py` and `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -11,4 +11,4 @@ two spellings of one unit agree.
 
 **Cost.** `Full` among percentages stays refused until it is listed, as it has the form of `Out of range`.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

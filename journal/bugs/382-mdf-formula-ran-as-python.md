@@ -14,4 +14,4 @@ applies only a linear conversion to MDF 3's times. The others are now applied to
 
 **Cost.** Functions that only sympy knew are refused, as is a formula of over 2,000 characters. `log` stays the natural logarithm.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -10,4 +10,4 @@ of its words. A CDATA section keeps its text.
 
 **Cost.** Such files are refused, until they have `named_values`, a `map` or a unit. States whose names resemble none of the input's are still fed by number.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -10,4 +10,4 @@ that.
 
 **Cost.** Such a table needs `time_unit`. A slack of 10 % was not taken: a simulator's `cpu_time [s]` could fall within it by chance.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -13,4 +13,4 @@ a heading with later remarks, or one file's titles with another's. Nothing asked
 plain 0 is spared, except as a temperature. A constant that is swept only for later checks must be named in `keep`. A grid's plain number is
 still in its parameter's unit, whatever the others have.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

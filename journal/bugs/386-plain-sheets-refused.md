@@ -15,4 +15,4 @@ ticket, issue, revision or date names no cases.
 refused, as they are ambiguous and the message names a way out: `T,speed,s`, a label `HP` beside a plain power, and a new constant `posLft`
 that feeds metres.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -10,4 +10,4 @@ judged again, and a check that no longer fits does not refuse it.
 
 **Cost.** A rerun repeats a misreading, as it must to give the same bits. `--current-models` and a new submission apply today's rules.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

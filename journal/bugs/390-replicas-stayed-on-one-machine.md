@@ -9,4 +9,4 @@ and the death of the third, which ran three brokers, lost 12 finished runs.
 
 **Cost.** Each broker goes through its logs once more whenever another comes up. Not measured.
 
-**Test.** `tests/broker/test_membership.py`: `test_logs_that_an_override_left_on_one_machine_spread_over_those_that_are_added`, and the one after it.
+**Test.** `tests/broker/upkeep/test_membership.py`: `test_logs_that_an_override_left_on_one_machine_spread_over_those_that_are_added`, and the one after it.

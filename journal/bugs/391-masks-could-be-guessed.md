@@ -9,4 +9,4 @@ and so those of the batch's others. It could see how many records those had.
 
 **Cost.** 16 bytes for each batch.
 
-**Test.** `test_a_supplier_cannot_tell_another_run_on_its_receipts_from_the_id` in `tests/broker/test_losses.py`.
+**Test.** `test_a_supplier_cannot_tell_another_run_on_its_receipts_from_the_id` in `tests/broker/restore/test_losses.py`.

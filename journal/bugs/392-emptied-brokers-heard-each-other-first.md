@@ -11,4 +11,4 @@ and in 10 after it. The logs went on from the third, which might have lagged.
 
 **Cost.** Beside a dead broker, an emptied one counts as forgetful for up to 3 s longer.
 
-**Test.** `test_emptied_newcomers_that_hear_each_other_before_the_survivor_halt_too` in `tests/broker/test_membership.py`.
+**Test.** `test_emptied_newcomers_that_hear_each_other_before_the_survivor_halt_too` in `tests/broker/upkeep/test_membership.py`.

@@ -11,4 +11,4 @@ A run's master has a directory at least as new as the run, and speaks first, so 
 
 **Cost.** A few bytes in a message that is seldom sent.
 
-**Test.** `tests/broker/test_old_terms.py`.
+**Test.** `tests/broker/directory/test_old_terms.py`.

@@ -13,4 +13,4 @@ That broker also showed an undone cancellation.
 
 **Cost.** None while no such disk starts.
 
-**Test.** `test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither` in `tests/broker/test_probation.py`.
+**Test.** `test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither` in `tests/broker/restore/test_probation.py`.

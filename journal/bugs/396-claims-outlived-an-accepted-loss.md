@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_one_backup_of_a_history_that_was_given_up_halts_nobody` in `tests/broker/test_timelines.py`.
+**Test.** `test_one_backup_of_a_history_that_was_given_up_halts_nobody` in `tests/broker/restore/test_timelines.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A revocation sends that supplier's hosts one message each.
 
-**Test.** `test_revoking_a_host_lifts_a_limit_that_restored_brokers_have_forgotten` in `tests/broker/test_old_terms.py`.
+**Test.** `test_revoking_a_host_lifts_a_limit_that_restored_brokers_have_forgotten` in `tests/broker/directory/test_old_terms.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A path in each heartbeat.
 
-**Test.** `test_an_operator_is_told_where_every_broker_keeps_its_code` in `tests/broker/test_timelines.py`.
+**Test.** `test_an_operator_is_told_where_every_broker_keeps_its_code` in `tests/broker/restore/test_timelines.py`.

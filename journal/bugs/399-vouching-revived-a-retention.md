@@ -8,4 +8,4 @@
 
 **Cost.** After a power cut that an operator had to vouch for, the retention must be set again. Vouching needs a majority for the directory.
 
-**Test.** `test_vouching_brings_back_no_retention_and_no_invitation` in `tests/broker/test_timelines.py`.
+**Test.** `test_vouching_brings_back_no_retention_and_no_invitation` in `tests/broker/restore/test_timelines.py`.

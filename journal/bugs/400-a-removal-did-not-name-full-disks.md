@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_removal_that_waits_for_full_disks_says_so_and_ends_once_they_have_room` in `tests/broker/test_membership.py`.
+**Test.** `test_a_removal_that_waits_for_full_disks_says_so_and_ends_once_they_have_room` in `tests/broker/upkeep/test_membership.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/broker/test_dropped_submissions.py`.
+**Test.** `tests/broker/submit/test_dropped_submissions.py`.

@@ -20,5 +20,5 @@ If a majority gets such backups, the brokers halt. They then also wait for the b
 
 **Cost.** One more merge for such a broker. If the backup has runs that were first placed on the replacement, their other members serve but show `starting` until those are swept, for up to three minutes.
 
-**Tests.** `test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out` and `test_a_backup_from_before_an_override_keeps_the_moves_that_stand` in `tests/broker/test_timelines.py`.
+**Tests.** `test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out` and `test_a_backup_from_before_an_override_keeps_the_moves_that_stand` in `tests/broker/restore/test_timelines.py`.
 `test_a_backup_with_an_undone_removal_shuts_no_broker_out` in `tests/promises/test_restores.py` is on a fleet.

@@ -13,6 +13,6 @@ An era that a broker cannot place counts as giving records up, as before.
 
 **Cost.** A field in the ledger.
 
-**Tests.** The two with `write_off` in their names in `tests/broker/test_timelines.py`.
+**Tests.** The two with `write_off` in their names in `tests/broker/restore/test_timelines.py`.
 
 **What remained** is [bug 540](540-a-write-off-still-cost-a-newer-disk.md).

@@ -11,4 +11,4 @@ status, and gives up the run's places that need no seat.
 
 **Cost.** Such a run starts a round trip and a tick later. It tries another host every 5 s, and may ask for its other places for a moment then.
 
-**Test.** `test_runs_that_wait_for_a_seat_hold_up_no_run_of_another_model` in `tests/host/test_seats_fleet.py`.
+**Test.** `test_runs_that_wait_for_a_seat_hold_up_no_run_of_another_model` in `tests/host/admission/test_seats_fleet.py`.

@@ -17,4 +17,4 @@ A host on which the file outlives such a statement ignores it. Otherwise a model
 
 **Cost.** A statement grows by one entry for each remembered build whose terms differ from its model's.
 
-**Tests.** The last three in `tests/host/test_closed_builds.py`.
+**Tests.** The last three in `tests/host/models/test_closed_builds.py`.

@@ -17,4 +17,4 @@ A start in trouble kept its seat from sound runs between its tries, so it now ke
 
 **Cost.** Until a trial first answers, as many seats again are kept from queued runs, if there are that many.
 
-**Test.** `test_a_run_keeps_its_seats_between_two_attempts_to_start` in `tests/host/test_seats_fleet.py`, and three of `test_seats_and_probes_fleet.py`.
+**Test.** `test_a_run_keeps_its_seats_between_two_attempts_to_start` in `tests/host/admission/test_seats_fleet.py`, and three of `test_seats_and_probes_fleet.py`.

@@ -8,7 +8,7 @@
 
 **Cost.** None.
 
-**Test.** `test_a_stopped_worker_is_rebuilt_after_the_hang_timeout` in `tests/host/test_standstill_fleet.py`.
+**Test.** `test_a_stopped_worker_is_rebuilt_after_the_hang_timeout` in `tests/host/workers/test_stuck_worker_fleet.py`.
 
 The test of a hanging disk in that file failed once on crowded cores. Its model polled for a file every 2 ms, and so often waited for a core, which a
 worker that a disk holds up never does. It now blocks in opening a pipe.

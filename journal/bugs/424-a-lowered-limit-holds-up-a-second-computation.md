@@ -16,4 +16,4 @@ instances does not rise. While more seats are in use than the limit allows, the 
 
 **Cost.** A lowered limit is exceeded for one replay longer. A group that by itself needs more than the new limit is one that the policy forbids, so its run stalls until that is undone.
 
-**Tests.** `test_a_run_beyond_a_lowered_limit_finishes` in `tests/host/test_seats_fleet.py`, and one in `tests/master/test_seats.py` with three hosts.
+**Tests.** `test_a_run_beyond_a_lowered_limit_finishes` in `tests/host/admission/test_seats_fleet.py`, and one in `tests/master/test_seats.py` with three hosts.

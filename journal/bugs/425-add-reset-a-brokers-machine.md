@@ -9,4 +9,4 @@ replicas on north. When that died, 5 of 12 stalled. Found by a tester (a model) 
 
 **Cost.** A public address is changed, but no longer dropped, by leaving it out.
 
-**Test.** `test_a_broker_keeps_the_machine_and_public_address_that_a_later_add_leaves_out` in `tests/broker/test_operating.py`.
+**Test.** `test_a_broker_keeps_the_machine_and_public_address_that_a_later_add_leaves_out` in `tests/broker/api/test_operating.py`.

@@ -12,4 +12,4 @@ every host off for good: none could hear the correction.
 
 **Cost.** A host whose file names a tunnel dials the listed address every 2 s while the tunnel is down.
 
-**Test.** `test_a_host_reaches_a_broker_at_its_listed_address_if_that_in_its_file_is_dead` in `tests/host/test_brokers.py`.
+**Test.** `test_a_host_reaches_a_broker_at_its_listed_address_if_that_in_its_file_is_dead` in `tests/host/links/test_brokers.py`.

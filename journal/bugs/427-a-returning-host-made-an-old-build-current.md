@@ -13,4 +13,4 @@ an old look at its folder was built for that, changed nothing, and was taken out
 
 **Cost.** Such runs wait for the probe, or for another host.
 
-**Test.** The two of hosts that missed something, in `tests/host/test_returning_fleet.py`.
+**Test.** The two of hosts that missed something, in `tests/host/links/test_returning_fleet.py`.

@@ -9,4 +9,4 @@ though it was accepted while the host was down. Found by a tester (a model) of t
 
 **Cost.** While a host has a broken file of a model, a run of that model that fits on no host is queued, with the reason, and not refused.
 
-**Test.** `test_a_run_is_accepted_while_its_only_host_probes_the_model_again` in `tests/host/test_returning_fleet.py`.
+**Test.** `test_a_run_is_accepted_while_its_only_host_probes_the_model_again` in `tests/host/links/test_returning_fleet.py`.

@@ -9,4 +9,4 @@ files in the credentials folder then showed the mechanism; that the records had 
 
 **Cost.** None. A new write-off or a renewed certificate is still written on the loop, once.
 
-**Test.** `test_a_host_keeps_beating_when_it_dials_beside_a_slow_disk` in `tests/host/test_returning_fleet.py`.
+**Test.** `test_a_host_keeps_beating_when_it_dials_beside_a_slow_disk` in `tests/host/links/test_returning_fleet.py`.

@@ -9,4 +9,4 @@ Found by a tester (a model) of operating.
 
 **Cost.** None.
 
-**Test.** `test_a_revoked_host_ends_its_units` in `tests/host/test_returning_fleet.py`.
+**Test.** `test_a_revoked_host_ends_its_units` in `tests/host/links/test_returning_fleet.py`.

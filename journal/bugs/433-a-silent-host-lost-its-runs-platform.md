@@ -9,4 +9,4 @@ then failed for its other bits, and the plain run finished with them. Found by a
 
 **Cost.** A host that is gone for good holds that up until it is revoked.
 
-**Test.** `test_no_run_leaves_the_platform_of_a_host_that_is_only_silent` in `tests/host/test_platform_changes_fleet.py`.
+**Test.** `test_no_run_leaves_the_platform_of_a_host_that_is_only_silent` in `tests/host/models/test_platform_changes_fleet.py`.

@@ -9,4 +9,4 @@ model's `seats` had that run replay from step 0. Found by a tester (a model) of 
 
 **Cost.** Runs that wait for the probe show as `stalled`, and not `queued`.
 
-**Test.** `test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none` in `tests/host/test_seats_and_probes_fleet.py`.
+**Test.** `test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none` in `tests/host/admission/test_seats_and_probes_fleet.py`.

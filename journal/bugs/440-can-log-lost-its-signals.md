@@ -12,4 +12,4 @@ The decoding has since been replaced (491, 493).
 **Cost.** It called a private method of asammdf. Only an embedded DBC or ARXML is used: the library looks for any other database, and for an
 LDF, by name, and takes a file of that name even if its checksum differs. Only CAN with a DBC was tried, in files written by asammdf.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -11,4 +11,4 @@
 
 **Cost.** Such a state needs a `map` if its last word is like another item by chance.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

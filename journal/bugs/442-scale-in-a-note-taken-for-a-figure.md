@@ -11,4 +11,4 @@ after a single letter, unless the unit is a time's, and two words after `time`.
 **Cost.** A note such as `step in 100 ms` is refused until the time has a unit. A scale of whole seconds after unknown words is still passed
 over (375).
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -9,4 +9,4 @@ pressed` passed as `pressed`. Found by a tester (a model) of sheets and recordin
 
 **Not taken.** Sparing every item that another state matches exactly would let `Drive sport` run as reverse beside `Drive`.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -12,4 +12,4 @@ like others. Comments beside another `# ` row with values are refused.
 
 **Cost.** In a sheet without comments, a `# ` row with values still runs as a case, as in 0.4.0.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

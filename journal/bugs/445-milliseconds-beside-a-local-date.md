@@ -21,4 +21,4 @@ also how a simulator's wall clock looks, so the manual's rule holds: a plain `ti
 
 **Rejected.** Comparing clocks modulo a day needs no dates, but 8 hours in ms are also a whole number of days plus 8 hours in seconds.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

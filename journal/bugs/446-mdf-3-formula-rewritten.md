@@ -7,4 +7,4 @@ and recordings.
 
 **Fix.** The text is taken from the field as stored.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -10,4 +10,4 @@
 **Cost.** Where that scale does not keep 0, as with 1000/x, a code 0 outside it stays refused, and `named_values` does not help: the file
 gives it no number.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

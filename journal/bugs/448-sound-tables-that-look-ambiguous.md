@@ -11,4 +11,4 @@ input's, so no title's unit can be ruled out.
 beside its stamps, and a heading such as `wall_time` is as usual in that. In the second, passing over the units of other quantities than the
 input's would pass over `rpm` and `rad/s` before a wheel's radius, or `%` before a torque. A unit in the column's heading ends both refusals.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

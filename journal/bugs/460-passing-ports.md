@@ -20,4 +20,4 @@ and then waited for that port for good.
 
 **Tried.** `/proc/net` alone takes 20 ms for each port, as the kernel walks its whole table of connections. One unit then took 23 s.
 
-**Tests.** `tests/host/test_passing_ports.py`, and the three that follow `LOCKED` in `tests/fmi/test_switchboard.py`.
+**Tests.** `tests/host/sandbox/test_passing_ports.py`, and the three that follow `LOCKED` in `tests/fmi/sandbox/test_switchboard.py`.

@@ -14,4 +14,4 @@ the second, or a replay. And a model that dials before it starts its own solver 
 The other unit's server is then gone, or at another step, or on another machine, and units that no connection joins are not even in step the first time. So such rows cannot be known to be right.
 0.4.0 finished only where both units happened to share a machine, and checked nothing.
 
-**Test.** `test_a_unit_asks_the_server_of_another_unit_of_its_run` in `tests/host/test_passing_ports.py`, expected to fail.
+**Test.** `test_a_unit_asks_the_server_of_another_unit_of_its_run` in `tests/host/sandbox/test_passing_ports.py`, expected to fail.

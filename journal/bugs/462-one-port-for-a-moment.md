@@ -12,4 +12,4 @@
 **Not tried for UDP.** A UDP port that is closed may have been checked for a solver to come, to which a program's datagrams go unseen ([464](464-a-port-that-was-checked-and-given-up.md)).
 And of a port that two instances have at once, by `SO_REUSEADDR`, the kernel decides which gets a call or a datagram.
 
-**Test.** `test_two_units_that_each_have_one_port_for_a_moment_finish` in `tests/host/test_passing_ports.py`, expected to fail.
+**Test.** `test_two_units_that_each_have_one_port_for_a_moment_finish` in `tests/host/sandbox/test_passing_ports.py`, expected to fail.

@@ -16,4 +16,4 @@ Being ended no longer counts against the model ([474](474-a-clash-counted-as-a-c
 - Giving a port up once the instance had closed the socket that it bound. An accepted connection may still have it, and another run then got wrong rows ([471](471-a-connection-outlived-its-ports-lock.md)).
 - Telling an instance that picks by chance that an ephemeral port is in use. In a plain loop it would be free, and nothing shows that the model copes ([470](470-a-port-was-said-to-be-in-use.md)).
 
-**Tests.** `test_a_datagram_port_is_given_up_though_a_connection_has_its_number` and the one after it, in `tests/fmi/test_switchboard.py`, are expected to fail.
+**Tests.** `test_a_datagram_port_is_given_up_though_a_connection_has_its_number` and the one after it, in `tests/fmi/sandbox/test_switchboard.py`, are expected to fail.

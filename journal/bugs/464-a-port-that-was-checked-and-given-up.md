@@ -11,4 +11,4 @@ its UDP ports, the first ones too, or two that pick by chance would be in each o
 **Cost.** Two units of a run that each check one UDP port cannot share a machine ([462](462-one-port-for-a-moment.md)). The kernel may call a kept port free: an instance that then binds it is ended, and waits.
 The odds are one in 28,000 for each pair of kept and picked port, up to 32 of each.
 
-**Tests.** `test_as_does_one_that_checks_its_port_long_before` in `tests/host/test_sockets_as_usual.py`, and `test_a_datagram_port_that_was_only_checked_stays_its_instances` in `tests/fmi/test_switchboard.py`.
+**Tests.** `test_as_does_one_that_checks_its_port_long_before` in `tests/host/sandbox/test_sockets_as_usual.py`, and `test_a_datagram_port_that_was_only_checked_stays_its_instances` in `tests/fmi/sandbox/test_switchboard.py`.

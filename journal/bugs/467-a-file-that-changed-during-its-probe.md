@@ -15,4 +15,4 @@
 
 **Not chosen.** Answering with the stamp of whatever was copied: that file would get the terms of an earlier one.
 
-**Tests.** `tests/host/test_changes_during_probes.py`.
+**Tests.** `tests/host/models/test_changes_during_probes.py`.

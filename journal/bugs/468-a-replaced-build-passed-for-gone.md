@@ -13,5 +13,5 @@ And while an emptied host fetched such a build, its waiting runs were pinned to 
 
 **Not chosen.** Having brokers wait for any host that has the model and lacks the build. That needs no message, but a new host without a vault would hold those runs up for good.
 
-**Tests.** `test_so_is_a_rerun_while_the_host_probes_its_replaced_build_again` in `tests/host/test_returning_fleet.py`, and
-`test_nor_that_of_a_host_that_is_still_taking_in_their_replaced_build` in `tests/host/test_platform_changes_fleet.py`.
+**Tests.** `test_so_is_a_rerun_while_the_host_probes_its_replaced_build_again` in `tests/host/links/test_returning_fleet.py`, and
+`test_nor_that_of_a_host_that_is_still_taking_in_their_replaced_build` in `tests/host/models/test_platform_changes_fleet.py`.

@@ -12,4 +12,4 @@ the kernel answers. Where that unit does not serve within 2 s, the instance is e
 
 **Considered.** Letting the kernel answer at once. The second unit could then bind before the lock's holder, which would go on to ask the second unit's solver.
 
-**Tests.** The first three in `tests/host/test_ports_in_use.py`, and `test_not_even_an_instance_that_picks_by_chance_is_told_that_a_port_is_in_use` in `tests/fmi/test_switchboard.py`.
+**Tests.** The first three in `tests/host/sandbox/test_ports_in_use.py`, and `test_not_even_an_instance_that_picks_by_chance_is_told_that_a_port_is_in_use` in `tests/fmi/sandbox/test_switchboard.py`.

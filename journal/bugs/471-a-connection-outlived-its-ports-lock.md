@@ -11,4 +11,4 @@ Found by a tester (a model) of fixed ports. The fixes of [462](462-one-port-for-
 
 **Not covered,** by reading. A connection in `TIME_WAIT` that an ended instance leaves makes a `bind` without `SO_REUSEADDR` fail, as it does for two plain loops in a row.
 
-**Tests.** `test_a_run_waits_for_a_port_that_only_an_accepted_connection_has` in `tests/host/test_ports_in_use.py`, and `test_but_not_one_that_an_accepted_connection_still_has` in `tests/fmi/test_switchboard.py`.
+**Tests.** `test_a_run_waits_for_a_port_that_only_an_accepted_connection_has` in `tests/host/sandbox/test_ports_in_use.py`, and `test_but_not_one_that_an_accepted_connection_still_has` in `tests/fmi/sandbox/test_switchboard.py`.

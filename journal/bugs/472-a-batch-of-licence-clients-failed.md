@@ -9,4 +9,4 @@ Found by a tester (a model) of fixed ports. The fix of [462](462-one-port-for-a-
 
 **What remains** of 462, by reading: if only some parameters bind the port, no probe sees it, and a run with two such units may still fail beside others.
 
-**Test.** `test_a_batch_whose_units_have_a_port_for_a_moment_is_refused_or_finishes` in `tests/host/test_ports_in_use.py`.
+**Test.** `test_a_batch_whose_units_have_a_port_for_a_moment_is_refused_or_finishes` in `tests/host/sandbox/test_ports_in_use.py`.

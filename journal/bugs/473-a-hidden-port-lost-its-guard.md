@@ -9,4 +9,4 @@ Found by a tester (a model) of fixed ports. It was a hole in the third fix of [2
 
 **Cost.** One reading of `/proc/net/unix` for each taking of that lock.
 
-**Test.** `test_hidden_addresses_stay_a_runs_until_its_last_unit_has_ended` in `tests/host/test_ports_in_use.py`.
+**Test.** `test_hidden_addresses_stay_a_runs_until_its_last_unit_has_ended` in `tests/host/sandbox/test_ports_in_use.py`.

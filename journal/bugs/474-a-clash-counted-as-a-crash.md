@@ -7,4 +7,4 @@ Found by a model that read the code of [fixed ports](../fixed-ports.md).
 
 **Fix.** The nursery reports such an end in place of the exit code, and the host tells the master of a plain loss. Its audit log has the reason.
 
-**Test.** `test_a_run_does_not_fail_however_often_it_is_ended_for_another_instances_ports` in `tests/host/test_ports_in_use.py`.
+**Test.** `test_a_run_does_not_fail_however_often_it_is_ended_for_another_instances_ports` in `tests/host/sandbox/test_ports_in_use.py`.

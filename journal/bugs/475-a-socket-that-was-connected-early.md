@@ -14,4 +14,4 @@ That trades a failed run for stalls of sound ones, and was not kept.
 **Considered, and not built.** Locking the port at the `connect`. Every model that sends to a viewer which is not running would then run one at a time, and two in one run would fail.
 A lock that diallers share would be a further kind, which each `bind` must look for.
 
-**Test.** `test_a_socket_that_was_connected_early_reaches_no_later_solver` in `tests/fmi/test_switchboard.py`, expected to fail.
+**Test.** `test_a_socket_that_was_connected_early_reaches_no_later_solver` in `tests/fmi/sandbox/test_switchboard.py`, expected to fail.

@@ -15,4 +15,4 @@ On a fleet, the second of two such runs finished with 2 for 7, where it now wait
 
 **Considered, and not built.** Letting through a hidden `bind` of 12 bytes, the size of a netlink address. An abstract name of nine letters has that size too, and its solver would be unguarded.
 
-**Test.** `test_a_hidden_bind_of_getaddrinfo_waits_for_no_other_run` in `tests/fmi/test_switchboard.py`, expected to fail.
+**Test.** `test_a_hidden_bind_of_getaddrinfo_waits_for_no_other_run` in `tests/fmi/sandbox/test_switchboard.py`, expected to fail.

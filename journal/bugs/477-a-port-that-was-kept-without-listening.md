@@ -12,4 +12,4 @@ A TCP socket that neither listens nor connects is not in `/proc/net/tcp`, so tha
 
 **Considered.** Not waiting. A unit would then find a port in use that another has for one short query, which it never would in a plain loop. After a query of over 2 s it does ([347](347-an-optional-port-mattered.md)).
 
-**Test.** `test_two_units_finish_that_keep_an_optional_port_for_a_connection` in `tests/host/test_ports_in_use.py`.
+**Test.** `test_two_units_finish_that_keep_an_optional_port_for_a_connection` in `tests/host/sandbox/test_ports_in_use.py`.

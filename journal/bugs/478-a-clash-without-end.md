@@ -11,4 +11,4 @@ Found by a tester (a model) of fixed ports. The fix of [474](474-a-clash-counted
 
 **Considered.** Learning the first clash. One unlucky pick would then fail a sound run.
 
-**Test.** `test_a_run_fails_if_a_unit_that_picks_by_chance_always_meets_another` in `tests/host/test_ports_in_use.py`.
+**Test.** `test_a_run_fails_if_a_unit_that_picks_by_chance_always_meets_another` in `tests/host/sandbox/test_ports_in_use.py`.

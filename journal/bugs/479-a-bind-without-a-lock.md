@@ -14,4 +14,4 @@ A reading took 2.9 ms on a crowded machine with 2,656 such sockets.
 
 **Considered.** A copy of the lock, which costs no reading. It cannot be had from another agent of the machine.
 
-**Test.** `test_a_port_stays_a_runs_while_a_unit_that_bound_it_without_the_lock_lives` in `tests/fmi/test_switchboard.py`.
+**Test.** `test_a_port_stays_a_runs_while_a_unit_that_bound_it_without_the_lock_lives` in `tests/fmi/sandbox/test_switchboard.py`.

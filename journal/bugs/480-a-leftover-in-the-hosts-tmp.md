@@ -8,4 +8,4 @@ The platform also digested the leftover, in place of what was loaded.
 
 **Fix.** `confinement.is_private` says which paths an instance has to itself, from the lists that confine it. A library there is never watched, and counts in the platform as the probe loaded it. It costs nothing.
 
-**Test.** `test_a_model_that_unpacks_a_library_into_its_own_tmp_runs` in `tests/host/test_platform_changes_fleet.py`.
+**Test.** `test_a_model_that_unpacks_a_library_into_its_own_tmp_runs` in `tests/host/models/test_platform_changes_fleet.py`.

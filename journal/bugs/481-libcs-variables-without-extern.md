@@ -41,4 +41,4 @@ Two gaps in this rule were closed later: [576](576-environ-that-was-only-read.md
 **Still open.** A variable stays the model's if the only library that calls libc's function is loaded later. Rebinding it then would change a variable that may be in use, and was not built.
 A library without start-up code is put right only if it is loaded with the model, and after its constructors. For one that has none, see [700](700-intels-runtime-was-refused.md).
 
-**Test.** `tests/fmi/test_libc_names.py`, with an expected failure for a library that is loaded later.
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, with an expected failure for a library that is loaded later.

@@ -9,4 +9,4 @@
 
 **Cost.** An allocator whose own `getline` takes from its heap without calling `malloc` would still crash.
 
-**Test.** `tests/fmi/test_libc_names.py`, "an allocator's strdup".
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "an allocator's strdup".

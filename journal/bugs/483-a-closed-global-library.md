@@ -9,4 +9,4 @@ static variables to a model that closes both and loads it again: see [bug 481's 
 
 **Cost.** It is kept for good if its user's `__dso_handle` is not found, as with packed relocations. A library is not kept open for one that it needs itself.
 
-**Test.** `tests/fmi/test_libc_names.py`, "a global library is closed".
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "a global library is closed".

@@ -9,4 +9,4 @@ linked with `-nostartfiles` and closed within the FMI call that loaded it. Found
 
 **Cost.** A library with `-init` and a clash is now also refused if another's start-up code happened to bind it in time. The manual already said so.
 
-**Test.** `tests/fmi/test_libc_names.py`, `..._ran_before_it_was_bound_is_refused`.
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, `..._ran_before_it_was_bound_is_refused`.

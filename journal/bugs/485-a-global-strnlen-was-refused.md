@@ -8,4 +8,4 @@
 
 **Cost.** Other names of libc, such as `getline`, are still refused.
 
-**Test.** `tests/fmi/test_libc_names.py`, "a global strnlen" and "a global cbrt".
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "a global strnlen" and "a global cbrt".

@@ -9,4 +9,4 @@ Giving the name back to libm would have skipped the wrapper in silence.
 
 **Cost.** The wrapper now runs, as it does in a library that is linked to libm, so it can change results from 0.4.0's.
 
-**Test.** `tests/fmi/test_libc_names.py`, "a wrapper".
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "a wrapper".

@@ -12,4 +12,4 @@ Calls from other libraries followed in [575](575-a-stand-in-in-another-library.m
 **Still open.** A weak stand-in for another function of libc, such as `getpagesize`, is used. It looks just like a weak default for a model's own `error` or `step`, which bug 12 would
 take away. Refusing both would stop sound models that run rightly.
 
-**Test.** `tests/fmi/test_libc_names.py`, "a weak exp2", and an expected failure.
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "a weak exp2", and an expected failure.

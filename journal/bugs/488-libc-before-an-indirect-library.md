@@ -37,6 +37,6 @@ In the other, one library had its own `rand` and `srand`, and a second was linke
 
 From reading the code: a library that takes such a name from one that it does not need does not keep that one open.
 
-**Test.** `tests/fmi/test_libc_names.py` puts 481's libraries, and others, behind libc: 22 of those 39 tests fail without the fix. It has an expected failure for an installed library's `connect`.
+**Test.** `tests/fmi/sandbox/test_libc_names.py` puts 481's libraries, and others, behind libc: 22 of those 39 tests fail without the fix. It has an expected failure for an installed library's `connect`.
 
 A further tester (a model) found a sibling with Intel's `libimf.so` installed on the host: a solver read 0 from `signgam` after `lgamma`, where a plain program has 1. It is right if the FMU brings the library. That was not traced, and has no test of its own.

@@ -9,4 +9,4 @@ another unit of its variable's quantity. `[300, "310 K"]` and `[0, "36 km/h"]` l
 
 **Cost.** `stop = [600, "1 h"]` is refused too, as it is in a sheet, until it says `"600 s"`.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -10,4 +10,4 @@ full name. So a file that a tool has saved with both the frames and their decode
 
 **Cost.** An embedded database is always parsed. The frames are read only if it has a signal of a connected name.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

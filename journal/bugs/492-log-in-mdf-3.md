@@ -14,4 +14,4 @@ text to numexpr or sympy, where `log` is natural, so a file that was written for
 **Left as it is.** The logarithmic conversion with seven parameters (type 8) is natural in asammdf, mdfreader and mdflib alike. Until January
 2023, asammdf had it swapped with the exponential one (its issue 809). All three now agree.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -16,4 +16,4 @@ Only files written by asammdf, with a DBC, were tried.
 **Rejected.** Mending the decoded samples afterwards: by then the sender, the kind of id and the length are gone. Refusing J1939 would refuse
 every truck's log.
 
-**Test.** `tests/scenario/test_bus_frames.py`, which also compares 150 random layouts with canmatrix's decoder.
+**Test.** `tests/scenario/read/tables/test_bus_frames.py`, which also compares 150 random layouts with canmatrix's decoder.

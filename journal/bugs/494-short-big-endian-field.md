@@ -9,4 +9,4 @@ wrong before, and none is now.
 
 **Cost.** None.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

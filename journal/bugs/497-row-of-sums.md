@@ -9,4 +9,4 @@ sum of all speeds, where it should have been refused or held. Found by reading g
 
 **Cost.** Such a row must be removed, also where the run ends before it.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

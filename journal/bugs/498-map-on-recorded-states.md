@@ -14,4 +14,4 @@ A check or a figure with `minus` has the same guard.
 **Cost.** To replace one state by another on purpose, the map must name it, or the connection needs `factor = 1`. A name on the left that is
 neither recorded nor the input's is refused, unless the map names every recorded state.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -11,4 +11,4 @@ An MDF 4 file whose logger left its end open was already refused, and is now tol
 **Cost.** What a cut file still holds cannot be used until a tool has repaired it. A whole file with only the flag for an unfinished list of data is refused too, though 0.4.0 read it:
 the library's repair of such lists can loop for ever. That has a test which is expected to fail.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

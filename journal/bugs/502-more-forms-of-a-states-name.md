@@ -9,4 +9,4 @@ Found by a tester (a model) of the clients.
 
 **Cost.** A state whose leading letter is only by chance another item's needs a `map` by name, or `factor = 1`.
 
-**Test.** In `tests/scenario/test_mdf_conversions.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.

@@ -9,4 +9,4 @@ The fix of 498 made that. The guard of 371 and checks with `minus` had never see
 
 **Cost.** The guard now also refuses a recording that numbers such a state otherwise than the input, until it has a `map`.
 
-**Test.** `test_a_state_named_like_a_fault_is_mapped_like_any_other`, in `tests/scenario/test_mdf_conversions.py`.
+**Test.** `test_a_state_named_like_a_fault_is_mapped_like_any_other`, in `tests/scenario/read/tables/test_mdf_conversions.py`.

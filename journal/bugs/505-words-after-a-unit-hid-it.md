@@ -9,4 +9,4 @@
 
 **Cost.** A title such as `in Stunden-Takt` is refused until the time's heading has its unit.
 
-**Test.** `test_words_after_a_written_out_unit_do_not_hide_it`, in `tests/scenario/test_everyday_files.py`.
+**Test.** `test_words_after_a_written_out_unit_do_not_hide_it`, in `tests/scenario/read/tables/test_everyday_files.py`.

@@ -14,4 +14,4 @@ whose name only says error or don't care is not fed, and does not count as a sen
 **Rejected.** Refusing every other sender: general databases name an arbitrary one. Refusing an unnamed 2 of two bits that lies in the range: many short
 fields use it for a third state, and nothing in the file tells them apart. So that code is still fed, which stays open under 213.
 
-**Test.** In `tests/scenario/test_bus_frames.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_bus_frames.py`, by this bug's number.

@@ -19,4 +19,4 @@ end cannot be told, such a line loses no statement since bug 682, but gets the s
 **Rejected.** Capturing stdout to learn what was dropped: most of these print nothing, and it would take stdout from a program's other threads.
 Refusing the whole database would refuse sound signals for a stale line about another.
 
-**Test.** In `tests/scenario/test_bus_frames.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_bus_frames.py`, by this bug's number.

@@ -17,4 +17,4 @@ a heading's own unit. No fix was tried.
 
 **Cost.** A note such as `converted from mph` is refused until the heading has its unit. Text boxes and a page's printed header are still not read.
 
-**Test.** `tests/scenario/test_cell_notes.py`.
+**Test.** `tests/scenario/read/tables/test_cell_notes.py`.

@@ -9,4 +9,4 @@ With `seats = 1`, a second computation could likewise meet the first one's licen
 
 **Cost.** A process that cannot die, as on a hung disk, keeps its seat.
 
-**Test.** `test_a_seat_is_taken_until_the_program_that_its_model_started_has_ended` in `tests/host/test_seats_fleet.py`.
+**Test.** `test_a_seat_is_taken_until_the_program_that_its_model_started_has_ended` in `tests/host/admission/test_seats_fleet.py`.

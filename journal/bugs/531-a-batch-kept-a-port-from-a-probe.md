@@ -6,4 +6,4 @@
 
 **Fix.** It queues under that too, if any build of the model that the host knows has a fixed port (`Library.host_seats`).
 
-**Test.** `test_a_batch_does_not_keep_a_fixed_port_from_the_probe_of_a_new_build` in `tests/host/test_seats_and_probes_fleet.py`.
+**Test.** `test_a_batch_does_not_keep_a_fixed_port_from_the_probe_of_a_new_build` in `tests/host/admission/test_seats_and_probes_fleet.py`.

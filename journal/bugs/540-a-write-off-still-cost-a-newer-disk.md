@@ -19,4 +19,4 @@ An era that a broker cannot place, as when two histories had different overrides
 
 **Cost.** A field in the ledger and two in envelopes, with a number for each written-off broker. An override also names a backup whose entries an earlier one gave up, and must then be repeated.
 
-**Tests.** `tests/broker/test_newer_disks.py`, and `test_a_harmless_write_off_lets_no_backup_overwrite_a_newer_disk` in `tests/promises/test_restores.py`.
+**Tests.** `tests/broker/restore/test_newer_disks.py`, and `test_a_harmless_write_off_lets_no_backup_overwrite_a_newer_disk` in `tests/promises/test_restores.py`.

@@ -9,4 +9,4 @@ Each dialled the other's old address. They stayed `starting`, nobody was served,
 
 **Cost.** Three numbers in each beat.
 
-**Test.** `test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_them` in `tests/broker/test_timelines.py`.
+**Test.** `test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_them` in `tests/broker/restore/test_timelines.py`.

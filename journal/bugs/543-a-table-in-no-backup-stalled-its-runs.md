@@ -11,4 +11,4 @@ while their table was not, stayed `stalled` and named brokers that were up.
 
 **Cost.** None.
 
-**Test.** `test_a_run_whose_table_is_in_no_backup_fails_once_the_loss_is_accepted` in `tests/broker/test_shared_tables.py`.
+**Test.** `test_a_run_whose_table_is_in_no_backup_fails_once_the_loss_is_accepted` in `tests/broker/submit/test_shared_tables.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Those that stay aside take memory, though nobody is shown them.
 
-**Test.** `test_a_revocation_of_an_earlier_release_keeps_the_models_that_another_host_holds` in `tests/broker/test_register.py`.
+**Test.** `test_a_revocation_of_an_earlier_release_keeps_the_models_that_another_host_holds` in `tests/broker/directory/test_identities.py`.

@@ -14,4 +14,4 @@ The host stores which statement it took each build's terms from, and a later one
 **Limits.** A host forgets a deleted build after 8 later ones on other terms than the newest's, as every total has a limit. That has a test which is expected to fail.
 By reading: an emptied host that hears only a lagging broker, and restates its terms more often than that broker missed, outranks the statement with the closing.
 
-**Tests.** `test_an_emptied_host_states_again_that_it_closed_a_build` in `tests/host/test_closed_builds.py`, and the three others there that name this bug.
+**Tests.** `test_an_emptied_host_states_again_that_it_closed_a_build` in `tests/host/models/test_closed_builds.py`, and the three others there that name this bug.

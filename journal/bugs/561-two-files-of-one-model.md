@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_two_files_of_one_model_are_named_and_neither_is_offered` in `tests/host/test_library.py`.
+**Test.** `test_two_files_of_one_model_are_named_and_neither_is_offered` in `tests/host/models/test_library.py`.

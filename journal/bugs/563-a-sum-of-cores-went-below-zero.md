@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/host/test_places.py`.
+**Test.** `tests/host/admission/test_reservations.py`.

@@ -11,4 +11,4 @@ with no note, and so did that customer's next run, of the new build. Found by a 
 
 **Not chosen.** Ending the build's instances at once, as a change of policy does: the host has not yet heard which runs pin the build, and would fail those.
 
-**Tests.** By this bug's number, in `tests/host/test_places.py` and `tests/master/test_seats.py`.
+**Tests.** By this bug's number, in `tests/host/admission/test_reservations.py` and `tests/master/test_seats.py`.

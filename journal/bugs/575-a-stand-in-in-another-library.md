@@ -10,5 +10,5 @@ Found by a tester (a model) of the fixes of bugs 481 and 487, before any release
 **Cost.** The loaded libraries are listed once for each such import; the time was not measured. A strong definition in a library that is installed on the host
 is passed over too if the FMU brings a weak one, as in 0.4.0.
 
-**Test.** `tests/fmi/test_libc_names.py`, "a weak strnlen in another library" and `..._passes_over_a_stand_in_in_its_library`.
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "a weak strnlen in another library" and `..._passes_over_a_stand_in_in_its_library`.
 A first test with `exp2` passed without the fix, because the tests link libm ahead of their own libraries.

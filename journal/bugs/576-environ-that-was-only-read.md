@@ -10,4 +10,4 @@ Giving them to libc always would have broken a C model's `double environ = 6`.
 
 **Cost.** A model's own `double environ;` that starts at 0 is libc's, as in 0.4.0. Its symbol does not tell it from a pointer.
 
-**Test.** `tests/fmi/test_libc_names.py`, "environ, only read" and "stdout, only read".
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, "environ, only read" and "stdout, only read".

@@ -11,4 +11,4 @@ On a fleet the unit ends while initialising, and the run stalls with that reason
 **Cost.** A model with its own `timezone` or `daylight`, of libc's size and starting at 0, now also ends if a library that it brings calls `localtime` for its own reasons.
 It must rename or hide the variable. A caller that is loaded later is still missed, which is the open part of 481.
 
-**Test.** `tests/fmi/test_libc_names.py`, `test_a_variable_that_may_be_either_is_refused`.
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, `test_a_variable_that_may_be_either_is_refused`.

@@ -11,4 +11,4 @@ In those, a pointer is now rewritten only while it points to a definition of its
 
 **Cost.** None is known.
 
-**Test.** `tests/fmi/test_libc_names.py`, `test_a_constructors_choice_is_kept_on_a_fleet` and "a daylight that a constructor clears".
+**Test.** `tests/fmi/sandbox/test_libc_names.py`, `test_a_constructors_choice_is_kept_on_a_fleet` and "a daylight that a constructor clears".

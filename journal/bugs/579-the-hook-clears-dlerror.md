@@ -8,4 +8,4 @@
 
 **What remains,** from reading the code. The message is still lost if the model defines a name of libc that the module uses.
 
-**Test.** `test_the_loaders_message_outlasts_a_library_that_libc_loads` in `tests/fmi/test_libc_names.py`.
+**Test.** `test_the_loaders_message_outlasts_a_library_that_libc_loads` in `tests/fmi/sandbox/test_libc_names.py`.

@@ -10,5 +10,5 @@ unless it is one of a list of states. It is not left out, since a count's 0 may 
 
 **Cost.** Such a count needs `named_values`, as the message says. Other names remain [bug 213](213-mdf-samples-on-a-guess.md).
 
-**Test.** In `tests/scenario/test_everyday_files.py`, by this bug's number. On a fleet, the same file finished before the fix,
+**Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number. On a fleet, the same file finished before the fix,
 and is refused after it.

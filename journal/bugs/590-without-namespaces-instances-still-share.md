@@ -24,4 +24,4 @@ Each now has a file in the host's `work`, by which the agent removes it.
 | Judge them only in a probe (on paper) | It misses a model that writes with other parameters, as the test's does. |
 | Offer no model that calls on the system (on paper) | It refuses 30 of 47 [public FMUs](../confinement.md), whether or not they use a fixed path. |
 
-**Tests.** `tests/host/test_system_v_keys.py`, and `test_without_namespaces_no_run_finishes_on_what_another_has_left` in `tests/host/test_fixed_paths.py`, two of whose three cases are expected to fail.
+**Tests.** `tests/host/sandbox/test_system_v_keys.py`, and `test_without_namespaces_no_run_finishes_on_what_another_has_left` in `tests/host/sandbox/test_fixed_paths.py`, two of whose three cases are expected to fail.

@@ -22,4 +22,4 @@ Found by an audit (a model) of the manual, which admitted it, though no known is
 **What remained.** An offer that was accepted stayed decoded, which is [660](660-an-offer-is-kept-decoded.md).
 
 **Tests.** `test_one_message_takes_less_memory_than_all_hosts_may_have_waiting` in `tests/trust/test_lying_hosts.py`, where the broker now grows by 17 MiB for a message of 18 MB.
-`tests/wire/test_growth.py` compares the sum with what is allocated, and passes the densest sound offers.
+`tests/wire/formats/test_growth.py` compares the sum with what is allocated, and passes the densest sound offers.

@@ -9,4 +9,4 @@ Found by a tester (a model) of the core.
 
 **Cost.** Ctrl-C at a host's terminal ends its workers at once, a moment before the agent would.
 
-**Test.** `test_a_model_can_interrupt_its_solver` in `tests/host/test_offspring.py`.
+**Test.** `test_a_model_can_interrupt_its_solver` in `tests/host/sandbox/test_child_programs.py`.

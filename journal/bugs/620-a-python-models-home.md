@@ -9,4 +9,4 @@ Found by a tester (a model) of rows.
 
 **Cost.** Two descriptors a worker. A Python model that took its working folder and its home for one folder now finds them apart, as under FMPy.
 
-**Test.** `tests/fmi/test_python_folders.py`.
+**Test.** `tests/fmi/sandbox/test_python_folders.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** `dlvsym` is answered in the same way. It has the same cost.
 
-**Tests.** Those with `BY_VERSION` in `tests/fmi/test_libc_names.py`.
+**Tests.** Those with `BY_VERSION` in `tests/fmi/sandbox/test_libc_names.py`.

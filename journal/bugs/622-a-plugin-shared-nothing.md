@@ -14,4 +14,4 @@ If a constructor makes that call, the libraries that have yet to start are put r
 
 **Tried against it.** Models with gfortran's and g++'s plugins, a Java machine, and embedded Python with SciPy gave a plain loop's values on a fleet. The [public FMUs](../figures/public-fmus.md) keep their bits.
 
-**Test.** `test_a_plugin_shares_with_a_global_library` in `tests/fmi/test_plugins.py`.
+**Test.** `test_a_plugin_shares_with_a_global_library` in `tests/fmi/sandbox/test_plugins.py`.

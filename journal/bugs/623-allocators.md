@@ -13,4 +13,4 @@ All were also run with real builds of both, and of mimalloc.
 **What remains,** from reading the code. The last fix misses a library that has constructors but no start-up code, and a second instance in a process whose first has called `dlopen`.
 A tester (a model) found that a C++ model with the real jemalloc aborts at its first `delete`, as it does under a plain `dlopen` and in 0.4.0: probably its `operator new` stays jemalloc's while `free` is libc's.
 
-**Tests.** Those of allocators in `tests/fmi/test_plugins.py`.
+**Tests.** Those of allocators in `tests/fmi/sandbox/test_plugins.py`.

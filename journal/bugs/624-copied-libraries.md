@@ -7,4 +7,4 @@ Found by a tester (a model) of rows. It is a remainder of [bug 12](012-symbols-t
 
 **Fix.** That of [622](622-a-plugin-shared-nothing.md), whose rule holds wherever a library lies.
 
-**Test.** `test_libraries_that_a_model_copies_keep_their_names_on_a_fleet` in `tests/fmi/test_plugins.py`.
+**Test.** `test_libraries_that_a_model_copies_keep_their_names_on_a_fleet` in `tests/fmi/sandbox/test_plugins.py`.

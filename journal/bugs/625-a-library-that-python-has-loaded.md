@@ -13,4 +13,4 @@
 **Still open.** `libz`, `libbz2`, `liblzma`, `libffi` and `libuuid` are loaded by modules of Python that a worker needs, or are linked into it. No fix was tried.
 Renaming the instance's copy means editing each library that needs it, and its list of versions. A refusal would stop models that work with either build.
 
-**Test.** `test_a_model_gets_the_library_that_it_brings` in `tests/fmi/test_plugins.py`, expected to fail for `libz`.
+**Test.** `test_a_model_gets_the_library_that_it_brings` in `tests/fmi/sandbox/test_plugins.py`, expected to fail for `libz`.

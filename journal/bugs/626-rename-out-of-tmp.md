@@ -21,5 +21,5 @@ with the smallest stack. Folders now keep their `EXDEV`, and the buffers are map
 | Making `/tmp` a link | It needs a new root for every instance, and `realpath` would no longer give `/tmp`. |
 | Watching the calls as `bind` is watched | It would cover programs too, but a signal could then interrupt every `rename`, as in [590](590-without-namespaces-instances-still-share.md). |
 
-**Tests.** In `tests/fmi/test_plugins.py`: `test_a_file_is_renamed_out_of_tmp`, and `test_files_move_between_all_of_an_instances_folders_on_disk`. Without the fix they give 0 and 2.9 for 6.
+**Tests.** In `tests/fmi/sandbox/test_plugins.py`: `test_a_file_is_renamed_out_of_tmp`, and `test_files_move_between_all_of_an_instances_folders_on_disk`. Without the fix they give 0 and 2.9 for 6.
 `test_a_move_out_of_tmp_takes_little_stack_and_cuts_off_no_working_folder` fails with the first fix. `test_a_models_program_links_a_file_out_of_tmp` is expected to fail.

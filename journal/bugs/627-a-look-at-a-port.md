@@ -7,4 +7,4 @@ Without that pause it was not seen. No release had it.
 
 **Fix.** A port at which nothing serves is locked only in a turn (`fmi/addresses.py`). Whoever misses it finds the port taken, as it would a moment later. It costs nothing else.
 
-**Test.** `test_another_processs_look_at_a_port_is_not_taken_for_its_use` in `tests/fmi/test_switchboard.py`.
+**Test.** `test_another_processs_look_at_a_port_is_not_taken_for_its_use` in `tests/fmi/sandbox/test_switchboard.py`.

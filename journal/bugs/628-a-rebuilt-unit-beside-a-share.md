@@ -14,4 +14,4 @@ Suspected by a model that read the code of [479](479-a-bind-without-a-lock.md), 
 | Handing the lock to the unit with the share | It has that share even if its `bind` was refused. A rebuilt unit that needs the port would then fail its run. |
 | Naming a share's unit and process | It could work, with [629](629-two-copies-with-one-share.md). Every server at the port must then be traced to such a process. |
 
-**Test.** `test_a_unit_is_rebuilt_while_another_serves_at_its_port_on_another_address` in `tests/host/test_ports_in_use.py`, expected to fail.
+**Test.** `test_a_unit_is_rebuilt_while_another_serves_at_its_port_on_another_address` in `tests/host/sandbox/test_ports_in_use.py`, expected to fail.

@@ -12,4 +12,4 @@ The suspicion was of the second computation. That did not show in eight runs: a 
 
 **Considered, and not built.** One share for each unit, so that its second copy waits. A unit has its share even if its `bind` was refused, so the commoner model with a port for a debugger could no longer move on its machine.
 
-**Test.** `test_a_second_copy_of_such_a_unit_does_not_find_the_port_in_use_by_the_first` in `tests/fmi/test_switchboard.py`, expected to fail.
+**Test.** `test_a_second_copy_of_such_a_unit_does_not_find_the_port_in_use_by_the_first` in `tests/fmi/sandbox/test_switchboard.py`, expected to fail.

@@ -9,4 +9,4 @@ Only a model's newest build is still left out, as an owner revokes a dead host t
 
 **Cost.** Up to 8 more entries for each of a revoked host's models, within the same 4 MiB.
 
-**Test.** `test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_the_successor` in `tests/host/test_closed_builds.py`, on a fleet.
+**Test.** `test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_the_successor` in `tests/host/models/test_closed_builds.py`, on a fleet.

@@ -12,4 +12,4 @@ a unit without a display name. No test had an ARXML.
 
 **Cost.** Logs with a simple ARXML, which were read rightly, must have their signals exported first. No release's docs had offered that.
 
-**Test.** `test_an_arxml_decodes_no_frames` in `tests/scenario/test_mdf_conversions.py`.
+**Test.** `test_an_arxml_decodes_no_frames` in `tests/scenario/read/tables/test_mdf_conversions.py`.

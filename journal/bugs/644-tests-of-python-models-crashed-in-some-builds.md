@@ -12,4 +12,4 @@ A worker gives a Python unit a process to itself, so we know of no run that met 
 
 **Cost.** None.
 
-**Test.** `tests/fmi/test_resolvers.py`.
+**Test.** `tests/fmi/sandbox/test_resolvers.py`.

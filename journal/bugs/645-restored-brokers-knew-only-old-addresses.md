@@ -14,4 +14,4 @@ That also worked only while the backup had no address of its own for them.
 
 **Cost.** None.
 
-**Test.** `test_restored_brokers_also_dial_where_their_files_have_a_founder` in `tests/broker/test_timelines.py`. The tester's script passes on a fleet once it takes that step.
+**Test.** `test_restored_brokers_also_dial_where_their_files_have_a_founder` in `tests/broker/restore/test_timelines.py`. The tester's script passes on a fleet once it takes that step.

@@ -8,4 +8,4 @@
 
 **Cost.** A DBC in UTF-16 has no signals, as in every release.
 
-**Test.** `test_a_comment_in_another_encoding_spoils_no_name` in `tests/scenario/test_bus_frames.py`. The tester's cases pass on a fleet.
+**Test.** `test_a_comment_in_another_encoding_spoils_no_name` in `tests/scenario/read/tables/test_bus_frames.py`. The tester's cases pass on a fleet.

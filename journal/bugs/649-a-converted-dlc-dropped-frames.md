@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_dlc_that_converts_to_bytes_is_still_a_code` in `tests/scenario/test_bus_frames.py`. The tester's case passes on a fleet.
+**Test.** `test_a_dlc_that_converts_to_bytes_is_still_a_code` in `tests/scenario/read/tables/test_bus_frames.py`. The tester's case passes on a fleet.

@@ -8,4 +8,4 @@
 
 **Cost.** None. Names that only seem to hold a unit, such as `Mach-E`, are still refused, like the titles of bug 370.
 
-**Tests.** Further cases of bug 683's three tests in `tests/scenario/test_cell_notes.py`. The tester's cases pass on a fleet.
+**Tests.** Further cases of bug 683's three tests in `tests/scenario/read/tables/test_cell_notes.py`. The tester's cases pass on a fleet.

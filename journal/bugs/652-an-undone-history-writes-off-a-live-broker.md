@@ -12,4 +12,4 @@ A further tester (a model) showed that one restore is enough, if a broker that i
 **Not built.** Taking no write-off from a peer that knows of fewer acceptances. Brokers that were apart may rightly have had different overrides, and eras are numbered by their union. That peer would also go on shutting the live broker out.
 Keeping the write-offs of removed brokers apart, and dropping them with an undone directory, should work. It changes how eras are counted, which decides what saved records a master may undo. We did not risk that for a stall.
 
-**Test.** `test_a_backup_of_an_undone_history_writes_off_no_live_broker` in `tests/broker/test_timelines.py` is expected to fail.
+**Test.** `test_a_backup_of_an_undone_history_writes_off_no_live_broker` in `tests/broker/restore/test_timelines.py` is expected to fail.

@@ -10,4 +10,4 @@ Some of the nine may come from the simulator, which does not model who dials who
 
 **Not built.** Having the backup drop at once the batches that the present directory lacks. That deletes data on one broker's reading of the directory, to save two minutes.
 
-**Test.** `test_a_backup_with_an_undone_batch_holds_up_no_peer` in `tests/broker/test_timelines.py` is expected to fail.
+**Test.** `test_a_backup_with_an_undone_batch_holds_up_no_peer` in `tests/broker/restore/test_timelines.py` is expected to fail.

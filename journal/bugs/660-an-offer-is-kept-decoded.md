@@ -31,7 +31,7 @@ The client got the same variables before and after.
 
 **What remains.** A full offer takes about five times its size, as the broker holds several encoded copies. That is for each host, and nothing limits the total of all hosts.
 
-**Tests.** `test_as_does_an_offer_of_many_parts` in `tests/trust/test_lying_hosts.py`, with its workload and limit unchanged. In `tests/broker/test_catalogue.py`,
+**Tests.** `test_as_does_an_offer_of_many_parts` in `tests/trust/test_lying_hosts.py`, with its workload and limit unchanged. In `tests/broker/directory/test_catalogue.py`,
 `test_models_on_offer_and_remembered_take_a_few_times_their_size` and `test_a_misspelt_model_is_refused_without_decoding_the_others`. All fail without the fix.
 Older tests there and in `test_statements.py` now compare the encoded form.
 

@@ -15,5 +15,5 @@ A CAN FD log from python-can's writer is read rightly too.
 
 **Cost.** A sort of each field that has a conversion. Those 228 reads take 4.4 s, against 8.7 s in 0.4.0.
 
-**Test.** `test_a_field_may_be_a_virtual_constant` and the four after it, in `tests/scenario/test_bus_frames.py`.
+**Test.** `test_a_field_may_be_a_virtual_constant` and the four after it, in `tests/scenario/read/tables/test_bus_frames.py`.
 The refusal of VLSD data was only tried by hand, on a public log with its length fields renamed.

@@ -6,4 +6,4 @@
 
 **Fix.** `mdf_records.read` counts the records itself. It costs nothing.
 
-**Test.** `test_a_virtual_channel_counts_on_through_a_group_read_in_pieces` in `tests/scenario/test_mdf_conversions.py`.
+**Test.** `test_a_virtual_channel_counts_on_through_a_group_read_in_pieces` in `tests/scenario/read/tables/test_mdf_conversions.py`.

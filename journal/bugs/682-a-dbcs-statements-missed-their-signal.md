@@ -14,4 +14,4 @@ the text as a CSV file's is. That also closes what was left of 507.
 **Not taken.** Leaving out or refusing unnamed values beyond a signal's range, outside J1939. Nothing says that such a code is no value, and a database's
 range may be stale or nominal. The manual now says that they are fed.
 
-**Test.** In `tests/scenario/test_bus_frames.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_bus_frames.py`, by this bug's number.

@@ -11,4 +11,4 @@ Found by a tester (a model) of the clients.
 
 **Open.** A data validation's prompt is not read, like the text boxes of bug 508. No fix was tried.
 
-**Test.** In `tests/scenario/test_cell_notes.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_cell_notes.py`, by this bug's number.

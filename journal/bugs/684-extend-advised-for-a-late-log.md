@@ -9,4 +9,4 @@ Found by a tester (a model) of the clients.
 
 **Not taken.** Refusing it with `extend` too, for the reason in bug 379: a short trial of a long scenario is ordinary. So with `extend`, such a table still gives its first row, as the manual says.
 
-**Test.** In `tests/scenario/test_margins.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.

@@ -15,4 +15,4 @@ so each library of that load that has constructors must call the hook, or the mo
 
 **What remains.** A model that loads such a library alone, ahead of its user, is still ended. No hook is called then, so nothing tells whether the model has used it since.
 
-**Tests.** `tests/fmi/test_no_constructors.py`, whose last is expected to fail. The three forms were also run with Intel's real files (2026.3.1), and gave a plain program's values.
+**Tests.** `tests/fmi/sandbox/test_no_constructors.py`, whose last is expected to fail. The three forms were also run with Intel's real files (2026.3.1), and gave a plain program's values.

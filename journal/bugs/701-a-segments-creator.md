@@ -12,6 +12,6 @@
 **What remains.** The key in `IPC_STAT`, a field that POSIX does not have and glibc calls `__key`. And the creator that a program sees which the model has started, as it has libc's own `shmctl`.
 Watching `shmctl` would mend both. It was not built: a signal could then interrupt a program that polls `shm_nattch`, as in bug 343, and the switchboard would have to write to its memory.
 
-**Tests.** In `tests/host/test_system_v_keys.py`: `test_the_creator_of_a_segment_is_the_model`, and `test_a_segment_keeps_its_creator`, which also fails without the fix.
+**Tests.** In `tests/host/sandbox/test_system_v_keys.py`: `test_the_creator_of_a_segment_is_the_model`, and `test_a_segment_keeps_its_creator`, which also fails without the fix.
 A tester (a model) found that the first fix missed `SHM_STAT`, and that this test made too few segments for any to be forgotten.
 `test_a_segment_shows_the_key_that_it_was_given` is expected to fail.

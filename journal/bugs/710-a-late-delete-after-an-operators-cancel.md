@@ -9,4 +9,4 @@ and is shown 2,178 saved steps. The broker wakes, finds the batch ended, and del
 
 **Cost.** An operator's and a customer's requests about one batch go one at a time. The stored format is the same.
 
-**Test.** `test_an_operators_request_and_a_customers_about_one_batch_keep_their_order` in `tests/broker/test_late_requests.py`, for both orders.
+**Test.** `test_an_operators_request_and_a_customers_about_one_batch_keep_their_order` in `tests/broker/api/test_late_requests.py`, for both orders.

@@ -12,4 +12,4 @@ Further testers (models) found `FTP_75_mph` missed, and `Speed_in_m_per_s` refus
 
 **What remains.** As in a title, a unit right after a number belongs to that number, so `WLTP class 3 km-h` names none. Nor does a unit that is also a word, unless it is announced, as in `cycle_knots`. Both are part of bug 375.
 
-**Test.** Further cases of `test_a_sheets_name_counts_as_a_title` and `test_other_names_of_sheets_pass` in `tests/scenario/test_cell_notes.py`.
+**Test.** Further cases of `test_a_sheets_name_counts_as_a_title` and `test_other_names_of_sheets_pass` in `tests/scenario/read/tables/test_cell_notes.py`.

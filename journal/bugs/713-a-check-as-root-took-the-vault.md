@@ -14,4 +14,4 @@ A further tester (a model) found that `host drain` as root made a missing `data`
 
 **Cost.** A script that runs the check as root gets exit status 2. The changelog has the step.
 
-**Test.** `test_check_makes_no_vault_that_the_agents_user_could_not_use` in `tests/host/test_commands.py`.
+**Test.** `test_check_makes_no_vault_that_the_agents_user_could_not_use` in `tests/host/commands/test_commands.py`.

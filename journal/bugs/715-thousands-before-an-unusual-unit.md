@@ -12,4 +12,4 @@ Elsewhere they do not, or a String such as `2.0 TDI` would get a sheet with deci
 
 **Cost.** A sheet whose only doubtful number stands in a String, as in `1.600 ccm`, needs `decimal`. If that column has `2.0 TDI` too, it proves a point for the whole sheet.
 
-**Tests.** The first three in `tests/scenario/test_models_units.py`.
+**Tests.** The first three in `tests/scenario/read/tables/test_models_units.py`.

@@ -12,4 +12,4 @@ With km/h each is refused or converted. Found by a tester (a model) of the clien
 **What remains.** A title in running text, such as `Spring rates (N/mm)`, names its unit in unknown words, which is bug 375. A display unit in a spare column is passed over too:
 remarks are searched only for usual units, as a column may have 20 mentions, and remarks have any number of words.
 
-**Test.** `test_a_plain_number_near_a_display_unit_is_refused` in `tests/scenario/test_models_units.py`. `test_a_display_unit_in_a_spare_column_is_not_dropped` is expected to fail.
+**Test.** `test_a_plain_number_near_a_display_unit_is_refused` in `tests/scenario/read/tables/test_models_units.py`. `test_a_display_unit_in_a_spare_column_is_not_dropped` is expected to fail.

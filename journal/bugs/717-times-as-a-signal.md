@@ -9,4 +9,4 @@ Its test showed the same for an MDF master with no unit, and for plain seconds i
 
 **Cost.** Such a connection needs a `factor`, or else `convert` with `time_unit` or a unit in its heading. The refusal of plain times speaks of an "s" in the header's line, which is only the default.
 
-**Tests.** `tests/scenario/test_times_as_signals.py`.
+**Tests.** `tests/scenario/read/tables/test_times_as_signals.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_dlc_that_is_no_code_is_refused` in `tests/scenario/test_bus_frames.py`.
+**Test.** `test_a_dlc_that_is_no_code_is_refused` in `tests/scenario/read/tables/test_bus_frames.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A label such as `600 seconds` must be named in `labels`.
 
-**Test.** `test_a_column_of_numbers_with_a_long_unit_is_no_label` in `tests/scenario/test_models_units.py`.
+**Test.** `test_a_column_of_numbers_with_a_long_unit_is_no_label` in `tests/scenario/read/tables/test_models_units.py`.

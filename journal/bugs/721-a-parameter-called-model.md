@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_parameter_called_model_varies_like_any_other` in `tests/scenario/test_settings.py`.
+**Test.** `test_a_parameter_called_model_varies_like_any_other` in `tests/scenario/resolve/test_settings.py`.

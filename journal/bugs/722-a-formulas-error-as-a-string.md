@@ -8,4 +8,4 @@
 
 **Cost.** A String such as `#STOP!` must be set in a grid or in Python.
 
-**Test.** `test_a_formulas_error_is_no_text_for_a_parameter` in `tests/scenario/test_models_units.py`.
+**Test.** `test_a_formulas_error_is_no_text_for_a_parameter` in `tests/scenario/read/tables/test_models_units.py`.

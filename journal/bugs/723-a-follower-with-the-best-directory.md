@@ -19,6 +19,6 @@ A candidate that knows it lacks a saved record needs the vote of every broker th
 **Not built.** Both of these were rejected by reading, and not run. Letting the follower stand in an ordinary election: the founders' votes would not count, as it lacks a record that they know was saved.
 Lowering what the founders know to the best saved position: a majority could then elect, without the vote of a broker that holds more.
 
-**Test.** `test_restored_founders_go_on_from_a_followers_directory_that_ends_in_an_idle_epoch` in `tests/broker/test_timelines.py` fails on all three seeds without the fix.
+**Test.** `test_restored_founders_go_on_from_a_followers_directory_that_ends_in_an_idle_epoch` in `tests/broker/restore/test_timelines.py` fails on all three seeds without the fix.
 With it, the tester's two scripts passed on real processes, in one try each. So did `tests/log`, the brokers' tests of overrides and restores, and the usual seeds of the four simulators below.
 From seed 7230000, none failed of 300 in `sim`, 200 in `sim.disaster`, 100 in `sim.write_offs` and 40 in `sim.operations`. We did not count how many of those reach the new branch, and did not run `sim.system`.

@@ -10,4 +10,4 @@
 **Cost.** None.
 
 **Test.** `test_the_help_of_revoke_says_that_deploy_can_bring_a_name_back` in `tests/cli/test_removal.py`. The behaviour already had
-`test_a_directly_issued_key_is_revoked_whatever_its_date_and_may_be_issued_anew` in `tests/broker/test_register.py`.
+`test_a_directly_issued_key_is_revoked_whatever_its_date_and_may_be_issued_anew` in `tests/broker/directory/test_identities.py`.

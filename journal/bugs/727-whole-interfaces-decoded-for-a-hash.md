@@ -24,5 +24,5 @@ interface to read `sha256`. The directory's master calls it for every model four
 **What remains.** While wide builds are prepared, those runs still take longer than their usual 1.7 s. The host shares the core, and the brokers decode and judge
 every offer that it sends meanwhile. The same files under new names, with no stand-in, slowed them to 14 s before the fix. How the time divides was not measured.
 
-**Tests.** In `tests/broker/test_catalogue.py`, `test_a_versions_build_is_read_once_and_without_its_variables` counts decodes in each of the three cases: 20 to 40 without the fix, and at most 2 with it.
+**Tests.** In `tests/broker/directory/test_catalogue.py`, `test_a_versions_build_is_read_once_and_without_its_variables` counts decodes in each of the three cases: 20 to 40 without the fix, and at most 2 with it.
 `test_a_version_is_not_kept_for_its_build_once_it_is_forgotten` guards the new table's size.

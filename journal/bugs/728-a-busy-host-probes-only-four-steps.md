@@ -13,7 +13,7 @@ So the fix took snapshots from slow models that have them today, to mend a count
 
 **Left to try.** Counting hosts by build and platform, as placement does.
 
-**Test.** `test_a_pause_hides_no_early_failure_from_a_probe` in `tests/fmi/test_state.py` pauses for 50 ms in step 2. It is expected to fail.
+**Test.** `test_a_pause_hides_no_early_failure_from_a_probe` in `tests/fmi/run/test_state.py` pauses for 50 ms in step 2. It is expected to fail.
 The fixture's own hang was not reproduced.
 
 **What failed.** The first guess was a lost offer or statement of terms. The directory had every statement of both hosts.

@@ -14,12 +14,12 @@ import tomllib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-import newton_world
 import tomli_w
-
 from convoy.client.forecast import forecast
 from convoy.client.pace import Conditions
-from convoy.wire.requests import Models
+from convoy.wire.messages.requests import Models
+
+import newton_world
 
 SHARES = (0.1, 0.25, 0.5)
 

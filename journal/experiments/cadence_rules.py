@@ -4,10 +4,10 @@
 python journal/experiments/cadence_rules.py DIR 'rule=rest' 'rule=gs near=0' 'rule=eager' -r 0
 """
 
-import newton_world
-
 from convoy.master.scouts.scouting import Scouting
 from convoy.wire._native import common_rows
+
+import newton_world
 
 SETTINGS = {"rule": "", "period": 2, "near": 1.0, "part": 0.0, "stragglers": 2}
 apply, ask, advance = newton_world.apply, Scouting._ask, Scouting.advance

@@ -11,7 +11,6 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
-
 from convoy.vault import chunks
 from convoy.vault.share import REQUEST_BYTES
 

@@ -24,12 +24,11 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import psutil
-from stopwatch import Stopwatch, median_s
-from support import machine, running
-
 from convoy.examples.layout import FULL_STEPS, STEP_S, Unit
 from convoy.examples.write import make
 from convoy.fleet.fleet import Fleet
+from stopwatch import Stopwatch, median_s
+from support import machine, running
 
 PARTS = ("small", "night", "rows", "faults")
 SETTLE_S = 20

@@ -24,10 +24,9 @@ import psutil
 
 sys.path.append(str(Path(__file__).parent.parent / "tests" / "support"))
 
+from convoy.examples.write import make
 from fleets import running
 from web import Visitor, chromium, dashboard
-
-from convoy.examples.write import make
 
 REPEATS = 5
 RUNNING = 4  # the others queue: status costs the same for them, and the machine stays small
@@ -35,13 +34,13 @@ RUNNING = 4  # the others queue: status costs the same for them, and the machine
 
 def probed_broker(config):
     """A broker with more pages: the probe's reading, doing nothing, and the design that lost."""
-    from convoy.broker.config import load
+    from convoy.broker.cluster.config import load
     from convoy.broker.service import serve
     from convoy.web.messages import json_response
     from convoy.web.site import Site
-    from convoy.wire.blocks import unpack
-    from convoy.wire.identity import Identity
-    from convoy.wire.requests import GetRows, GetStatus
+    from convoy.wire.formats.blocks import unpack
+    from convoy.wire.messages.requests import GetRows, GetStatus
+    from convoy.wire.trust.identity import Identity
 
     longest_s, tasks, who = 0.0, [], Identity("operator", "convoy", "bench")
 

@@ -6,9 +6,8 @@ python journal/experiments/follow_advice.py STEPS FILE...
 
 import sys
 
-from msgspec.structs import replace
-
 from convoy.client.api import Client, load_scenarios
+from msgspec.structs import replace
 
 
 def follow(client, scenario, offer=None):

@@ -14,14 +14,14 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
-from forecast_score import report, summary
-from forecast_trace import record
-from night import pin_hosts
-from support import Batch, Memory, machine, running
-
 from convoy import Client
 from convoy.examples.layout import Example
 from convoy.examples.write import make
+from night import pin_hosts
+from support import Batch, Memory, machine, running
+
+from forecast_score import report, summary
+from forecast_trace import record
 
 GAP_S = 0.5
 

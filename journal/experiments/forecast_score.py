@@ -14,10 +14,10 @@ import statistics
 from collections import defaultdict
 from pathlib import Path
 
-from forecast_trace import SHARES, replay
-
 from convoy.client.overview import is_young, overview, times_left_s
-from convoy.wire.status import ENDED
+from convoy.wire.messages.status import ENDED
+
+from forecast_trace import SHARES, replay
 
 AIM = 0.25
 

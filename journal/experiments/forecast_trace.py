@@ -11,11 +11,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
-
 from convoy import Client
 from convoy.client.overview import overview
 from convoy.errors import Unavailable
-from convoy.wire.status import ENDED, HostStatus, RunStatus
+from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
 
 SHARES = (0.02, 0.1, 0.25, 0.5)
 

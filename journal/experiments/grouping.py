@@ -8,9 +8,9 @@ import statistics
 import sys
 from pathlib import Path
 
-from convoy.scenario.definition import Scenario
-from convoy.scenario.file import load_all
-from convoy.scenario.graph import stages
+from convoy.scenario.model.definition import Scenario
+from convoy.scenario.read.file import load_all
+from convoy.scenario.resolve.graph import stages
 
 
 def loops(group_of: dict[str, object], edges: list[tuple[str, str]]) -> list[list[object]]:

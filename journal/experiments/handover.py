@@ -11,11 +11,10 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
-from support import convoy, machine, running
-
 from convoy.client.api import Client
 from convoy.examples.write import make
-from convoy.wire.status import RunStatus
+from convoy.wire.messages.status import RunStatus
+from support import convoy, machine, running
 
 STEPS = 100_000
 

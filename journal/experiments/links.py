@@ -15,11 +15,11 @@ import numpy as np
 import uvloop
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "support"))
-from net import Keys, Note, Recorder, broker, relay
-
 from convoy.fleet.layout import Line
-from convoy.wire import channel
-from convoy.wire.link import Route, dial
+from convoy.wire.link import channel
+from convoy.wire.link.dialer import dial
+from convoy.wire.link.route import Route
+from net import Keys, Note, Recorder, broker, relay
 
 SECONDS = 2.0
 UNANSWERED = -1

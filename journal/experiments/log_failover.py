@@ -16,11 +16,10 @@ from pathlib import Path
 from statistics import median
 
 import psutil
-from msgspec import msgpack
-
-from convoy.broker.disk_driver import DiskDriver
+from convoy.broker.storage.disk_driver import DiskDriver
 from convoy.log.messages import Envelope
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
+from msgspec import msgpack
 
 NAMES = "abc"
 APPEND_S = 0.5

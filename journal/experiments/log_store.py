@@ -14,12 +14,11 @@ from pathlib import Path
 from statistics import median
 
 import psutil
-from msgspec import msgpack
-
-from convoy.broker.disk import Disk
+from convoy.broker.storage.sqlite_store import Disk
 from convoy.log.logs import Logs
 from convoy.log.model import Batch, Head, Members, Put, Record
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
+from msgspec import msgpack
 
 LOGS = 400
 ENDED_LOGS = 100_000

@@ -5,9 +5,8 @@ from collections import defaultdict
 from random import Random
 from statistics import median
 
-from convoy.master.crew import TEND_S
-
 from convoy.master import masters, moves
+from convoy.master.crew import TEND_S
 
 
 def never():
@@ -72,7 +71,7 @@ class Chance:
 
 def shares():
     """Each master takes its own part of a host's excess off it, costliest first. Hosts name nothing."""
-    from convoy.host import tenant
+    from convoy.host import copy as tenant
 
     tenant._OUTLOOK_S = 1.0
     review, tick, rest_until_s = moves.review, masters.Masters.tick, defaultdict(float)

@@ -15,11 +15,11 @@ from functools import partial
 from random import Random
 from statistics import mean, median
 
-import scout_world  # noqa: F401  (it makes `support` the tests' package)
-from move_rules import RULES
+from convoy.wire.formats.records import Kind
 from support.loaded import Loaded
 
-from convoy.wire.records import Kind
+import scout_world  # noqa: F401  (it makes `support` the tests' package)
+from move_rules import RULES
 
 ENDLESS = 10**6
 

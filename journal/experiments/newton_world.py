@@ -24,18 +24,17 @@ from statistics import geometric_mean
 import msgspec
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
-from support import stepping
-
-from convoy.fmi.describe import unpack
-from convoy.fmi.group import Group
-from convoy.fmi.platform import platform_id
-from convoy.host.pipe import Create
-from convoy.host.stepper import Stepper
+from convoy.fmi.package.platform import platform_id
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.run.group import Group
+from convoy.host.base.worker_messages import Create
+from convoy.host.workers.stepper import Stepper
 from convoy.master.masters import Masters
 from convoy.master.scouts.scouting import Scouting
-from convoy.scenario.file import load
-from convoy.scenario.interface import Interface
-from convoy.wire.hosting import Offered
+from convoy.scenario.model.interface import Interface
+from convoy.scenario.read.file import load
+from convoy.wire.messages.hosting import Offered
+from support import stepping
 
 ANSWER_S = 0.001
 

@@ -13,16 +13,16 @@ import math
 from statistics import median
 
 import msgspec
-import scout_world
-from scout_world import Bench, prepared
-from support.loaded import Cores
-
 from convoy.examples import night
 from convoy.examples.write import make
-from convoy.host.pipe import Create
+from convoy.host.base.worker_messages import Create
 from convoy.master import forecasts, scouting, window
-from convoy.scenario.file import load
-from convoy.wire.records import Kind
+from convoy.scenario.read.file import load
+from convoy.wire.formats.records import Kind
+from support.loaded import Cores
+
+import scout_world
+from scout_world import Bench, prepared
 
 FRAMING_BYTES = 50  # of WebSocket, TLS and TCP, for each message
 

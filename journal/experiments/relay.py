@@ -18,10 +18,9 @@ import numpy as np
 import psutil
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests" / "support"))
-from net import ask_relay, relay
-
 from convoy.fleet import processes
 from convoy.fleet.layout import Line
+from net import ask_relay, relay
 
 SECONDS = 3.0
 LOAD_PROCESSES = 4

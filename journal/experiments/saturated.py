@@ -19,17 +19,16 @@ from pathlib import Path
 from random import Random
 
 from brokers import CHECKED_RUNS, rings
-from support import machine, running
-
 from convoy.broker import inbox, links
-from convoy.broker.config import load
+from convoy.broker.cluster.config import load
 from convoy.broker.service import serve
 from convoy.client.api import Client, load_scenarios
 from convoy.errors import Unavailable
 from convoy.examples.layout import Supplier
 from convoy.fleet.fleet import Fleet
 from convoy.web.site import Site
-from convoy.wire.hosting import Load
+from convoy.wire.messages.hosting import Load
+from support import machine, running
 
 RUNNING, SUBMITTED = 240, 4000
 SETTLE_S = 8

@@ -6,11 +6,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from convoy.scenario import limits
-from convoy.scenario.file import load_all
-from convoy.scenario.interface import Interface, Variable
-from convoy.scenario.resolve import resolve_all
-from convoy.scenario.tables import table_rows
+from convoy.scenario.model import limits
+from convoy.scenario.model.interface import Interface, Variable
+from convoy.scenario.read.file import load_all
+from convoy.scenario.resolve.resolver import resolve_all
+from convoy.scenario.semantics.table_sampling import table_rows
 
 PORTS = 50
 INPUTS = tuple(Variable(f"u{n}") for n in range(PORTS))

@@ -39,9 +39,9 @@ PAUSE_S = 0.002
 
 
 def new_group(folder, name):
-    from convoy.fmi.group import Group
-    from convoy.fmi.model import Model
-    from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
+    from convoy.fmi.package.model import Model
+    from convoy.fmi.run.group import Group
+    from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 
     model = msgspec.msgpack.decode((folder / f"{name}.model").read_bytes(), type=Model)
     feeds = tuple(Feed(variable.name, cell) for cell, variable in enumerate(model.inputs))
@@ -91,7 +91,7 @@ def measure_rounds(folder, mechanism, name, window, proven, rounds, changing):
     if mechanism == "state":
         spec = importlib.util.spec_from_file_location("convoy.fmi._native", folder / "state.so")
         sys.modules[spec.name] = importlib.util.module_from_spec(spec)
-    from convoy.fmi import scouts
+    from convoy.fmi.run import scouts
 
     scouts.FORK_COST_S = {"fork": -1.0, "chosen": scouts.FORK_COST_S}.get(mechanism, 1e6)
     group, model, _ = new_group(folder, name)
@@ -119,7 +119,7 @@ def measure_rounds(folder, mechanism, name, window, proven, rounds, changing):
 
 def prepare(folder):
     from convoy.examples.build import build
-    from convoy.fmi.describe import unpack
+    from convoy.fmi.probe.describe import unpack
 
     for name, content in build(sorted({case[0] for case in CASES})).items():
         (folder / f"{name}.fmu").write_bytes(content)

@@ -66,8 +66,9 @@ def report(answers: list[dict]) -> None:
 
 
 def main() -> None:
-    from scout_runs import measure
     from support import machine
+
+    from scout_runs import measure
 
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+")

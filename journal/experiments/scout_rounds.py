@@ -15,13 +15,13 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 import zstandard
-from convoy.master.sheet import Sheet
-from scout_world import Bench, prepared
-
 from convoy.examples.write import make
-from convoy.fmi import scouts
+from convoy.fmi.run import scouts
 from convoy.master import bounds, newton, proof, rings, scouting, turns, window
-from convoy.wire import changes
+from convoy.master.sheet import Sheet
+from convoy.wire.formats import row_deltas
+
+from scout_world import Bench, prepared
 
 CASES = [  # the example, its run, its pack's model if another, and the steps
     ("driver", 0, "", 15_000),
@@ -68,8 +68,8 @@ def hold():
 
 
 def whole_rows():
-    changes.pack_changes = lambda cells, rows, base, skip: rows
-    changes.unpack_changes = lambda cells, count, packed, base, skip: packed
+    row_deltas.pack_changes = lambda cells, rows, base, skip: rows
+    row_deltas.unpack_changes = lambda cells, count, packed, base, skip: packed
 
 
 def xor():
@@ -88,7 +88,7 @@ def xor():
         planes = np.frombuffer(zstandard.decompress(packed), np.uint8).reshape(8 * cells, count)
         return (planes.T.copy().view(np.uint64) ^ base_cells(cells, count, base, skip)).tobytes()
 
-    changes.pack_changes, changes.unpack_changes = pack, unpack
+    row_deltas.pack_changes, row_deltas.unpack_changes = pack, unpack
 
 
 def whole_windows():

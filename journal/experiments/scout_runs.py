@@ -11,10 +11,9 @@ HELICS is timed first, on 16 units at the same 60 ms. Its step takes a round tri
 import argparse
 
 import helics_peer
-from support import machine, running
-
 from convoy.examples.layout import Example, Supplier
 from convoy.examples.write import make
+from support import machine, running
 
 LOCKSTEP_STEPS = 300
 

@@ -22,19 +22,18 @@ import msgspec
 TESTS = Path(__file__).parents[1] / "tests"
 sys.modules["support"] = module_from_spec(PathFinder.find_spec("support", [str(TESTS)]))
 
-from support import stepping
-
 from convoy.examples.layout import Example
 from convoy.examples.write import save
-from convoy.fmi.describe import unpack
-from convoy.fmi.group import Group
-from convoy.fmi.platform import platform_id
-from convoy.fmi.qualify import probe
-from convoy.host.pipe import Create
-from convoy.host.stepper import Stepper
-from convoy.scenario.file import load
-from convoy.scenario.interface import Interface
-from convoy.wire.hosting import Offered
+from convoy.fmi.package.platform import platform_id
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
+from convoy.fmi.run.group import Group
+from convoy.host.base.worker_messages import Create
+from convoy.host.workers.stepper import Stepper
+from convoy.scenario.model.interface import Interface
+from convoy.scenario.read.file import load
+from convoy.wire.messages.hosting import Offered
+from support import stepping
 
 ANSWER_S = 0.001
 

@@ -19,12 +19,11 @@ import zipfile
 from pathlib import Path
 
 import numpy as np
-from lxml import etree
-from support import convoy
-
 from convoy import Client
 from convoy.errors import Refused
 from convoy.scenario.ssp.importer import import_ssp
+from lxml import etree
+from support import convoy
 
 PEER_LIMIT_S = 120
 CLOSE = 1e-6

@@ -16,11 +16,10 @@ from dataclasses import replace
 from statistics import median
 
 import psutil
-from support import convoy, every, machine, running
-
 from convoy.client.api import Client, load_scenarios
 from convoy.examples.write import make
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
+from support import convoy, every, machine, running
 
 
 def timed_s(action: Callable[[], object], repeats: int = 1) -> float:

@@ -12,11 +12,10 @@ from weakref import WeakSet
 
 
 def _watch(notes) -> None:
-    from convoy.master.flow import Flow
-
     from convoy.log.engine import Engine
     from convoy.log.peers import Peers
     from convoy.log.replication import Replication
+    from convoy.master.flow import Flow
     from convoy.master.run import Run
 
     def note(event: str, subject: object) -> None:

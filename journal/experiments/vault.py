@@ -19,12 +19,11 @@ from pathlib import Path
 sys.path.pop(0)  # bench/ has a `support` too
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from support.supplier import BUCKET, free_ports, host_config, seaweedfs
-
 from convoy.fleet.layout import SWITCHBOARD_FILE, Layout, Line, Node
 from convoy.fleet.switchboard import Switchboard
-from convoy.host.config import S3
-from convoy.host.snapshots import Snapshots
+from convoy.host.owner.config import S3
+from convoy.host.snapshots.store import Snapshots
+from support.supplier import BUCKET, free_ports, host_config, seaweedfs
 
 LINK_MBIT_S = 200
 THIN_MBIT_S = 5  # what one host is told, so that small snapshots alone fill its share

@@ -14,15 +14,16 @@ import pytest
 from support.fleets import convoy, running
 from support.net import Recorder
 
-from convoy.broker.disk import Damaged
 from convoy.broker.links import ClientLinks, HostLinks
 from convoy.broker.service import Service
+from convoy.broker.storage.sqlite_store import Damaged
 from convoy.client.api import Client
 from convoy.errors import ConvoyError, Unavailable
-from convoy.wire import requests as rq
-from convoy.wire.identity import CA_FILE, Authority, Identity
-from convoy.wire.link import Route, dial
-from convoy.wire.peers import Ask, Propose
+from convoy.wire.link.dialer import dial
+from convoy.wire.link.route import Route
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.peers import Ask, Propose
+from convoy.wire.trust.identity import CA_FILE, Authority, Identity
 
 
 @pytest.fixture

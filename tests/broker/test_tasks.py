@@ -1,6 +1,6 @@
 """The broker's own scheduler."""
 
-from convoy.broker.tasks import Crashed, Tasks
+from convoy.broker.base.tasks import Crashed, Tasks
 
 
 def test_a_waiter_that_raises_strands_no_other_coroutine():

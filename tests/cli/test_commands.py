@@ -15,7 +15,7 @@ from support.fleets import convoy, running
 from convoy.client.api import load_scenarios
 from convoy.errors import Refused, Unavailable
 from convoy.fleet.fleet import Fleet
-from convoy.scenario.definition import Series
+from convoy.scenario.model.definition import Series
 
 
 @pytest.fixture

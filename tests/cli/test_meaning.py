@@ -9,7 +9,7 @@ from support.lab import var
 
 from convoy import Client
 from convoy.client.report import assemble
-from convoy.scenario.rules import Check, Rules
+from convoy.scenario.model.rules import Check, Rules
 
 
 @pytest.mark.parametrize("size", [280, 5000])

@@ -5,7 +5,7 @@ from support.front import OPERATOR, Cluster
 
 from convoy.cli import broker, invite
 from convoy.errors import ConvoyError, Refused
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
 
 
 def remove(monkeypatch, *replies):

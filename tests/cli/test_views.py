@@ -6,7 +6,7 @@ from support.client import status_of
 from convoy.cli.progress import follow
 from convoy.cli.status_view import show_run, show_runs
 from convoy.client.wording import duration
-from convoy.wire.status import LoopStatus, Recovery
+from convoy.wire.messages.status import LoopStatus, Recovery
 
 
 def test_a_large_batch_shows_its_trouble_on_one_screen(capsys):

@@ -10,7 +10,7 @@ from support.lab import Lab, var
 
 from convoy import Client
 from convoy.errors import Unavailable
-from convoy.wire import requests
+from convoy.wire.messages import requests
 
 pytestmark = pytest.mark.xdist_group("client-nights")
 

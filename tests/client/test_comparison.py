@@ -4,7 +4,7 @@ from support.client import result_of, status_of, variable
 
 from convoy.client.comparison import Change, Difference, compare, paired
 from convoy.client.distances import Element
-from convoy.scenario.plan import Stated
+from convoy.scenario.model.plan import Stated
 
 X, COUNT, WORDS = variable("x"), variable("count", "Int64"), variable("words", "String", (2,))
 ROWS = [(float(k), k, ["a", "b"]) for k in range(10)]

@@ -10,11 +10,11 @@ from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
 from convoy.client.forecast import forecast
 from convoy.client.overview import overview, times_left_s
 from convoy.client.pace import Conditions
-from convoy.scenario.interface import Interface, Variable
-from convoy.scenario.plan import Connection
-from convoy.wire.records import Job
-from convoy.wire.requests import Models
-from convoy.wire.status import HostStatus, LoopLimit, LoopStatus, ProofStop
+from convoy.scenario.model.interface import Interface, Variable
+from convoy.scenario.model.plan import Connection
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.requests import Models
+from convoy.wire.messages.status import HostStatus, LoopLimit, LoopStatus, ProofStop
 
 TRIPS_S = {"a-co": 0.02, "b-co": 0.04, "c-co": 0.08}
 STAR = [("a", "b"), ("b", "a"), ("a", "c"), ("c", "a")]

@@ -7,7 +7,7 @@ from bs4 import BeautifulSoup
 from support.client import status_of
 
 from convoy.client.report import assemble
-from convoy.wire.verdicts import CheckResult, FigureResult, Judgement, Plot
+from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement, Plot
 
 ODD = "=1+1 <script>alert(1)</script> & \x1b"
 

@@ -14,9 +14,9 @@ from support.net import Keys, Recorder
 
 from convoy import Client
 from convoy.errors import ConvoyError, Refused, Unavailable
-from convoy.scenario.definition import Scenario, Unit
-from convoy.wire import requests
-from convoy.wire.link import listen
+from convoy.scenario.model.definition import Scenario, Unit
+from convoy.wire.link.server import listen
+from convoy.wire.messages import requests
 
 SCENARIO = Scenario("run", "test", 0.1, 1.0, {"u": Unit("acme/m")})
 
@@ -99,7 +99,7 @@ def statuses(*runs):
 
 
 def test_dead_and_silent_brokers_are_passed_without_waiting_for_them(cluster, monkeypatch):
-    monkeypatch.setattr("convoy.wire.dialer.HANDSHAKE_LIMIT_S", 3600)
+    monkeypatch.setattr("convoy.wire.link.dialer.HANDSHAKE_LIMIT_S", 3600)
     cluster.absent(silent=True)
     cluster.absent(silent=False)
     cluster.absent(silent=True)
@@ -117,7 +117,7 @@ def test_dead_and_silent_brokers_are_passed_without_waiting_for_them(cluster, mo
     ids=["dies", "freezes", "fails"],
 )
 def test_a_submission_goes_to_the_next_broker_with_the_same_key_and_ticket(cluster, monkeypatch, mishap):
-    monkeypatch.setattr("convoy.wire.dialer.SILENCE_LIMIT_S", 3600)
+    monkeypatch.setattr("convoy.wire.link.dialer.SILENCE_LIMIT_S", 3600)
     monkeypatch.setattr("convoy.client.session._DIAL_STAGGER_S", 60)
     first = cluster.broker(mishap)
     second = cluster.broker(lambda *_: requests.Submitted("b1", [], []))

@@ -6,7 +6,7 @@ import tomllib
 import tomli_w
 from support.fleets import running
 
-from convoy.wire.requests import GetJob, RunJob
+from convoy.wire.messages.requests import GetJob, RunJob
 
 
 def test_runs_on_a_shared_table_have_the_references_bits_through_a_takeover_and_a_rerun(tmp_path):

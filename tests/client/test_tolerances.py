@@ -9,8 +9,8 @@ from support.client import result_of, status_of, variable
 from convoy.client.comparison import compare, ranked
 from convoy.client.tolerances import Tolerances, by_pattern
 from convoy.errors import Refused
-from convoy.scenario.interface import BaseUnit, Variable
-from convoy.scenario.measures import COMMON
+from convoy.scenario.model.interface import BaseUnit, Variable
+from convoy.scenario.model.measures import COMMON
 
 X, VOLTS, KELVIN = variable("x"), variable("volts", unit="V"), variable("kelvin", unit="K")
 GEAR = variable("gear", "Enumeration", items=(("low", 1), ("middle", 2), ("high", 3)))

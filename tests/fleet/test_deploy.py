@@ -10,13 +10,13 @@ import pytest
 from support.fleets import convoy
 from support.supplier import free_ports
 
-from convoy.broker import config as broker_config
+from convoy.broker.cluster import config as broker_config
 from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.examples.write import write as write_example
 from convoy.fleet import deploy, processes
-from convoy.host import config as host_config
-from convoy.wire.identity import Credentials
+from convoy.host.owner import config as host_config
+from convoy.wire.trust.identity import Credentials
 
 SITES = """
 customers = ["korvath"]

@@ -20,9 +20,9 @@ from convoy.examples.write import write
 from convoy.fleet import description, processes, provision
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import witness_root
-from convoy.host import config
-from convoy.host.check import findings
-from convoy.wire.requests import BrokerList, GetBrokers
+from convoy.host.commands.check import findings
+from convoy.host.owner import config
+from convoy.wire.messages.requests import BrokerList, GetBrokers
 
 SUPPLIER = '[suppliers.voltcell]\nhosts = 2\nround_trip_ms = 20\nmodels = "models"\n'
 
@@ -217,7 +217,9 @@ def test_up_keeps_off_other_peoples_files_and_other_clusters_data(tmp_path):
 def test_a_report_from_before_the_models_were_ready_does_not_make_their_folder_empty(lab, monkeypatch):
     lab.fmu("m", [Y])
     lab.up()
-    monkeypatch.setattr("convoy.host.report.read", lambda _: SimpleNamespace(models=[], problems={}))
+    monkeypatch.setattr(
+        "convoy.host.owner.status_file.read", lambda _: SimpleNamespace(models=[], problems={})
+    )
     assert Fleet(lab.dir).model_problems() == []
     (lab.folder / "models/s/m.fmu").unlink()
     assert Fleet(lab.dir).model_problems()[0].endswith("holds no .fmu file")

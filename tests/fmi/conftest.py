@@ -8,7 +8,7 @@ import pytest
 from support.fmi import Bench
 from support.tiny import Lab
 
-from convoy.fmi import scouts
+from convoy.fmi.run import scouts
 
 
 @pytest.fixture(scope="session")

@@ -29,9 +29,9 @@ from support.plain_fmpy import Link
 from support.trust import fleet_of, scenario, wait_for
 
 from convoy.errors import Refused
-from convoy.fmi import qualify
-from convoy.fmi.describe import unpack
-from convoy.scenario.definition import Wire
+from convoy.fmi.probe import qualify
+from convoy.fmi.probe.describe import unpack
+from convoy.scenario.model.definition import Wire
 
 ROUND_TRIP_S = 0.02
 STEPS = 2000  # of the undisturbed run
@@ -46,7 +46,7 @@ KEEN = {"scouts": True, "exact_state": True, "recovery_target_s": 0.001}
 DEAR_REPLAYS = """
 import sys
 if "host" in sys.orig_argv:
-    from convoy.host import recovery_cost
+    from convoy.host.load import recovery_cost
     recovery_cost._BROKER_S *= 1e4
 """
 

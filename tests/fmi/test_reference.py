@@ -9,22 +9,22 @@ from support import plain_fmpy
 from support.fmi import bits, interface, lag, plan_of, started, unit, values_of
 from support.plain_fmpy import Link
 
-from convoy.fmi import reference
-from convoy.fmi.group import ModelError
-from convoy.reference import process
-from convoy.scenario import file, resolve
+from convoy.fmi.run.group import ModelError
+from convoy.reference import plain_loop, process
+from convoy.scenario.read import file
+from convoy.scenario.resolve import resolver
 
 
 def both_ways(bench, folder, units, links, steps):
     plan = plan_of(folder, units, links, steps)
-    ours = values_of(plan, reference.run(plan, {model.sha256: model for _, model, _ in units.values()}))
+    ours = values_of(plan, plain_loop.run(plan, {model.sha256: model for _, model, _ in units.values()}))
     fmus = {name: (bench.folder / f"{model.name}.fmu", values) for name, (_, model, values) in units.items()}
     return bits(ours), bits(plain_fmpy.run(fmus, links, plan.step_s, steps))
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_a_random_graph_gives_what_fmpy_gives(bench, tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(reference, "BLOCK_BYTES", 1000)
+    monkeypatch.setattr(plain_loop, "BLOCK_BYTES", 1000)
     rng = random.Random(seed)
     units = {
         f"unit{index}": (
@@ -80,8 +80,8 @@ def test_a_table_is_read_like_a_unit(bench, tmp_path):
         tables.given = { file = "steps.csv", interpolation = "hold" }
         connections = [{ from = "given.u", to = "a.u" }]
     """)
-    plan = resolve.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
-    rows = values_of(plan, reference.run(plan, {model.sha256: model}))
+    plan = resolver.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
+    rows = values_of(plan, plain_loop.run(plan, {model.sha256: model}))
     assert [row["a.y"] for row in rows[1:]] == lag([1, 1, 1, 5, 5, 5])
 
 
@@ -90,7 +90,7 @@ def test_a_failure_comes_after_the_rows_before_it(bench, tmp_path):
     plan = plan_of(tmp_path, {"a": ("acme", model, {})}, [], 20)
     blocks = []
     with pytest.raises(ModelError) as caught:
-        for block in reference.run(plan, {model.sha256: model}):
+        for block in plain_loop.run(plan, {model.sha256: model}):
             blocks.append(block)
     assert (caught.value.unit, caught.value.step, caught.value.kind) == ("a", 5, "nan")
     assert len(values_of(plan, blocks)) == 5
@@ -104,8 +104,8 @@ def test_a_map_replaces_the_values_that_it_lists_here_and_in_a_group(bench, tmp_
     for kind, pairs in maps.items():
         text += f'[[connections]]\nfrom = "a.{kind}_out"\nto = "b.{kind}_in"\nmap = {pairs}\n'
     (tmp_path / "s.toml").write_text(text.replace("acme/m", f"acme/{model.name}"))
-    plan = resolve.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
-    last = values_of(plan, reference.run(plan, {model.sha256: model}))[-1]
+    plan = resolver.resolve(file.load(tmp_path / "s.toml")[0], [interface(model, "acme")])
+    last = values_of(plan, plain_loop.run(plan, {model.sha256: model}))[-1]
     assert (last["a.Int32_out"], last["b.Int32_out"], last["b.Boolean_out"]) == (
         0,
         -5,

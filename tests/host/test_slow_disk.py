@@ -9,12 +9,12 @@ from pathlib import Path
 import pytest
 from support.supplier import host_config
 
-from convoy.host import audit
 from convoy.host.agent import TICK_S
-from convoy.host.pipe import OUTPUT
+from convoy.host.base.worker_messages import OUTPUT
+from convoy.host.owner import access_log
 from convoy.host.service import Service
 from convoy.vault.series import create_empty
-from convoy.wire.identity import Authority, Identity
+from convoy.wire.trust.identity import Authority, Identity
 
 
 class Events:
@@ -81,7 +81,7 @@ def test_the_loop_touches_no_file_for_heartbeats_workers_or_snapshots(tmp_path, 
         return list(calls)
 
     assert asyncio.run(main()) == []
-    assert [entry["log"] for entry in audit.entries(config) if "log" in entry] == ["last words"]
+    assert [entry["log"] for entry in access_log.entries(config) if "log" in entry] == ["last words"]
     assert not list(config.data.glob("transit/snapshot-*"))
 
 

@@ -9,14 +9,14 @@ from support.scenario import interface
 from convoy.errors import Refused
 from convoy.judge.hearing import judge
 from convoy.judge.notes import Notes
-from convoy.scenario.definition import Scenario, Unit
-from convoy.scenario.interface import Variable
-from convoy.scenario.lookout import Lookout
-from convoy.scenario.parameters import scalar
-from convoy.scenario.render import pinned
-from convoy.scenario.resolve import resolve
-from convoy.scenario.rules import Check, Figure, Rules
-from convoy.wire.verdicts import Case
+from convoy.scenario.model.definition import Scenario, Unit
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.parameters import scalar
+from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.scenario.resolve.resolver import resolve
+from convoy.scenario.resolve.unresolve import pinned
+from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.wire.messages.verdicts import Case
 
 
 def planned(unit, limit):

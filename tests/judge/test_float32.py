@@ -9,13 +9,13 @@ from support.scenario import interface
 
 from convoy.judge.hearing import judge
 from convoy.judge.notes import Notes
-from convoy.scenario.definition import Scenario, Series, Unit
-from convoy.scenario.interface import Variable
-from convoy.scenario.lookout import Lookout
-from convoy.scenario.render import pinned
-from convoy.scenario.resolve import resolve
-from convoy.scenario.rules import Check, Figure, Rules
-from convoy.wire.verdicts import Case
+from convoy.scenario.model.definition import Scenario, Series, Unit
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.scenario.resolve.resolver import resolve
+from convoy.scenario.resolve.unresolve import pinned
+from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.wire.messages.verdicts import Case
 
 MODEL = interface("s/m", outputs=(Variable("duty", "Float32"),))
 

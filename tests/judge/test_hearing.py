@@ -12,9 +12,9 @@ from support.client import encode, plan_of, variable
 from convoy.errors import Unavailable
 from convoy.judge import hearing
 from convoy.judge.notes import Notes, Shelf
-from convoy.scenario.rules import Check, Figure, Rules
-from convoy.wire.blocks import pack, unpack
-from convoy.wire.verdicts import Case
+from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.wire.formats.blocks import pack, unpack
+from convoy.wire.messages.verdicts import Case
 
 X = variable("x")
 

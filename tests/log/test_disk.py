@@ -16,12 +16,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from convoy.broker.disk import SWEEP_BYTES, Damaged, Disk
-from convoy.broker.disk_driver import DiskDriver
-from convoy.broker.witness import Witness
+from convoy.broker.storage.disk_driver import DiskDriver
+from convoy.broker.storage.sqlite_store import SWEEP_BYTES, Damaged, Disk
+from convoy.broker.storage.witness import Witness
 from convoy.errors import ConvoyError, Refused
 from convoy.log.model import DIRECTORY, Batch, Cut, Put, Record
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 NOTHING = Batch([], {}, None)
 

@@ -7,7 +7,7 @@ import pytest
 from sim.cluster import Cluster
 
 from convoy.log.messages import Resign
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 LOG = "run"
 

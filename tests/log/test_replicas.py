@@ -9,7 +9,7 @@ from convoy.log.election import CHORES_A_TICK
 from convoy.log.messages import Ack, Retire, payload_bytes
 from convoy.log.model import DIRECTORY, MAX_RECORD_BYTES
 from convoy.log.replication import APPEND_BYTES, PEER_WINDOW_BYTES
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 LOG = "run"
 

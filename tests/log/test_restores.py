@@ -6,9 +6,9 @@ from contextlib import closing
 import pytest
 from sim.cluster import Cluster
 
-from convoy.broker.commit_count import CommitCount
-from convoy.broker.disk import Disk
-from convoy.broker.witness import Witness
+from convoy.broker.storage.commit_count import CommitCount
+from convoy.broker.storage.sqlite_store import Disk
+from convoy.broker.storage.witness import Witness
 from convoy.log.model import Batch
 
 LOG = "run"

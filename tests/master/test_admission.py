@@ -6,7 +6,7 @@ from support import toys
 from support.stepping import World
 
 from convoy.master.placement import admission
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 

@@ -7,7 +7,7 @@ from support import toys
 from support.stepping import Worker, World, is_move_or_audit
 
 from convoy.master.runlog import confirmed_step
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 STEPS = 600

@@ -5,8 +5,8 @@ from support import toys
 from support.stepping import World
 
 from convoy.cli.status_view import headline, remark
-from convoy.fmi.group import ModelError
-from convoy.wire.records import Kind
+from convoy.fmi.run.group import ModelError
+from convoy.wire.formats.records import Kind
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 

@@ -7,8 +7,8 @@ from support.stepping import Host, World
 
 from convoy.errors import Refused
 from convoy.master.run import Run
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.wire.records import Kind
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 

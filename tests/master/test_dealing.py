@@ -8,9 +8,9 @@ from support import front, stepping, toys
 from support.loaded import Loaded
 
 from convoy.master.placement.dealing import Dealer
-from convoy.scenario.resolve import resolve
-from convoy.wire.records import Job
-from convoy.wire.requests import GetJob
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.requests import GetJob
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 

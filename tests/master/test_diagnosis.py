@@ -10,8 +10,8 @@ from support import toys
 from support.stepping import Host, World
 
 from convoy.master.scouts import scouting
-from convoy.scenario.interface import Variable
-from convoy.wire.stepping import Scouted
+from convoy.scenario.model.interface import Variable
+from convoy.wire.messages.stepping import Scouted
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 

@@ -4,7 +4,7 @@ import pytest
 from support import toys
 from support.stepping import World
 
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 

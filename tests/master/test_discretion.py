@@ -11,8 +11,8 @@ from support import toys
 from convoy.master.exact.run import ExactRun
 from convoy.master.scouts import layout
 from convoy.master.scouts.discretion import allowed_echoes
-from convoy.scenario.definition import Wire
-from convoy.scenario.resolve import resolve
+from convoy.scenario.model.definition import Wire
+from convoy.scenario.resolve.resolver import resolve
 
 
 def exact_run(suppliers, wires):

@@ -9,13 +9,13 @@ import pytest
 from support import toys
 
 import convoy.master
-from convoy.fmi.scout_process import Window
+from convoy.fmi.run.scout_process import Window
 from convoy.master.copies.table import ACTIONS, Action, Event, Role
 from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
 from convoy.master.exact.sheet import Past
-from convoy.scenario.resolve import resolve
-from convoy.wire.stepping import digest
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.messages.stepping import digest
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
-from convoy.fmi.group import ModelError
-from convoy.scenario.rules import Check
+from convoy.fmi.run.group import ModelError
+from convoy.scenario.model.rules import Check
 
 SUPPLIERS = ["ash", "birch"]
 

@@ -3,7 +3,7 @@
 import pytest
 from support import stepping, toys
 
-from convoy.host.meter import Meter
+from convoy.host.load.host_load import Meter
 from convoy.master.forecast import Trend
 from convoy.master.scouts import scouting
 

@@ -3,7 +3,7 @@
 import pytest
 from support import stepping, toys
 
-from convoy.host.shell import DISK_FULL
+from convoy.host.base.io_interface import DISK_FULL
 
 SUPPLIERS = ["ash", "birch"]
 

@@ -52,7 +52,7 @@ def test_a_rebuilt_copy_gives_way_only_once_it_has_caught_up():
 def test_giving_way_lowers_the_priority_of_all_threads_and_never_raises_it(added):
     code = f"""
 import os, threading, types
-from convoy.host import worker
+from convoy.host.workers import worker
 print(os.nice({added}))
 thread = threading.Thread(target=threading.Event().wait, daemon=True)
 thread.start()

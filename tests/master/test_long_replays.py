@@ -4,7 +4,7 @@ import pytest
 from support import stepping, toys
 
 from convoy.master.copies.feeder import Feeder
-from convoy.wire.stepping import Outputs
+from convoy.wire.messages.stepping import Outputs
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 

@@ -9,10 +9,10 @@ from support.stepping import Host, World
 
 from convoy.master.exact import hindsight, sheet
 from convoy.master.placement import host as placed
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.scenario.rules import Check
-from convoy.wire import stepping
-from convoy.wire.records import Kind
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.rules import Check
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages import stepping
 
 SUPPLIERS = ["ash", "birch"]
 

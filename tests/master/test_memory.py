@@ -16,12 +16,12 @@ from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.surroundings import Clock
-from convoy.scenario.definition import Scenario, Series, Unit, Wire
-from convoy.scenario.interface import Variable
-from convoy.scenario.resolve import resolve
-from convoy.wire import blocks
-from convoy.wire.records import Kind
-from convoy.wire.stepping import Attached
+from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.formats import blocks
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.stepping import Attached
 
 SUPPLIERS = ["ash", "birch"]
 

@@ -8,12 +8,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.loaded import Loaded
 
-from convoy.host.gauge import Gauge
-from convoy.host.shedding import Burden, Shedding
+from convoy.host.admission.shedding import Burden, Shedding
+from convoy.host.load.copy_cost import Gauge
 from convoy.master.placement import moves
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
-from convoy.wire.hosting import Level, Load, Offer, Taker
+from convoy.wire.messages.hosting import Level, Load, Offer, Taker
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 

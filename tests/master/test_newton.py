@@ -13,8 +13,8 @@ from support.stepping import World
 
 from convoy.master.exact.run import ExactRun
 from convoy.master.scouts import layout, scouting
-from convoy.scenario.definition import Wire
-from convoy.scenario.resolve import resolve
+from convoy.scenario.model.definition import Wire
+from convoy.scenario.resolve.resolver import resolve
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 SIDE_WIRES = [("x", "b"), ("switch", "c")]

@@ -13,11 +13,11 @@ from convoy.master import runlog
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import ExchangeRecord
 from convoy.master.scouts import layout
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.scenario.interface import Variable
-from convoy.scenario.resolve import resolve
-from convoy.wire.records import Job, Kind
-from convoy.wire.stepping import Beginning
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.formats.records import Job, Kind
+from convoy.wire.messages.stepping import Beginning
 
 SUPPLIERS = ["ash", "birch"]
 

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Worker, World
 
-from convoy.fmi.group import ModelError
-from convoy.host.pipe import Create
-from convoy.scenario.resolve import resolve
-from convoy.scenario.search import Search, Symptom
-from convoy.wire.records import Kind
-from convoy.wire.stepping import Exchange, Reading
+from convoy.fmi.run.group import ModelError
+from convoy.host.base.worker_messages import Create
+from convoy.scenario.resolve.resolver import resolve
+from convoy.scenario.semantics.init_search import Search, Symptom
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.stepping import Exchange, Reading
 
 SUPPLIERS = ["ash", "birch"]
 

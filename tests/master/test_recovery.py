@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
-from convoy.fmi.progress import Progress
+from convoy.fmi.run.progress import Progress
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 

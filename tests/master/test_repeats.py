@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Worker, World
 
-from convoy.host.config import Policy
-from convoy.host.pipe import Create
+from convoy.host.base.worker_messages import Create
+from convoy.host.owner.config import Policy
 from convoy.master.copies import repeats
-from convoy.scenario.definition import Unit, Wire
-from convoy.wire.records import Kind
+from convoy.scenario.model.definition import Unit, Wire
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 SHORT, LONG = toys.ring(SUPPLIERS, 100), toys.ring(SUPPLIERS, 1500)  # a toy's step seems to take 20 ms

@@ -11,8 +11,8 @@ from support.stepping import World
 
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import PlacesRecord, confirmed_step
-from convoy.wire.records import Kind
-from convoy.wire.status import RunStatus
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.status import RunStatus
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 

@@ -4,7 +4,7 @@ from support import toys
 from support.stepping import World
 
 from convoy.master.starting.attempt import Attempt
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 
 def test_a_scouted_loop_saves_again_before_its_groups_have_drawn_level():

@@ -10,8 +10,8 @@ from support.stepping import Host, World
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Trial
 from convoy.master.scouts import scouting
-from convoy.scenario.definition import Wire
-from convoy.wire.stepping import Guess, Inputs
+from convoy.scenario.model.definition import Wire
+from convoy.wire.messages.stepping import Guess, Inputs
 
 SUPPLIERS = ["ash", "birch", "cedar", "douglas"]
 

@@ -11,18 +11,18 @@ from sim.system import story
 from support import toys
 from support.stepping import Host, Worker, World
 
-from convoy.fmi.group import ModelError
+from convoy.fmi.run.group import ModelError
 from convoy.host import probe_seats
-from convoy.host.config import Policy
-from convoy.host.rulebook import Rulebook
-from convoy.host.seats import _foremost
+from convoy.host.admission.seats import _foremost
+from convoy.host.owner.config import Policy
+from convoy.host.policy_watcher import Rulebook
 from convoy.master.placement.seat_queue import SeatQueue, Wish
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.scenario.resolve import resolve
-from convoy.wire.hosting import Elsewhere
-from convoy.wire.seating import MOST_WAITING, Claim, Quota
-from convoy.wire.stepping import Reserved
-from convoy.wire.terms import Statement
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.messages.access_policy import Statement
+from convoy.wire.messages.hosting import Elsewhere
+from convoy.wire.messages.seating import MOST_WAITING, Claim, Quota
+from convoy.wire.messages.stepping import Reserved
 
 
 def world_of(seed=0, hosts=5, **quota):

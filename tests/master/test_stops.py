@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
-from convoy.scenario.rules import Check
-from convoy.wire.records import Kind
+from convoy.scenario.model.rules import Check
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 

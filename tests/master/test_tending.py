@@ -10,7 +10,7 @@ from convoy.master.placement.host import DEAD_S
 from convoy.master.placement.hosts import Hosts
 from convoy.master.run import Run
 from convoy.master.runlog import Unreadable
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch"]
 

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 from support.fleets import convoy, running
 
-from convoy.broker.receipts import is_genuine, sign
-from convoy.wire.identity import Authority, Identity
+from convoy.broker.restore.receipts import is_genuine, sign
+from convoy.wire.trust.identity import Authority, Identity
 
 BROKERS = ["broker-1", "broker-2", "broker-3"]
 

@@ -18,10 +18,10 @@ from support.fleets import convoy
 
 from convoy.checker import machines
 from convoy.fleet.chaos import Options, stage
-from convoy.fmi import state as states
+from convoy.fmi.run import state as states
 from convoy.vault.series import series_name
-from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
-from convoy.wire.terms import Terms
+from convoy.wire.messages.access_policy import Terms
+from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 
 LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
 

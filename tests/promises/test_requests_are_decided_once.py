@@ -7,7 +7,7 @@ from msgspec import structs
 from support.fleets import convoy, running
 
 from convoy.errors import Refused
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
 
 pytestmark = pytest.mark.xdist_group("requests")
 

@@ -16,7 +16,7 @@ from convoy.checker import lockstep
 from convoy.client.api import Client
 from convoy.master.exact.run import ExactRun
 from convoy.master.scouts import layout
-from convoy.scenario.resolve import resolve
+from convoy.scenario.resolve.resolver import resolve
 from convoy.wire._native import Rows, Wiring
 
 FLEET = "[brokers]\ncount = 1\n" + "".join(

@@ -14,7 +14,7 @@ from convoy.client import profile
 from convoy.client.session import Session
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import Ledger
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
 
 BROKERS = ["broker-1", "broker-2", "broker-3"]
 pytestmark = pytest.mark.heavy

@@ -10,7 +10,7 @@ from support.checker import assert_promises_kept, under_way, until
 
 from convoy.client.api import Client, load_scenarios
 from convoy.fleet.chaos import Options, stage
-from convoy.wire.requests import BrokerList, GetBrokers
+from convoy.wire.messages.requests import BrokerList, GetBrokers
 
 
 def test_saved_steps_outlive_their_master_a_minority_an_old_disk_and_a_power_cut(tmp_path):

@@ -5,7 +5,7 @@ from support.fleets import Night
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
-from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
+from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 
 HELD_STEP, WRONG_STEP = 4000, 4500
 STATE = """

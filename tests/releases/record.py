@@ -26,11 +26,13 @@ from support.fleets import Night, convoy
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
-from convoy.fmi.platform import platform_id
-from convoy.wire import identity, joining, requests
-from convoy.wire.handshake import token_sha256
-from convoy.wire.identity import Authority
-from convoy.wire.route import Route
+from convoy.fmi.package.platform import platform_id
+from convoy.wire.link import enrolment
+from convoy.wire.link.route import Route
+from convoy.wire.messages import requests
+from convoy.wire.trust import identity
+from convoy.wire.trust.handshake import token_sha256
+from convoy.wire.trust.identity import Authority
 
 FLEET = """\
 [suppliers.ash]
@@ -65,7 +67,7 @@ connections = [
 ]
 """
 LASTING_CERTIFICATES = """\
-from convoy.wire import identity
+from convoy.wire.trust import identity
 build = identity._builder
 identity._builder = lambda *given, **named: build(*given[:3], 30 * identity.LIFETIME_S, **named)
 """
@@ -93,12 +95,14 @@ def write_inputs(folder: Path) -> None:
 
 def invite(fleet: Fleet, operator: Client, company: str, name: str | None) -> str:
     """An invitation for one customer, which `name` uses up."""
-    token, expires_unix_s = joining.new_token(), time.time() + 100 * 365 * 86_400
+    token, expires_unix_s = enrolment.new_token(), time.time() + 100 * 365 * 86_400
     operator.request(requests.Invite(token_sha256(token), "customer", company, expires_unix_s))
     ca_der = Authority.load(fleet.folder / "authority").ca.public_bytes(Encoding.DER)
-    invitation = joining.Invitation("customer", company, token, expires_unix_s, fleet.layout.brokers, ca_der)
+    invitation = enrolment.Invitation(
+        "customer", company, token, expires_unix_s, fleet.layout.brokers, ca_der
+    )
     if name:
-        asyncio.run(joining.join(invitation, name, fleet.folder.parent / "members" / name, Route("")))
+        asyncio.run(enrolment.join(invitation, name, fleet.folder.parent / "members" / name, Route("")))
     return invitation.text()
 
 
@@ -148,7 +152,7 @@ def pack(folder: Path, archive: Path) -> None:
 def make_credentials_last(site: Path) -> None:
     """Keys that a test can make again, and certificates that do not expire under it."""
     numbers = itertools.count(1)
-    identity.new_key = joining.new_key = lambda: ec.derive_private_key(next(numbers), ec.SECP256R1())
+    identity.new_key = enrolment.new_key = lambda: ec.derive_private_key(next(numbers), ec.SECP256R1())
     exec(LASTING_CERTIFICATES, {})
     (site / "sitecustomize.py").write_text(LASTING_CERTIFICATES)
     os.environ["PYTHONPATH"] = str(site)

@@ -23,7 +23,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from support import fmus
 from support.fleets import Night
 
-from convoy.broker import config as broker_config
+from convoy.broker.cluster import config as broker_config
 from convoy.client import profile
 from convoy.client.api import Client
 from convoy.client.manifest import MANIFEST_KEY, Manifest
@@ -31,12 +31,13 @@ from convoy.errors import Refused
 from convoy.fleet import configs, description, provision
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import read_layout
-from convoy.fmi.platform import platform_id
-from convoy.host import audit
-from convoy.host import config as host_config
-from convoy.wire import joining, requests
-from convoy.wire.identity import Authority, Certificate, Credentials, Identity, write_key
-from convoy.wire.route import Route
+from convoy.fmi.package.platform import platform_id
+from convoy.host.owner import access_log
+from convoy.host.owner import config as host_config
+from convoy.wire.link import enrolment
+from convoy.wire.link.route import Route
+from convoy.wire.messages import requests
+from convoy.wire.trust.identity import Authority, Certificate, Credentials, Identity, write_key
 
 pytestmark = pytest.mark.xdist_group("releases")
 
@@ -93,7 +94,7 @@ def night(stored, facts):
     provision.plan(description.read(path), path, None).save(folder)
     # The runs pin the recording machine's platform. The model's plain arithmetic is the same on any.
     (stored / "sitecustomize.py").write_text(
-        f"from convoy.fmi import platform\nplatform.platform_id = lambda: {facts['platform']!r}\n"
+        f"from convoy.fmi.package import platform\nplatform.platform_id = lambda: {facts['platform']!r}\n"
     )
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", os.pathsep.join(filter(None, [str(stored), os.getenv("PYTHONPATH")])))
@@ -167,9 +168,9 @@ def test_invitations_are_still_open_used_or_revoked(night, facts, tmp_path):
     ca_der = Authority.load(night.fleet.folder / "authority").ca.public_bytes(Encoding.DER)
 
     def join(state):
-        invitation = joining.Invitation.parse(facts["invitations"][state])
+        invitation = enrolment.Invitation.parse(facts["invitations"][state])
         invitation = msgspec.structs.replace(invitation, brokers=night.fleet.layout.brokers, ca_der=ca_der)
-        return asyncio.run(joining.join(invitation, "cy", tmp_path / state, Route("")))
+        return asyncio.run(enrolment.join(invitation, "cy", tmp_path / state, Route("")))
 
     assert join("open").identity == Identity("customer", "open", "cy")
     for state in "used", "revoked":
@@ -216,7 +217,7 @@ def test_configuration_files_certificates_and_audit_logs_are_read(stored):
     assert addresses.items() < profile.load(fleet / "profile.toml").brokers.items()
     assert addresses.items() < read_layout(fleet).brokers.items()
     assert host.policy_of("lag").seats == 2
-    events = {entry["event"] for entry in audit.entries(host)}
+    events = {entry["event"] for entry in access_log.entries(host)}
     assert events and "unreadable" not in events
     der = ssl.PEM_cert_to_DER_cert((host.credentials / "certificate.pem").read_text())
     ca = x509.load_pem_x509_certificate((host.credentials / "ca.pem").read_bytes())

@@ -4,7 +4,7 @@ from itertools import count
 from random import Random
 
 from convoy.log.election import LONGEST_STRIDE
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 from sim.broker import SimBroker
 from sim.checker import Checker, require
 from sim.disk import Image

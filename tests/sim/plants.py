@@ -4,9 +4,9 @@ import itertools
 
 from msgspec import structs
 
-from convoy.broker import census
-from convoy.broker.clock import Clock
-from convoy.broker.tickets import Tickets
+from convoy.broker.cluster.clock import Clock
+from convoy.broker.cluster.idempotency import Tickets
+from convoy.broker.runs import replica_survey
 from convoy.host.agent import Agent
 from convoy.log.engine import Engine
 from convoy.log.follow import on_append
@@ -21,7 +21,7 @@ from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Proof
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Sheet
-from convoy.wire.requests import Ticket
+from convoy.wire.messages.requests import Ticket
 from sim.disk import FakeDisk
 
 
@@ -113,7 +113,7 @@ def a_proof_of_one_step_too_many(patch):
 
 
 def silence_counts_as_nothing_to_move(patch):
-    patch.setattr(census, "is_safe_on", lambda copies, brokers: True)
+    patch.setattr(replica_survey, "is_safe_on", lambda copies, brokers: True)
 
 
 def a_change_ends_before_newcomers_have_the_log(patch):
@@ -146,7 +146,9 @@ def lost_runs_are_not_ended(patch):
 
 
 def a_retention_outlives_an_override(patch):
-    patch.setattr("convoy.broker.directory.Directory.retention_in_force", lambda self, _: self.retention_days)
+    patch.setattr(
+        "convoy.broker.directory.state.Directory.retention_in_force", lambda self, _: self.retention_days
+    )
 
 
 def one_clock_decides_the_retention(patch):

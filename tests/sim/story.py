@@ -3,7 +3,7 @@
 from random import Random
 
 from convoy.log.model import DIRECTORY
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 from sim.checker import require
 from sim.cluster import Cluster
 from sim.faults import FAULTY_S, Faults

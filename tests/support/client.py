@@ -5,10 +5,10 @@ import struct
 
 from convoy.client.result import Result
 from convoy.client.selection import Selection
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.scenario.interface import Interface, Variable
-from convoy.scenario.resolve import resolve
-from convoy.wire.status import RunStatus, UnitStatus
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.interface import Interface, Variable
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.messages.status import RunStatus, UnitStatus
 
 TEXT_CELLS = 4
 
@@ -41,7 +41,7 @@ def wired_plan(wires, steps=1000, without_scouts=()):
 
 
 def encode(variable, value):
-    """A value's cells, written from the description in `scenario.interface` alone."""
+    """A value's cells, written from the description in `scenario.model.interface` alone."""
     if variable.shape:
         count = math.prod(variable.shape)
         element = Variable("", variable.type, (), variable.cells // max(count, 1))

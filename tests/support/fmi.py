@@ -9,12 +9,13 @@ import tomli_w
 from support import fmus
 from support.plain_fmpy import Link
 
-from convoy.fmi import describe
-from convoy.fmi.group import Group
-from convoy.fmi.model import Model
-from convoy.scenario import file, resolve
-from convoy.scenario.interface import Interface
-from convoy.scenario.plan import Feed, GroupSpec, Plan, UnitSpec
+from convoy.fmi.package.model import Model
+from convoy.fmi.probe import describe
+from convoy.fmi.run.group import Group
+from convoy.scenario.model.interface import Interface
+from convoy.scenario.model.plan import Feed, GroupSpec, Plan, UnitSpec
+from convoy.scenario.read import file
+from convoy.scenario.resolve import resolver
 
 STEP_S = 0.01
 FROM_OUTSIDE = (Feed("u", 0),)
@@ -115,7 +116,7 @@ def plan_of(
         tomli_w.dumps({"step": step_s, "stop": steps * step_s, "units": tables, "connections": connections})
     )
     (scenario,) = file.load(path)
-    return resolve.resolve(scenario, [interface(model, supplier) for supplier, model, _ in units.values()])
+    return resolver.resolve(scenario, [interface(model, supplier) for supplier, model, _ in units.values()])
 
 
 def values_of(plan: Plan, blocks: Iterable[bytes]) -> list[dict]:

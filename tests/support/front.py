@@ -16,20 +16,20 @@ from sim.disk import Image
 from sim.world import Clock, Network
 from support import stepping, toys
 
-from convoy.broker.core import TICK_S, Broker
-from convoy.broker.entries import Site
-from convoy.broker.resolving import Order, Piece, pieces
-from convoy.broker.tasks import Future
+from convoy.broker.base.tasks import Future
+from convoy.broker.broker import TICK_S, Broker
+from convoy.broker.directory.entries import Site
+from convoy.broker.submit.resolving import Order, Piece, pieces
 from convoy.log.messages import Envelope
 from convoy.log.model import DIRECTORY
-from convoy.wire import blocks
-from convoy.wire import requests as rq
-from convoy.wire.identity import Identity
-from convoy.wire.packing import pack_scenarios
-from convoy.wire.peers import PeerMessage
-from convoy.wire.receipts import Receipt
-from convoy.wire.status import ENDED
-from convoy.wire.stepping import FromHost, ToHost
+from convoy.wire.formats import blocks
+from convoy.wire.formats.packed_batch import pack_scenarios
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.peers import PeerMessage
+from convoy.wire.messages.receipts import Receipt
+from convoy.wire.messages.status import ENDED
+from convoy.wire.messages.stepping import FromHost, ToHost
+from convoy.wire.trust.identity import Identity
 
 CUSTOMER = Identity("customer", "korvath", "ada")
 RIVAL = Identity("customer", "rival", "bob")

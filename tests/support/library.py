@@ -6,15 +6,15 @@ import hashlib
 import time
 
 from convoy.examples.build import build
-from convoy.host import rota
-from convoy.host.library import Library
+from convoy.host.models import schedule
+from convoy.host.models.library import Library
 from convoy.vault import share
-from convoy.wire.hosting import Pin, Pins
+from convoy.wire.messages.hosting import Pin, Pins
 
 
 def hurry(monkeypatch):
     monkeypatch.setattr(share, "PERIOD_S", 0.05)
-    monkeypatch.setattr(rota, "FIRST_RETRY_S", 0.05)
+    monkeypatch.setattr(schedule, "FIRST_RETRY_S", 0.05)
 
 
 def sha256(data):

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from support import stepping, toys
 
 from convoy.host.agent import TICK_S
-from convoy.host.meter import ANSWER_CPU_S
-from convoy.host.pipe import Create
-from convoy.host.stepper import Stepper
+from convoy.host.base.worker_messages import Create
+from convoy.host.load.host_load import ANSWER_CPU_S
+from convoy.host.workers.stepper import Stepper
 from convoy.master.masters import Masters
-from convoy.scenario.definition import Wire
+from convoy.scenario.model.definition import Wire
 
 
 class Cores:

@@ -14,9 +14,9 @@ from msgspec import Struct
 from convoy.fleet import processes
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import RELAY_FOLDER, Layout, Node
-from convoy.wire.identity import Authority, Identity
-from convoy.wire.link import listen
-from convoy.wire.route import split_address
+from convoy.wire.link.route import split_address
+from convoy.wire.link.server import listen
+from convoy.wire.trust.identity import Authority, Identity
 
 
 class Keys:

@@ -2,7 +2,7 @@
 
 from support.front import Cluster, ring
 
-from convoy.wire.terms import Statement, Terms
+from convoy.wire.messages.access_policy import Statement, Terms
 
 ANYTHING = Terms(customers=("*",), parameters=("*",))
 

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 
 from convoy.errors import Refused
-from convoy.scenario.file import load
-from convoy.scenario.interface import BaseUnit, Interface, Variable
-from convoy.scenario.plan import Feed, Plan, UnitSpec
-from convoy.scenario.resolve import resolve_all
+from convoy.scenario.model.interface import BaseUnit, Interface, Variable
+from convoy.scenario.model.plan import Feed, Plan, UnitSpec
+from convoy.scenario.read.file import load
+from convoy.scenario.resolve.resolver import resolve_all
 
 KELVIN = BaseUnit((0, 0, 0, 0, 1, 0, 0, 0))
 CELSIUS = BaseUnit(KELVIN.exponents, offset=273.15)

@@ -12,9 +12,9 @@ import psutil
 import pytest
 from support.lab import GAIN, Y
 
-from convoy.fmi import addresses
-from convoy.fmi.describe import unpack
-from convoy.fmi.qualify import probe
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
+from convoy.fmi.sandbox import addresses
 
 # The solver is a process of its own, which gives the gain. If its address is taken, it is not started.
 SOLVER = """#include <arpa/inet.h>

@@ -10,19 +10,19 @@ from random import Random
 import msgspec
 from support import toys
 
-from convoy.fmi.progress import Progress
+from convoy.fmi.run.progress import Progress
 from convoy.host.agent import TICK_S, Agent
-from convoy.host.config import HostConfig
-from convoy.host.pipe import Create
-from convoy.host.policy import least
-from convoy.host.stepper import Stepper
+from convoy.host.base.worker_messages import Create
+from convoy.host.owner.config import HostConfig
+from convoy.host.owner.policy import least
+from convoy.host.workers.stepper import Stepper
 from convoy.master.masters import Masters
-from convoy.scenario.resolve import resolve
-from convoy.wire import blocks
-from convoy.wire.hosting import Offered
-from convoy.wire.records import Job, Kind
-from convoy.wire.status import RunStatus
-from convoy.wire.stepping import FromHost, ToHost
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.formats import blocks
+from convoy.wire.formats.records import Job, Kind
+from convoy.wire.messages.hosting import Offered
+from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.stepping import FromHost, ToHost
 
 _to_host, _from_host = msgspec.msgpack.Decoder(ToHost).decode, msgspec.msgpack.Decoder(FromHost).decode
 

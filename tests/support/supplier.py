@@ -12,10 +12,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from convoy.host.config import S3, HostConfig, Policy
-from convoy.host.storage import open_store
+from convoy.host.owner.config import S3, HostConfig, Policy
+from convoy.host.snapshots.open_vault import open_store
 from convoy.vault.store import Entry
-from convoy.wire.identity import CERTIFICATE_FILE, Authority, Identity
+from convoy.wire.trust.identity import CERTIFICATE_FILE, Authority, Identity
 
 _TOOLS = Path(__file__).parents[2] / ".tools" / "seaweedfs" / "bin"
 WEED = shutil.which("weed", path=os.pathsep.join([str(_TOOLS), os.environ.get("PATH", "")]))

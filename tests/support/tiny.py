@@ -9,9 +9,10 @@ from support import fmus
 from support.fmi import interface, values_of
 
 from convoy.checker import lockstep
-from convoy.fmi import reference
-from convoy.fmi.describe import unpack
-from convoy.scenario import file, resolve
+from convoy.fmi.probe.describe import unpack
+from convoy.reference import plain_loop
+from convoy.scenario.read import file
+from convoy.scenario.resolve import resolver
 
 PLATFORM = f"{os.uname().machine}-linux"
 _HOOKS = ("new", "setup", "start", "get", "set", "step", "event")
@@ -98,12 +99,12 @@ class Lab:
 
     def plan(self, *arguments, **keywords):
         (scenario,) = file.load(self.scenario(*arguments, **keywords))
-        return resolve.resolve(scenario, [interface(model, "s") for model in self.models.values()])
+        return resolver.resolve(scenario, [interface(model, "s") for model in self.models.values()])
 
     def run(self, *arguments, checked=True, **keywords):
         """The reference's columns. Unless told otherwise, the checker's lockstep must give the same."""
         plan = self.plan(*arguments, **keywords)
-        rows = values_of(plan, reference.run(plan, {model.sha256: model for model in self.models.values()}))
+        rows = values_of(plan, plain_loop.run(plan, {model.sha256: model for model in self.models.values()}))
         columns = {name: [row[name] for row in rows] for name in rows[0]}
         if checked:
             theirs = lockstep.run(self.folder / "run.toml", self.folder / "models", plan.steps + 1)

@@ -10,10 +10,10 @@ from array import array
 from bisect import bisect_right
 from dataclasses import dataclass, field
 
-from convoy.fmi.group import ModelError
-from convoy.fmi.scouts import Answer
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.scenario.interface import Interface, Variable
+from convoy.fmi.run.group import ModelError
+from convoy.fmi.run.scouts import Answer
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.interface import Interface, Variable
 
 INPUTS, OUTPUTS = ("a", "b", "c"), ("x", "switch")
 PARAMETERS = ("x0", "memory", "error_at", "crash_at", "hang_at")

@@ -13,13 +13,14 @@ from convoy.client.api import Client
 from convoy.fleet import configs
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import AUTHORITY_FOLDER
-from convoy.scenario.definition import Scenario, Unit, Wire
-from convoy.scenario.interface import CELL_BYTES, Interface, Variable
-from convoy.wire import stepping as st
-from convoy.wire.changes import unpack_rows
-from convoy.wire.hosting import Load, Offer, Offered, Pulse
-from convoy.wire.identity import Authority, Identity
-from convoy.wire.link import Route, dial
+from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.interface import CELL_BYTES, Interface, Variable
+from convoy.wire.formats.row_deltas import unpack_rows
+from convoy.wire.link.dialer import dial
+from convoy.wire.link.route import Route
+from convoy.wire.messages import stepping as st
+from convoy.wire.messages.hosting import Load, Offer, Offered, Pulse
+from convoy.wire.trust.identity import Authority, Identity
 
 STEP_S = 0.01
 

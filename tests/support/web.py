@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 
 from convoy.client import profile as profiles
 from convoy.web.passes import make_link
-from convoy.wire.identity import CA_FILE, Credentials
+from convoy.wire.trust.identity import CA_FILE, Credentials
 
 _QUIET = ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic"]
 

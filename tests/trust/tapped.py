@@ -3,7 +3,7 @@
 import sys
 
 from convoy.cli.main import main
-from convoy.wire import channel
+from convoy.wire.link import channel
 
 if __name__ == "__main__":
     tap = open(sys.argv.pop(1), "ab", buffering=0)  # noqa: SIM115

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from support import fmus
 from support.fleets import convoy
 from support.trust import fleet_of, scenario, wait_for
-from wire.test_proxies import USER, mitmproxy, squid  # noqa: F401
+from wire.link.test_proxies import USER, mitmproxy, squid  # noqa: F401
 
-from convoy.scenario.definition import Unit
+from convoy.scenario.model.definition import Unit
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from support.trust import fleet_of, scenario, wait_for
 
 from convoy.client.api import Client
 from convoy.errors import Refused
-from convoy.scenario.definition import Unit
+from convoy.scenario.model.definition import Unit
 
 
 def host_file(night, host):

@@ -21,10 +21,10 @@ from support.net import Keys
 from support.trust import wait_for
 
 from convoy.vault.series import series_name
-from convoy.wire import blocks
-from convoy.wire.identity import Identity
-from convoy.wire.records import Kind
-from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS
+from convoy.wire.formats import blocks
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
+from convoy.wire.trust.identity import Identity
 
 PLANT, BROKERS = "192.0.2.100", {"a": "192.0.2.1", "b": "192.0.2.2", "c": "192.0.2.3"}
 FIREWALL = """

@@ -15,10 +15,10 @@ from support import fmus
 from support.net import Keys, Recorder, broker, on_uvloop, until
 
 from convoy.fleet import configs
-from convoy.scenario.plan import Feed, GroupSpec, UnitSpec
-from convoy.wire import stepping as st
-from convoy.wire.hosting import Offer, Pulse
-from convoy.wire.identity import Identity
+from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
+from convoy.wire.messages import stepping as st
+from convoy.wire.messages.hosting import Offer, Pulse
+from convoy.wire.trust.identity import Identity
 
 SETTINGS = {
     "data": "data",

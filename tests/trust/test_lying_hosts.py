@@ -18,9 +18,9 @@ from support.trust import fleet_of, offered, playing, scenario, still_model, wai
 from convoy.broker.links import INBOX_BYTES
 from convoy.client.api import Client
 from convoy.errors import Refused
-from convoy.scenario.interface import Variable
-from convoy.wire import stepping as st
-from convoy.wire.hosting import Load, Offer, Offered, OfferPart
+from convoy.scenario.model.interface import Variable
+from convoy.wire.messages import stepping as st
+from convoy.wire.messages.hosting import Load, Offer, Offered, OfferPart
 
 HUGE = (1 << 63) - 1
 

@@ -16,13 +16,12 @@ from support.trust import connect, customer, fleet_of, offered, playing, scenari
 
 from convoy.errors import ConvoyError, Refused
 from convoy.log.messages import Envelope
-from convoy.wire import requests as rq
-from convoy.wire import stepping as st
-from convoy.wire.hosting import Brokers, Elsewhere, Offer, Offered, Pins, Pulse
-from convoy.wire.identity import CA_FILE, Identity
-from convoy.wire.link import Denied
-from convoy.wire.peers import Ask, Propose, ReadJob
-from convoy.wire.receipts import Receipt
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages import stepping as st
+from convoy.wire.messages.hosting import Brokers, Elsewhere, Offer, Offered, Pins, Pulse
+from convoy.wire.messages.peers import Ask, Propose, ReadJob
+from convoy.wire.messages.receipts import Receipt
+from convoy.wire.trust.identity import CA_FILE, Denied, Identity
 
 POLICY = {
     "plain": {"parameters": ["gain", "y0"]},

@@ -7,8 +7,8 @@ import pytest
 from support.fleets import convoy, running
 from support.front import OPERATOR, Cluster
 
-from convoy.wire import requests as rq
-from convoy.wire.identity import Identity
+from convoy.wire.messages import requests as rq
+from convoy.wire.trust.identity import Identity
 
 pytestmark = pytest.mark.xdist_group("people")
 

@@ -6,7 +6,7 @@ from support import fmus
 from support.fleets import convoy
 from support.trust import fleet_of, offered, playing, scenario, wait_for
 
-from convoy.wire.hosting import Pin, Pins
+from convoy.wire.messages.hosting import Pin, Pins
 
 
 def test_a_host_hears_of_its_own_suppliers_pins_while_a_run_waits_and_no_longer(tmp_path):

@@ -4,7 +4,7 @@ from support import toys
 from support.stepping import World
 
 from convoy.master.masters import Masters
-from convoy.wire.hosting import Offer, Pulse
+from convoy.wire.messages.hosting import Offer, Pulse
 
 
 def test_a_new_master_tells_the_heir_of_a_name_nothing():

@@ -10,7 +10,7 @@ from support.brokers import Cluster, until
 from support.lab import var
 
 from convoy.fleet import configs
-from convoy.wire.identity import Authority, Credentials, Identity
+from convoy.wire.trust.identity import Authority, Credentials, Identity
 
 
 def operate(cluster, *words):

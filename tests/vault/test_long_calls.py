@@ -7,8 +7,8 @@ import pytest
 from support.bucket import serving
 from support.supplier import host_config
 
-from convoy.host.config import S3
-from convoy.host.storage import open_store
+from convoy.host.owner.config import S3
+from convoy.host.snapshots.open_vault import open_store
 from convoy.vault import access
 from convoy.vault.store import Entry, VaultDown
 

@@ -13,10 +13,11 @@ import pytest
 from msgspec import structs
 from support.supplier import BUCKET, NO_WEED, WEED, host_config, seaweedfs
 
-from convoy.host import check, storage
-from convoy.host.config import S3
-from convoy.host.snapshots import Snapshots
-from convoy.host.storage import open_store
+from convoy.host.commands import check
+from convoy.host.owner.config import S3
+from convoy.host.snapshots import open_vault
+from convoy.host.snapshots.open_vault import open_store
+from convoy.host.snapshots.store import Snapshots
 from convoy.vault import share
 from convoy.vault.access import discard
 from convoy.vault.store import DirectoryStore
@@ -36,7 +37,7 @@ def s3(tmp_path_factory):
 @pytest.fixture(params=["directory", "s3"])
 def config(request, tmp_path, monkeypatch):
     monkeypatch.setattr(share, "PERIOD_S", 0.05)
-    monkeypatch.setattr(storage, "_PATIENCE_S", 60)
+    monkeypatch.setattr(open_vault, "_PATIENCE_S", 60)
     if request.param == "directory":
         return host_config(tmp_path)
     return host_config(
@@ -212,7 +213,7 @@ def test_a_vault_that_fails_costs_only_the_snapshots(tmp_path):
 
 def test_a_vault_that_hangs_is_waited_for_once_and_not_by_every_recovery(tmp_path, monkeypatch):
     release, calls = threading.Event(), []
-    monkeypatch.setattr(storage, "_PATIENCE_S", 1)
+    monkeypatch.setattr(open_vault, "_PATIENCE_S", 1)
     monkeypatch.setattr(DirectoryStore, "list", lambda _, folder: calls.append(folder) or release.wait())
     snapshots = Snapshots(host_config(tmp_path))
 
@@ -261,7 +262,10 @@ def test_s3_goes_through_the_hosts_proxy(tmp_path):
 
 
 def test_the_agents_modules_load_nothing_heavy():
-    code = "import sys, convoy.cli.host, convoy.host.library, convoy.host.snapshots; print(*sys.modules)"
+    code = (
+        "import sys, convoy.cli.host, convoy.host.models.library, convoy.host.snapshots.store;"
+        "print(*sys.modules)"
+    )
     loaded = subprocess.run(
         [sys.executable, "-c", code], capture_output=True, text=True, check=True
     ).stdout.split()

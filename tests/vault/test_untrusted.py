@@ -11,15 +11,15 @@ import zstandard
 from support.library import hurry, offered, opened, pin, put, refresh_until, settle
 from support.supplier import host_config
 
-from convoy.host.archive import Archive
-from convoy.host.snapshots import Snapshots
-from convoy.host.storage import Storage
+from convoy.host.models.vault_builds import Archive
+from convoy.host.snapshots.open_vault import Storage
+from convoy.host.snapshots.store import Snapshots
 from convoy.vault import chunks
 from convoy.vault.proof import Signer
 from convoy.vault.series import Part, Series, series_name
 from convoy.vault.store import DirectoryStore
-from convoy.wire.identity import Authority, Identity
-from convoy.wire.revocation import Revocation
+from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.revocation import Revocation
 
 SIZES = pytest.mark.parametrize("size_bytes", [100, 1_000_000])
 

@@ -16,8 +16,8 @@ from support.lab import Lab, Y
 from support.web import chromium, dashboard
 
 from convoy.client import profile as profiles
-from convoy.wire.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Authority, Identity
-from convoy.wire.route import split_address
+from convoy.wire.link.route import split_address
+from convoy.wire.trust.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Authority, Identity
 
 pytestmark = pytest.mark.xdist_group("web-getting-in")
 expect.set_options(timeout=60_000)

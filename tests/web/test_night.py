@@ -7,8 +7,8 @@ from types import SimpleNamespace
 from convoy.client.forecast import rivals
 from convoy.web import night
 from convoy.web.night import PAGE_RUNS, Nights
-from convoy.wire.requests import RunIds, Statuses
-from convoy.wire.status import Recovery, RunStatus, UnitStatus
+from convoy.wire.messages.requests import RunIds, Statuses
+from convoy.wire.messages.status import Recovery, RunStatus, UnitStatus
 
 
 class Broker:

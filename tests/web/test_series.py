@@ -11,7 +11,7 @@ from convoy.errors import Unavailable
 from convoy.web import series
 from convoy.web.outline import Signal
 from convoy.web.series import Plotter
-from convoy.wire.cache import Cache
+from convoy.wire.formats.cache import Cache
 
 ROWS = 300
 _dice = np.random.default_rng(1)

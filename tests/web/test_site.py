@@ -15,7 +15,7 @@ import pytest
 from support.fleets import convoy
 from support.web import Visitor
 
-from convoy.wire.identity import Authority, Identity
+from convoy.wire.trust.identity import Authority, Identity
 
 pytestmark = pytest.mark.xdist_group("web-site")
 
@@ -161,7 +161,11 @@ def test_bad_questions_get_a_reason(morning, visitor, query, words):
 def analysts_of(broker):
     """Its judge and a resolver may be running too, and it has no other child."""
     modules = {child: child.cmdline()[child.cmdline().index("-m") + 1] for child in broker.children()}
-    assert set(modules.values()) <= {"convoy.web.analyst", "convoy.judge", "convoy.broker.resolver"}
+    assert set(modules.values()) <= {
+        "convoy.web.analyst",
+        "convoy.judge",
+        "convoy.broker.submit.resolver_process",
+    }
     return [child for child, module in modules.items() if module == "convoy.web.analyst"]
 
 

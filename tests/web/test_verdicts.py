@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from support.client import status_of
 
 from convoy.web import verdicts
-from convoy.wire.verdicts import CheckResult, Judgement
+from convoy.wire.messages.verdicts import CheckResult, Judgement
 
 
 def judged(passed):

@@ -1,1 +1,14 @@
-"""The broker service."""
+"""The broker service. `service` is the process, and `broker` its logic, which the simulators run too.
+
+Imports point down this list:
+
+    api        Answers the requests of customers, operators and joining members.
+    submit     Resolves submitted scenarios, and saves them as one batch.
+    upkeep     Background work: balancing, re-replication, removal and retention.
+    runs       The runs that a broker holds: their logs, budgets, status and rows.
+    restore    Tells whether a broker's disk is current after a start or a restore.
+    cluster    A broker's view of its cluster: configuration, time, addresses and read barriers.
+    directory  The replicated directory of brokers, members, models and batches.
+    storage    The SQLite store under a broker's logs.
+    base       Tasks, peers and the placement of replicas.
+"""

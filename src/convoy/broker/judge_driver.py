@@ -5,12 +5,12 @@ import contextlib
 import shutil
 from pathlib import Path
 
-from convoy.broker.directory import Directory
-from convoy.broker.tasks import Future
-from convoy.wire.background import Background
-from convoy.wire.identity import Identity
-from convoy.wire.liaison import AskBroker, Liaison
-from convoy.wire.verdicts import Case, Judgement
+from convoy.broker.base.tasks import Future
+from convoy.broker.directory.state import Directory
+from convoy.wire.jobs.parent import AskBroker, Liaison
+from convoy.wire.link.background import Background
+from convoy.wire.messages.verdicts import Case, Judgement
+from convoy.wire.trust.identity import Identity
 
 _SWEEP_S = 10.0
 

@@ -8,20 +8,18 @@ from functools import partial
 
 from msgspec import DecodeError, Raw, Struct, msgpack
 
-from convoy.broker.core import Broker
-from convoy.broker.disk import Damaged
+from convoy.broker.broker import Broker
 from convoy.broker.inbox import Inbox
-from convoy.broker.right_of_way import RightOfWay
+from convoy.broker.storage.sqlite_store import Damaged
+from convoy.broker.takeover_priority import RightOfWay
 from convoy.errors import Refused
 from convoy.log.messages import Envelope
 from convoy.master.copies.roster import run_of
-from convoy.wire.channel import PIECE_BYTES
-from convoy.wire.hosting import Load, Message, Offer, OfferPart
-from convoy.wire.identity import Identity
-from convoy.wire.link import Link
-from convoy.wire.peers import Beat, PeerMessage, State
-from convoy.wire.receipts import Receipt, Receipts
-from convoy.wire.requests import (
+from convoy.wire.link.channel import PIECE_BYTES, Link
+from convoy.wire.messages.hosting import Load, Message, Offer, OfferPart
+from convoy.wire.messages.peers import Beat, PeerMessage, State
+from convoy.wire.messages.receipts import Receipt, Receipts
+from convoy.wire.messages.requests import (
     MAX_OPEN_REQUESTS,
     AnyRequest,
     Failure,
@@ -31,8 +29,9 @@ from convoy.wire.requests import (
     SharedTable,
     Shown,
 )
-from convoy.wire.seating import Ledger
-from convoy.wire.stepping import ForCopy, FromHost, Reading, Strays
+from convoy.wire.messages.seating import Ledger
+from convoy.wire.messages.stepping import ForCopy, FromHost, Reading, Strays
+from convoy.wire.trust.identity import Identity
 
 log = logging.getLogger(__name__)
 

@@ -9,9 +9,9 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCol
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from convoy.broker.core import Broker
+from convoy.broker.broker import Broker
 from convoy.errors import Unavailable
-from convoy.wire.http import Request, Response
+from convoy.wire.link.http import Request, Response
 
 _HOST_GAUGES = {
     "connected": ("connected", "1 if this broker hears the host"),

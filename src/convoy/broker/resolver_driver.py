@@ -5,11 +5,11 @@ import logging
 
 import msgspec
 
-from convoy.broker.resolving import Finished, Order, Piece, Stopped
-from convoy.broker.tasks import Future
-from convoy.wire.background import Background
-from convoy.wire.errands import LENGTH, frame
-from convoy.wire.liaison import start_child
+from convoy.broker.base.tasks import Future
+from convoy.broker.submit.resolving import Finished, Order, Piece, Stopped
+from convoy.wire.jobs.child import LENGTH, frame
+from convoy.wire.jobs.parent import start_child
+from convoy.wire.link.background import Background
 
 log = logging.getLogger(__name__)
 
@@ -22,7 +22,7 @@ class _Child:
     """One resolver, and the line to it."""
 
     def __init__(self) -> None:
-        self.process, self._end = start_child(["convoy.broker.resolver"])
+        self.process, self._end = start_child(["convoy.broker.submit.resolver_process"])
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
     async def send(self, order: Order) -> None:

@@ -13,33 +13,44 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from convoy.broker import damage, receipts
-from convoy.broker.commit_count import CommitCount
-from convoy.broker.config import BrokerConfig
-from convoy.broker.core import TICK_S, Broker
-from convoy.broker.directory import Directory
-from convoy.broker.disk import Damaged
-from convoy.broker.disk_driver import DiskDriver
-from convoy.broker.garbage import Collector
+from convoy.broker.base.tasks import Crashed, Future
+from convoy.broker.broker import TICK_S, Broker
+from convoy.broker.cluster.config import BrokerConfig
+from convoy.broker.cluster.sign_outs import DirectorySignOuts
+from convoy.broker.directory.revocations import Revocations
+from convoy.broker.directory.state import Directory
+from convoy.broker.gc_schedule import Collector
 from convoy.broker.judge_driver import JudgeDriver
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.resolver_driver import Resolvers
-from convoy.broker.revocations import Revocations
-from convoy.broker.sign_outs import DirectorySignOuts
-from convoy.broker.standing import Standing, dismissal
-from convoy.broker.tasks import Crashed, Future
+from convoy.broker.restore import receipts
+from convoy.broker.restore.standing import Standing, dismissal
+from convoy.broker.storage import damage
+from convoy.broker.storage.commit_count import CommitCount
+from convoy.broker.storage.disk_driver import DiskDriver
+from convoy.broker.storage.sqlite_store import Damaged
+from convoy.broker.upkeep.held_logs import all_logs_are_held
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
-from convoy.wire import override_code
-from convoy.wire.http import Http, Request, Response
-from convoy.wire.identity import Authority, Certificate, Credentials, Identity, read_issued, write_secret
-from convoy.wire.link import Dialer, Handler, Route, Server, listen
-from convoy.wire.receipts import Receipt
-from convoy.wire.requests import AnyRequest, Reply
-from convoy.wire.revocation import Holder
-from convoy.wire.server import Applicant
-from convoy.wire.sign_outs import SignOuts
+from convoy.wire.link.channel import Handler
+from convoy.wire.link.dialer import Dialer
+from convoy.wire.link.http import Http, Request, Response
+from convoy.wire.link.route import Route
+from convoy.wire.link.server import Applicant, Server, listen
+from convoy.wire.messages.receipts import Receipt
+from convoy.wire.messages.requests import AnyRequest, Reply
+from convoy.wire.trust import override_code
+from convoy.wire.trust.identity import (
+    Authority,
+    Certificate,
+    Credentials,
+    Identity,
+    read_issued,
+    write_secret,
+)
+from convoy.wire.trust.revocation import Holder
+from convoy.wire.trust.sign_outs import SignOuts
 
 log = logging.getLogger(__name__)
 
@@ -181,7 +192,7 @@ class Service:
                 files = await asyncio.to_thread(damage.crowding_files, data, self._disk.free_bytes())
                 if not files:
                     continue
-                if await outcome(cluster.tasks.spawn(damage.all_logs_are_held(cluster))):
+                if await outcome(cluster.tasks.spawn(all_logs_are_held(cluster))):
                     for file in files:
                         log.warning("removing %s for room, as the brokers hold every log", file)
                         await asyncio.to_thread(file.unlink)

@@ -12,7 +12,7 @@ import typer
 from convoy.cli.options import Json, Profile
 from convoy.cli.output import complain, print_json, say, table
 from convoy.errors import ConvoyError, Refused
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
 
 R = TypeVar("R", bound=rq.Reply)
 
@@ -64,7 +64,7 @@ def run(
         return
     if context.invoked_subcommand:
         raise Refused(f"--config runs a broker; `{context.invoked_subcommand}` takes an operator's --profile")
-    from convoy.broker.config import load
+    from convoy.broker.cluster.config import load
     from convoy.broker.service import serve
     from convoy.cli.logs import start_logging
     from convoy.web.site import Site

@@ -11,10 +11,10 @@ from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
 from convoy.client.wording import count, duration, moment
 from convoy.errors import Refused
-from convoy.scenario.interface import Interface, Variable
-from convoy.scenario.wording import quoted, suggestion
-from convoy.wire.requests import Act, Models
-from convoy.wire.status import HostStatus
+from convoy.scenario.model.interface import Interface, Variable
+from convoy.text import quoted, suggestion
+from convoy.wire.messages.requests import Act, Models
+from convoy.wire.messages.status import HostStatus
 
 
 def models(

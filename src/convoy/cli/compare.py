@@ -11,7 +11,7 @@ from convoy.cli.output import print_json, say, table
 from convoy.client.api import Client
 from convoy.client.tolerances import by_pattern
 from convoy.client.wording import count
-from convoy.scenario.wording import listed
+from convoy.text import listed
 
 if TYPE_CHECKING:
     from convoy.client.comparison import Comparison, Difference

@@ -16,10 +16,10 @@ from convoy.cli import options
 from convoy.cli.output import complain, say
 from convoy.client import profile as profiles
 from convoy.errors import Refused
-from convoy.scenario.wording import quoted, suggestion
+from convoy.text import quoted, suggestion
 from convoy.web.passes import LINK_S, make_link
 from convoy.web.tunnel import Tunnel
-from convoy.wire.identity import Credentials
+from convoy.wire.trust.identity import Credentials
 
 PORT = 8472
 _FREE_PORTS_TRIED = 20  # one that is free for IPv4 may be taken for IPv6

@@ -7,8 +7,8 @@ from contextlib import contextmanager
 
 from convoy.client.wording import duration
 from convoy.errors import ConvoyError, Refused
-from convoy.scenario import measures
-from convoy.scenario.wording import quoted
+from convoy.scenario.model import measures
+from convoy.text import quoted
 
 _LONGEST_S = 1e9
 

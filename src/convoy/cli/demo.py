@@ -22,7 +22,7 @@ from convoy.errors import ConvoyError
 from convoy.examples.write import write
 from convoy.fleet.fleet import Fleet
 from convoy.reference.results import reference_results
-from convoy.wire.status import RunStatus
+from convoy.wire.messages.status import RunStatus
 
 _STEPS = 6000  # runs of the example's own length can end between two saves, before anything is killed
 _KILL_BROKER_AT = 0.3  # of the night's steps. The host dies at the first saved one.

@@ -9,7 +9,7 @@ import typer
 from convoy.cli import options
 from convoy.cli.output import print_json, say, table
 from convoy.fleet.deploy import write
-from convoy.scenario.wording import listed
+from convoy.text import listed
 
 
 def deploy(

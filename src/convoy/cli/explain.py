@@ -14,7 +14,7 @@ from convoy.client.api import Client
 from convoy.client.forecast import Basis, Forecast, Hop, Resolutions, RunForecast
 from convoy.client.wording import count, duration
 from convoy.errors import Refused
-from convoy.scenario.wording import listed
+from convoy.text import listed
 
 _BASES: dict[Basis, str] = {
     "measured": "from its own pace",

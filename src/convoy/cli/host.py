@@ -16,8 +16,8 @@ from convoy.cli.logs import start_logging
 from convoy.cli.options import SharedPaths
 from convoy.cli.output import print_json, say
 from convoy.errors import ConvoyError, Refused, Unavailable
-from convoy.host import audit, config, masking, report
-from convoy.scenario.wording import listed
+from convoy.host.owner import access_log, config, cpu_mask, status_file
+from convoy.text import listed
 
 app = typer.Typer(rich_markup_mode=None)
 
@@ -64,7 +64,7 @@ def host(
     flush_log = start_logging(plain=sys.stderr.isatty())
     if invitation is not None:
         from convoy.fleet import systemd
-        from convoy.host import joining
+        from convoy.host.commands import joining
 
         if models and not path.exists() and sys.stdin.isatty():
             if customers is None:
@@ -85,7 +85,7 @@ def host(
     elif not path.exists():
         raise Refused(f"{path}: not found; give --config, or join with --invitation TEXT --models FOLDER")
     settings = config.load(path)
-    masking.restart_masked(settings.mask_cpu_features)
+    cpu_mask.restart_masked(settings.mask_cpu_features)
     settings.load_credentials()
     from convoy.host.service import serve
 
@@ -95,10 +95,10 @@ def host(
 @app.command()
 def check(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
     """Say what is wrong with the network, the vault, the audit log, a model or the policy."""
-    from convoy.host.check import Finding, findings
+    from convoy.host.commands.check import Finding, findings
 
     settings = _load(context, path)
-    masking.restart_masked(settings.mask_cpu_features)
+    cpu_mask.restart_masked(settings.mask_cpu_features)
     logging.disable()  # whatever would be logged is a finding
     context.call_on_close(lambda: logging.disable(logging.NOTSET))
     found: list[Finding] = []
@@ -120,7 +120,7 @@ def check(context: typer.Context, path: ConfigFile = None, as_json: Json = False
 def status(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
     """Show what the agent is doing, and the CPU that steps and scouts have used."""
     settings = _load(context, path)
-    now = report.read(settings)
+    now = status_file.read(settings)
     if as_json:
         print_json(now)
         return
@@ -147,11 +147,11 @@ def drain(
 ) -> None:
     """Take no new units, move the others away, and wait until none is left."""
     settings = _load(context, path)
-    report.set_draining(settings, True)
+    status_file.set_draining(settings, True)
     say(f"{settings.name} takes no new units until `convoy host undrain`, even after a restart")
     started_s = time.monotonic()
     shown = None
-    while not ((now := report.read(settings)).draining and now.units == 0):
+    while not ((now := status_file.read(settings)).draining and now.units == 0):
         if now.units and now.units != shown:
             shown = now.units
             say(f"{now.units} units left")
@@ -165,7 +165,7 @@ def drain(
 def undrain(context: typer.Context, path: ConfigFile = None) -> None:
     """Take new units again."""
     settings = _load(context, path)
-    report.set_draining(settings, False)
+    status_file.set_draining(settings, False)
     say(f"{settings.name} takes new units again")
 
 
@@ -182,7 +182,9 @@ def show_audit(
 ) -> None:
     """Show who ran what, or look up the reference in a customer's error."""
     settings = _load(context, path)
-    found = deque((entry for entry in audit.entries(settings) if audit.concerns(entry, wanted)), maxlen=last)
+    found = deque(
+        (entry for entry in access_log.entries(settings) if access_log.concerns(entry, wanted)), maxlen=last
+    )
     if wanted and not found:
         raise ConvoyError(
             f"nothing here concerns {wanted}; a reference starts with the name of the host to ask"
@@ -214,7 +216,7 @@ def qualify(
 
     Exit status: 0 if it can be used at all, with snapshots or by replay; 1 if it cannot; 2 refused input.
     """
-    from convoy.host import qualification
+    from convoy.host.commands import qualification
 
     evidence = qualification.gather(fmu, steps, step_s, budget_s, tuple(map(str, shared or ())))
     if as_json:

@@ -19,10 +19,11 @@ from convoy.client import profile as profiles
 from convoy.client.api import Client
 from convoy.client.wording import moment
 from convoy.errors import Refused
-from convoy.wire import joining, requests
-from convoy.wire.handshake import token_sha256
-from convoy.wire.identity import CERTIFICATE_FILE, Credentials, InvitedRole, check_name, write_secret
-from convoy.wire.route import Route
+from convoy.wire.link import enrolment
+from convoy.wire.link.route import Route
+from convoy.wire.messages import requests
+from convoy.wire.trust.handshake import token_sha256
+from convoy.wire.trust.identity import CERTIFICATE_FILE, Credentials, InvitedRole, check_name, write_secret
 
 _MAX_HOURS = 90 * 24
 _ROLE_HELP = (
@@ -44,7 +45,7 @@ def invite(
     if not 0 < hours <= _MAX_HOURS:
         raise Refused(f"--hours must be more than 0 and at most {_MAX_HOURS}")
     ca_der = Credentials.load(profiles.load(profile).credentials).ca.public_bytes(Encoding.DER)
-    token, expires_unix_s = joining.new_token(), time.time() + hours * 3600
+    token, expires_unix_s = enrolment.new_token(), time.time() + hours * 3600
     with Client(profile) as client:
         listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
         client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
@@ -52,7 +53,7 @@ def invite(
     # An address at which nothing has answered may be a service in the supplier's network.
     answering = [broker for broker in staying if broker.state != "down"] if role == "host" else []
     brokers = {broker.name: broker.address for broker in answering or staying}
-    text = joining.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
+    text = enrolment.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
     id = requests.invitation_id(token_sha256(token))
     if as_json:
         print_json({"invitation": text, "id": id, "expires_unix_s": expires_unix_s, "uses": uses})
@@ -80,7 +81,7 @@ def join(
     """Join a cluster as a customer, a viewer or an operator: make a key here, and write a profile."""
     from convoy.fleet import configs
 
-    invitation = joining.Invitation.parse(sys.stdin.read() if text == "-" else text)
+    invitation = enrolment.Invitation.parse(sys.stdin.read() if text == "-" else text)
     if invitation.role == "host":
         raise Refused("this invitation is for a host: `convoy host --invitation TEXT --models FOLDER`")
     path = path.absolute()
@@ -91,7 +92,7 @@ def join(
             raise Refused(f"{path}: is another profile; choose a new file with --output")
         route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
     name = name or _default_name(folder)
-    credentials = asyncio.run(joining.join(invitation, name, folder, route))
+    credentials = asyncio.run(enrolment.join(invitation, name, folder, route))
     configs.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
     say(f"Joined as {credentials.identity}. To use it:")
     say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
@@ -105,7 +106,7 @@ def _default_name(folder: Path) -> str:
     try:
         if not kept.exists():
             folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            write_secret(kept, f"{user[:26]}-{joining.machine_name()[:26]}-{secrets.token_hex(4)}".encode())
+            write_secret(kept, f"{user[:26]}-{enrolment.machine_name()[:26]}-{secrets.token_hex(4)}".encode())
         return kept.read_text()
     except OSError as error:
         raise Refused(f"{folder}: cannot write a key there: {error.strerror}") from None

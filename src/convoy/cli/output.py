@@ -6,7 +6,7 @@ import msgspec
 import typer
 
 from convoy.client.wording import count
-from convoy.scenario.wording import printable
+from convoy.text import printable
 
 _SHOWN_NOTES = 6
 _STATE_COLOURS = {"finished": "green", "running": "cyan", "stalled": "yellow", "failed": "red"}

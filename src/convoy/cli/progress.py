@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING
 from convoy.cli.output import say
 from convoy.cli.status_view import by_urgency, headline, remark, share_saved
 from convoy.client.overview import overview
-from convoy.scenario.wording import printable
-from convoy.wire.status import ENDED, RunStatus
+from convoy.text import printable
+from convoy.wire.messages.status import ENDED, RunStatus
 
 if TYPE_CHECKING:
     from rich.console import RenderableType

@@ -16,8 +16,8 @@ from convoy.client.api import Client
 from convoy.client.report import Report
 from convoy.client.wording import count
 from convoy.errors import ConvoyError, Refused
-from convoy.wire.requests import Submitted
-from convoy.wire.status import ENDED, RunStatus
+from convoy.wire.messages.requests import Submitted
+from convoy.wire.messages.status import ENDED, RunStatus
 
 
 def submit(

@@ -11,8 +11,8 @@ from convoy.client.api import Client
 from convoy.client.files import atomic
 from convoy.client.wording import count, size
 from convoy.errors import Refused
-from convoy.scenario.resolve import unconnected_inputs
-from convoy.scenario.wording import listed, quoted
+from convoy.scenario.resolve.resolver import unconnected_inputs
+from convoy.text import listed, quoted
 
 _SHOWN_INPUTS = 30
 

@@ -6,7 +6,7 @@ from convoy.cli.output import say, table
 from convoy.client.advice import reason_of
 from convoy.client.overview import overview, times_left_s
 from convoy.client.wording import count, duration, moment, size
-from convoy.wire.status import ENDED, LoopStatus, RunStatus
+from convoy.wire.messages.status import ENDED, LoopStatus, RunStatus
 
 _LISTED_RUNS = 25
 _URGENCY = {"failed": 0, "stalled": 1, "running": 2, "queued": 3, "cancelled": 4, "finished": 5}

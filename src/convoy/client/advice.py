@@ -5,9 +5,9 @@ from math import isfinite, ldexp
 from typing import NamedTuple
 
 from convoy.client.wording import duration
-from convoy.scenario.plan import Connection
-from convoy.scenario.wording import listed
-from convoy.wire.status import LoopLimit, LoopStatus, StopCause, WaitCause
+from convoy.scenario.model.plan import Connection
+from convoy.text import listed
+from convoy.wire.messages.status import LoopLimit, LoopStatus, StopCause, WaitCause
 
 
 class Outcome(NamedTuple):

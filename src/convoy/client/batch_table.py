@@ -15,10 +15,10 @@ from convoy.client.comparison import mean_the_same
 from convoy.client.files import Written, atomic, format_of
 from convoy.client.result import BATCH_BYTES, LEAST_BATCH_ROWS, Result
 from convoy.errors import ConvoyError, Refused
-from convoy.scenario.interface import Variable
-from convoy.scenario.plan import Column
-from convoy.scenario.settings import Setting, aligned, basis, settings, varied
-from convoy.scenario.wording import quoted
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.plan import Column
+from convoy.scenario.resolve.settings import Setting, aligned, basis, settings, varied
+from convoy.text import quoted
 
 if TYPE_CHECKING:
     import pandas

@@ -9,8 +9,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from convoy.scenario.interface import CELL_BYTES, Variable
-from convoy.scenario.plan import Column
+from convoy.scenario.model.interface import CELL_BYTES, Variable
+from convoy.scenario.model.plan import Column
 
 Cells = NDArray[np.uint64]
 """Saved rows: one line a step, one 8-byte cell a column."""

@@ -12,12 +12,12 @@ from convoy.client.manifest import ConnectionManifest, ScenarioManifest, describ
 from convoy.client.result import Result
 from convoy.client.tolerances import Tolerances
 from convoy.errors import Refused
-from convoy.scenario import measures, patterns
-from convoy.scenario.definition import at
-from convoy.scenario.interface import Variable
-from convoy.scenario.platforms import agree
-from convoy.scenario.wording import listed
-from convoy.wire.status import RunStatus
+from convoy.scenario.model import measures, patterns
+from convoy.scenario.model.definition import at
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.platforms import agree
+from convoy.text import listed
+from convoy.wire.messages.status import RunStatus
 
 Verdict = Literal[
     "identical", "within tolerance", "different", "incomplete", "not comparable", "only before", "only after"

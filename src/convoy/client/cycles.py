@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from convoy.scenario.plan import last_fed_step
+from convoy.scenario.model.plan import last_fed_step
 
 _MARGIN = 1e-9
 _LAPS = 64

@@ -2,7 +2,7 @@
 
 from convoy.client.result import Result
 from convoy.client.session import Session
-from convoy.wire import requests
+from convoy.wire.messages import requests
 
 _FIRST_DIGEST_STEPS = 4096
 

@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 from convoy.client import columns
 from convoy.client.result import Result
 from convoy.client.tolerances import Tolerance
-from convoy.scenario import elements, limits
-from convoy.scenario.interface import Variable
+from convoy.scenario.model import elements, limits
+from convoy.scenario.model.interface import Variable
 
 Values = NDArray[Any]
 """One line a row, and one column an element."""

@@ -16,8 +16,8 @@ from convoy.client import columns
 from convoy.client.files import FORMULA, atomic, format_of, manifest_beside
 from convoy.client.manifest import MANIFEST_KEY, Manifest
 from convoy.errors import Refused
-from convoy.scenario.interface import Variable
-from convoy.scenario.plan import Column, Plan
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.plan import Column, Plan
 
 _TIME = Variable("time", unit="s")
 

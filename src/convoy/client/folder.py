@@ -17,7 +17,7 @@ import msgspec
 
 from convoy.client.files import Format, Written, format_of, manifest_beside
 from convoy.errors import Refused
-from convoy.scenario.wording import quoted
+from convoy.text import quoted
 
 _MAX_STEM_BYTES = 180
 _HASH_CHARACTERS = 16

@@ -12,10 +12,10 @@ from convoy.client import advice
 from convoy.client.overview import is_young, queue_remaining_s, times_left_s
 from convoy.client.pace import Conditions, Graph, Lockstep
 from convoy.client.wording import count, duration
-from convoy.scenario.plan import Connection
-from convoy.scenario.wording import listed
-from convoy.wire.records import Job
-from convoy.wire.status import ENDED, LoopLimit, LoopStatus, RunStatus, StopCause, WaitCause
+from convoy.scenario.model.plan import Connection
+from convoy.text import listed
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.status import ENDED, LoopLimit, LoopStatus, RunStatus, StopCause, WaitCause
 
 Cause = StopCause | WaitCause | Literal["no scouts"]
 Basis = Literal["measured", "earlier runs", "model", "guess"]

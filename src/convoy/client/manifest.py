@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from convoy.client.columns import flat, is_text, numbers
 from convoy.client.selection import Selection
-from convoy.scenario.plan import Column, Plan
+from convoy.scenario.model.plan import Column, Plan
 
 MANIFEST_KEY = "convoy.manifest"
 

@@ -11,7 +11,7 @@ from typing import NamedTuple, get_args
 from msgspec import Struct
 
 from convoy.client.crowd import Crowded, ends_s
-from convoy.wire.status import ENDED, RunStatus, State
+from convoy.wire.messages.status import ENDED, RunStatus, State
 
 _YOUNG_SHARE = 0.1
 _AHEAD_S = 5.0  # runs that started so much earlier stand in for one that is only starting

@@ -8,10 +8,10 @@ from typing import NamedTuple, Self
 from msgspec import Struct
 
 from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
-from convoy.scenario import measures
-from convoy.scenario.plan import Connection, Plan
-from convoy.wire.requests import Models
-from convoy.wire.status import HostStatus, RunStatus
+from convoy.scenario.model import measures
+from convoy.scenario.model.plan import Connection, Plan
+from convoy.wire.messages.requests import Models
+from convoy.wire.messages.status import HostStatus, RunStatus
 
 LoopKey = tuple[tuple[str, str], ...]  # a loop's units, each with its model
 

@@ -7,9 +7,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from convoy.errors import Refused
-from convoy.scenario import toml_file
-from convoy.scenario.definition import at
-from convoy.wire.route import split_address
+from convoy.scenario.model import toml_file
+from convoy.scenario.model.definition import at
+from convoy.wire.link.route import split_address
 
 
 class Profile(Struct, frozen=True):

@@ -1,12 +1,12 @@
-"""The newest receipt that a client has had from the brokers. See `wire.receipts`."""
+"""The newest receipt that a client has had from the brokers. See `wire.messages.receipts`."""
 
 from contextlib import suppress
 
 import msgspec
 
-from convoy.wire import receipt_file
-from convoy.wire.identity import Credentials
-from convoy.wire.receipts import Receipt, Receipts, Saved
+from convoy.wire.messages import receipt_file
+from convoy.wire.messages.receipts import Receipt, Receipts, Saved
+from convoy.wire.trust.identity import Credentials
 
 
 def _rank(receipt: Receipt) -> tuple[int, list[tuple[int, int]]]:

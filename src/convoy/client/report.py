@@ -9,9 +9,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.client.verdict import RunReport, run_report
-from convoy.scenario.settings import aligned, varied
-from convoy.wire.status import RunStatus
-from convoy.wire.verdicts import Judgement
+from convoy.scenario.resolve.settings import aligned, varied
+from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.verdicts import Judgement
 
 if TYPE_CHECKING:
     import pyarrow as pa

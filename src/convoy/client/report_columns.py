@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from convoy.client.verdict import RunReport
-from convoy.scenario.settings import Setting
+from convoy.scenario.resolve.settings import Setting
 
 _Cells = Iterable[tuple[str, str | None, Setting | None]]
 

@@ -16,8 +16,8 @@ from convoy.client.report_columns import Column
 from convoy.client.report_page import page
 from convoy.client.verdict import RunReport, number
 from convoy.errors import Refused
-from convoy.scenario.settings import Setting
-from convoy.scenario.wording import printable
+from convoy.scenario.resolve.settings import Setting
+from convoy.text import printable
 
 if TYPE_CHECKING:
     import pyarrow as pa

@@ -6,8 +6,8 @@ from html import escape
 
 from convoy.client import report_columns
 from convoy.client.verdict import RunReport, breach, headline, number
-from convoy.scenario.wording import printable
-from convoy.wire.verdicts import CheckResult, Plot
+from convoy.text import printable
+from convoy.wire.messages.verdicts import CheckResult, Plot
 
 _WIDTH, _HEIGHT, _LEFT, _BOTTOM, _MARGIN = 760, 200, 84, 24, 10
 _HEAD = """<!doctype html>

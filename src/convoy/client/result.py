@@ -14,9 +14,9 @@ from convoy.client.files import Written, stopping
 from convoy.client.manifest import MANIFEST_KEY, Digest, Manifest, describe
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.plan import Plan
-from convoy.scenario.tables import all_rows
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.semantics.table_sampling import all_rows
 
 if TYPE_CHECKING:
     import pandas

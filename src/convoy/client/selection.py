@@ -5,9 +5,9 @@ import math
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.scenario import patterns
-from convoy.scenario.definition import at
-from convoy.scenario.plan import STEP_TOLERANCE, Column, Plan
+from convoy.scenario.model import patterns
+from convoy.scenario.model.definition import at
+from convoy.scenario.model.plan import STEP_TOLERANCE, Column, Plan
 
 
 class Selection(Struct, frozen=True, omit_defaults=True):

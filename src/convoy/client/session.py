@@ -22,11 +22,10 @@ import msgspec
 from convoy.client.profile import Profile
 from convoy.client.receipts import NewestReceipt
 from convoy.errors import ConvoyError, Refused, Unavailable
-from convoy.wire import override_code
-from convoy.wire.channel import MESSAGE_LIMIT_BYTES, Link
-from convoy.wire.dialer import dial
-from convoy.wire.identity import Credentials, Denied
-from convoy.wire.requests import (
+from convoy.wire.link.channel import MESSAGE_LIMIT_BYTES, Link
+from convoy.wire.link.dialer import dial
+from convoy.wire.link.route import Route
+from convoy.wire.messages.requests import (
     AnyReply,
     Change,
     Failure,
@@ -40,7 +39,8 @@ from convoy.wire.requests import (
     Shown,
     Void,
 )
-from convoy.wire.route import Route
+from convoy.wire.trust import override_code
+from convoy.wire.trust.identity import Credentials, Denied
 
 R = TypeVar("R", bound=Reply)
 

@@ -7,11 +7,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import measures, patterns, unit_words
-from convoy.scenario.definition import at
-from convoy.scenario.interface import Variable
-from convoy.scenario.plan import STEP_TOLERANCE
-from convoy.scenario.wording import quoted
+from convoy.scenario.model import measures, patterns
+from convoy.scenario.model.definition import at
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.plan import STEP_TOLERANCE
+from convoy.scenario.resolve import unit_words
+from convoy.text import quoted
 
 Amount = float | str
 """A number, or one with its unit, as in "5 mV"."""

@@ -7,9 +7,9 @@ from typing import Literal
 from msgspec import Struct
 
 from convoy.client.wording import count
-from convoy.scenario.settings import Setting
-from convoy.wire.status import RunStatus, State
-from convoy.wire.verdicts import CheckResult, FigureResult, Judgement
+from convoy.scenario.resolve.settings import Setting
+from convoy.wire.messages.status import RunStatus, State
+from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
 
 Verdict = Literal["passed", "broke a limit", "did not finish", "not judged"]
 

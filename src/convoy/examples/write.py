@@ -9,8 +9,8 @@ from convoy.errors import Refused
 from convoy.examples import exact, hard, lags, night, production
 from convoy.examples.build import build
 from convoy.examples.layout import Example
-from convoy.scenario import limits
-from convoy.scenario.wording import quoted, suggestion
+from convoy.scenario.model import limits
+from convoy.text import quoted, suggestion
 
 
 class Entry(NamedTuple):

@@ -40,9 +40,9 @@ from convoy.checker.events import (
 from convoy.checker.record import Writer
 from convoy.client.api import Client, load_scenarios
 from convoy.errors import ConvoyError, Refused
-from convoy.scenario.definition import Scenario
-from convoy.wire import requests
-from convoy.wire.status import RunStatus
+from convoy.scenario.model.definition import Scenario
+from convoy.wire.messages import requests
+from convoy.wire.messages.status import RunStatus
 
 PATIENCE_S = 120.0  # after the faults, for any run to get any further
 _AFTERMATH_S = 30.0  # after the last run, for brokers to catch up and hosts to let go

@@ -15,12 +15,12 @@ import tomli_w
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
 
-from convoy.broker.entries import Site
+from convoy.broker.directory.entries import Site
 from convoy.errors import Refused
-from convoy.host.config import HostConfig
-from convoy.scenario import toml_file
-from convoy.wire.identity import ISSUED_FILE, Authority, Credentials, Identity, write_secret
-from convoy.wire.route import split_address
+from convoy.host.owner.config import HostConfig
+from convoy.scenario.model import toml_file
+from convoy.wire.link.route import split_address
+from convoy.wire.trust.identity import ISSUED_FILE, Authority, Credentials, Identity, write_secret
 
 T = TypeVar("T", bound=Struct)
 Settings = dict[str, Any]

@@ -11,12 +11,12 @@ from pathlib import Path, PurePosixPath
 import msgspec
 from msgspec import Struct
 
-from convoy.broker.entries import Site
+from convoy.broker.directory.entries import Site
 from convoy.errors import Refused
 from convoy.fleet import configs, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
-from convoy.wire.identity import Authority, Identity, write_secret
+from convoy.wire.trust.identity import Authority, Identity, write_secret
 
 _FOUNDING_FILE = "founding.json"
 _AUTHORITY = "authority"

@@ -9,10 +9,10 @@ from msgspec import Meta, Struct
 from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.fleet.layout import MAX_ROUND_TRIP_MS, Line
-from convoy.host.config import Positive
-from convoy.scenario.wording import quoted
-from convoy.wire.identity import check_name
-from convoy.wire.route import join_address
+from convoy.host.owner.config import Positive
+from convoy.text import quoted
+from convoy.wire.link.route import join_address
+from convoy.wire.trust.identity import check_name
 
 MAX_BROKERS = 256
 MAX_HOSTS = 4000

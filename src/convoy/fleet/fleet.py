@@ -35,7 +35,7 @@ from convoy.fleet.layout import (
     witness_root,
 )
 from convoy.fleet.switchboard import Switchboard
-from convoy.scenario.wording import quoted, suggestion
+from convoy.text import quoted, suggestion
 
 
 class NodeStatus(Struct):
@@ -154,13 +154,13 @@ class Fleet:
 
     def model_problems(self) -> list[str]:
         """Why models are not on offer, as each supplier's first host reports."""
-        from convoy.host import config, report
+        from convoy.host.owner import config, status_file
 
         problems = []
         for supplier in self.layout.lines:
             settings = config.load(node_folder(self.folder, f"{supplier}-1") / "host.toml")
             with suppress(Unavailable):
-                now = report.read(settings)
+                now = status_file.read(settings)
                 problems += [f"{settings.models / name}.fmu: {why}" for name, why in now.problems.items()]
                 if not (now.models or now.problems or any(settings.models.glob("*.fmu"))):
                     problems.append(f"{settings.models}: holds no .fmu file")
@@ -219,7 +219,7 @@ class Fleet:
         """
         from convoy.client.api import Client
         from convoy.fleet import provision
-        from convoy.wire.requests import AddBroker
+        from convoy.wire.messages.requests import AddBroker
 
         read_layout(self.folder)
         with self._locked(), Client(self.operator_profile) as operator:
@@ -313,7 +313,7 @@ class Fleet:
     def _retire_hosts(self, layout: Layout, brokers: list[Node]) -> None:
         """Revokes those of an earlier description, or their policies would still bind the others."""
         from convoy.client.api import Client
-        from convoy.wire.requests import Revoke
+        from convoy.wire.messages.requests import Revoke
 
         names = {node.name for node in layout.nodes}
         gone = [

@@ -19,7 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.host import leftovers
+from convoy.host.workers import orphans
 
 LOG_FILE = "log.txt"
 _LEADER_FILE = "process.json"
@@ -161,4 +161,4 @@ def send(folders: Sequence[Path], number: signal.Signals) -> None:
         signalled = True
         time.sleep(0.005)
     for folder in folders if number == signal.SIGKILL else ():
-        leftovers.end(folder / "data")
+        orphans.end(folder / "data")

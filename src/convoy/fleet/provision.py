@@ -5,7 +5,7 @@ import resource
 import socket
 from pathlib import Path
 
-from convoy.broker.entries import Site
+from convoy.broker.directory.entries import Site
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
 from convoy.fleet.configs import OPERATOR
@@ -20,9 +20,9 @@ from convoy.fleet.layout import (
     node_folder,
     witness_root,
 )
-from convoy.scenario import toml_file
-from convoy.wire.identity import Authority, Identity
-from convoy.wire.route import join_address, split_address
+from convoy.scenario.model import toml_file
+from convoy.wire.link.route import join_address, split_address
+from convoy.wire.trust.identity import Authority, Identity
 
 CUSTOMER = Identity("customer", "korvath", "engineer")
 _SPARE_FILES = 500

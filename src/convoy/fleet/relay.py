@@ -22,7 +22,7 @@ import uvloop
 from convoy.fleet import _native
 from convoy.fleet.layout import CLIENT_SLOT, SWITCHBOARD_FILE, Line, read_layout
 from convoy.fleet.switchboard import Switchboard
-from convoy.wire.route import join_address, split_address
+from convoy.wire.link.route import join_address, split_address
 
 _HOSTS_A_THREAD = 10  # on a line with no rate limit; a limit is shared, so one thread keeps it
 _RECEIVE_BUFFER_BYTES = 64 * 1024  # on a limited line; more would queue bulk ahead of steps

@@ -7,12 +7,12 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from convoy.broker.entries import Site
+from convoy.broker.directory.entries import Site
 from convoy.errors import Refused
 from convoy.fleet import configs
-from convoy.scenario.wording import quoted
-from convoy.wire.identity import check_name
-from convoy.wire.route import join_address, split_address
+from convoy.text import quoted
+from convoy.wire.link.route import join_address, split_address
+from convoy.wire.trust.identity import check_name
 
 Addresses = str | list[str]  # one for each process, or the first process's, with ports counting up
 Processes = Annotated[int, Meta(ge=1, le=256)]

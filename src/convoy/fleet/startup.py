@@ -19,7 +19,7 @@ from convoy.fleet.layout import (
     node_folder,
     witness_root,
 )
-from convoy.scenario.wording import listed
+from convoy.text import listed
 
 _PROGRESS_LIMIT_S = 300.0  # without one more node getting ready; a host may be compiling its models
 _DOUBT_S = 3.0
@@ -108,7 +108,7 @@ def _is_ready(folder: Path, node: Node, tls: ssl.SSLContext) -> bool:
 def _broker_states(folder: Path) -> dict[str, str]:
     """Empty if no broker answers."""
     from convoy.client.api import Client
-    from convoy.wire.requests import BrokerList, GetBrokers
+    from convoy.wire.messages.requests import BrokerList, GetBrokers
 
     try:
         with Client(folder / OPERATOR_PROFILE, _DOUBT_S) as operator:

@@ -1,1 +1,9 @@
-"""Loading and stepping FMUs. Host side only."""
+"""Loading and stepping FMUs. No broker or client imports it. The block loop and scouts are C, in `native`.
+
+Imports point down this list:
+
+    probe    Describes a new model, and tests it in fresh processes.
+    run      Steps a group of units, with its scouts and saved states.
+    sandbox  Keeps instances apart from each other and from their host.
+    package  Reads an FMU's archive, description and libraries, and runs none of its code.
+"""

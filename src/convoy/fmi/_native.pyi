@@ -2,8 +2,8 @@
 
 from typing import Any, Self
 
-from convoy.fmi.layout import Batch
-from convoy.fmi.model import Pace
+from convoy.fmi.package.cell_layout import Batch
+from convoy.fmi.package.model import Pace
 
 class Failure(Exception):
     """A model failed. The arguments are those that `Loop.failure` gives."""

@@ -1,1 +1,14 @@
-"""The supplier's agent and its workers."""
+"""A supplier's host. `service` is the agent's process, `agent` its logic, and `copy` one group that it hosts.
+
+Imports point down this list:
+
+    commands   What `convoy host check`, `qualify` and `join` do.
+    links      Which brokers a host dials, and the receipts that it keeps for them.
+    admission  Grants cores, memory and seats, and sheds load.
+    models     Takes in the owner's FMUs, offers them, and keeps the builds that runs pin.
+    workers    The processes that step models, and the agent's end of them.
+    snapshots  When snapshots are taken, and where they are kept.
+    load       Measures what copies cost, now and in a recovery.
+    base       The agent's interface to its machine, and its messages to workers.
+    owner      What the owner writes and reads: host.toml, the policy and the access log.
+"""

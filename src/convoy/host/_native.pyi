@@ -3,9 +3,9 @@
 from collections.abc import Callable
 
 from convoy.fmi._native import Line
-from convoy.fmi.scout_process import Window
-from convoy.fmi.scouts import Answer
-from convoy.wire.stepping import Guess, Scouted
+from convoy.fmi.run.scout_process import Window
+from convoy.fmi.run.scouts import Answer
+from convoy.wire.messages.stepping import Guess, Scouted
 
 class Windows:
     """Unpacks each guess, and packs the answer to it. A guess that makes no sense raises ValueError."""

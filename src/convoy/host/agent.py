@@ -7,24 +7,25 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from convoy.host.config import HostConfig, chosen
-from convoy.host.crowd import Crowd
-from convoy.host.library import Library
-from convoy.host.meter import Meter
-from convoy.host.places import Places
-from convoy.host.receipts import KeptReceipts
-from convoy.host.seats import Seats
-from convoy.host.shedding import Shedding
-from convoy.host.shell import Shell
-from convoy.host.snapshotting import take_due
-from convoy.host.start_parts import StartParts
-from convoy.host.tenant import Tenant
-from convoy.scenario.interface import SCOUT_DIFFERS, SCOUTS_LOST
-from convoy.scenario.plan import GroupSpec, UnitSpec
-from convoy.wire.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
-from convoy.wire.receipts import Receipt
-from convoy.wire.seating import Tally
-from convoy.wire.stepping import (
+from convoy.host.admission.reservations import Places
+from convoy.host.admission.seats import Seats
+from convoy.host.admission.shedding import Shedding
+from convoy.host.base.io_interface import Shell
+from convoy.host.copy import Tenant
+from convoy.host.links.receipts import KeptReceipts
+from convoy.host.load.host_load import Meter
+from convoy.host.load.shared_replay_cost import Crowd
+from convoy.host.models.library import Library
+from convoy.host.owner.config import HostConfig, chosen
+from convoy.host.snapshots.schedule import take_due
+from convoy.host.workers.start_parts import StartParts
+from convoy.scenario.model.interface import SCOUT_DIFFERS, SCOUTS_LOST
+from convoy.scenario.model.plan import GroupSpec, UnitSpec
+from convoy.wire.messages.access_policy import Statement
+from convoy.wire.messages.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
+from convoy.wire.messages.receipts import Receipt
+from convoy.wire.messages.seating import Tally
+from convoy.wire.messages.stepping import (
     Attach,
     Declined,
     Detach,
@@ -40,7 +41,6 @@ from convoy.wire.stepping import (
     Strays,
     ToHost,
 )
-from convoy.wire.terms import Statement
 
 TICK_S = 0.5
 _STRAY_TICKS = 4

@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from convoy.host.agent import Agent
-from convoy.scenario.plan import GroupSpec, UnitSpec
-from convoy.scenario.wording import printable
-from convoy.wire.stepping import Reserve
+from convoy.scenario.model.plan import GroupSpec, UnitSpec
+from convoy.text import printable
+from convoy.wire.messages.stepping import Reserve
 
 logger = logging.getLogger(__name__)
 

@@ -21,29 +21,31 @@ from pathlib import Path
 import uvloop
 
 from convoy.errors import Refused
-from convoy.host import report
 from convoy.host.agent import TICK_S, Agent
-from convoy.host.audit import Audit
-from convoy.host.brokers import BrokerBook, BrokerFile
-from convoy.host.config import HostConfig
-from convoy.host.leftovers import WORK, end_of_probes
-from convoy.host.library import Library
-from convoy.host.pipe import TRANSIT
+from convoy.host.base.io_interface import Transferred, WorkerEvents
+from convoy.host.base.worker_messages import TRANSIT
+from convoy.host.distrusted_builds import Unfaithful
+from convoy.host.links.allowed_addresses import Reach
+from convoy.host.links.brokers import BrokerBook, BrokerFile
+from convoy.host.links.receipts import ReceiptFile
+from convoy.host.models.library import Library
+from convoy.host.owner import status_file
+from convoy.host.owner.access_log import Audit
+from convoy.host.owner.config import HostConfig
+from convoy.host.policy_watcher import Rulebook
 from convoy.host.probe_seats import ProbeSeats
-from convoy.host.processes import Nursery, Process
-from convoy.host.reach import Reach
-from convoy.host.receipts import ReceiptFile
-from convoy.host.rulebook import Rulebook
-from convoy.host.shell import Transferred, WorkerEvents
-from convoy.host.snapshots import Snapshots
-from convoy.host.unfaithful import Unfaithful
+from convoy.host.snapshots.store import Snapshots
+from convoy.host.workers.orphans import WORK, end_of_probes
+from convoy.host.workers.supervisor import Nursery, Process
 from convoy.vault.access import discard, in_thread, remove
-from convoy.wire.background import Background
-from convoy.wire.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
-from convoy.wire.identity import Barred, Credentials
-from convoy.wire.link import Dialer, Link, Route
-from convoy.wire.offers import in_parts
-from convoy.wire.stepping import ForCopy, Guess, Inputs, ToHost
+from convoy.wire.link.background import Background
+from convoy.wire.link.channel import Link
+from convoy.wire.link.dialer import Dialer
+from convoy.wire.link.route import Route
+from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
+from convoy.wire.messages.offers import in_parts
+from convoy.wire.messages.stepping import ForCopy, Guess, Inputs, ToHost
+from convoy.wire.trust.identity import Barred, Credentials
 
 logger = logging.getLogger(__name__)
 
@@ -242,7 +244,9 @@ class Service:
             # Only brokers can give a probe its seat.
             await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
             await _persist(self._read_drain_order)
-            self._agent.has_restarted = await in_thread(partial(os.path.exists, report.status_file(config)))
+            self._agent.has_restarted = await in_thread(
+                partial(os.path.exists, status_file.status_file(config))
+            )
             await _persist(self._unfaithful.load)
             receipts = ReceiptFile(self._agent.receipts, self._credentials, self._config.data)
             await receipts.load()
@@ -266,7 +270,7 @@ class Service:
             self._agent.evict(tenant)
 
     async def _read_drain_order(self) -> None:
-        self._told_to_drain = await in_thread(report.drain_file(self._config).exists)
+        self._told_to_drain = await in_thread(status_file.drain_file(self._config).exists)
         self._review_draining()
 
     def _review_draining(self) -> None:
@@ -315,15 +319,15 @@ class Service:
             self._library.keep({unit.sha256 for tenant in tenants for unit in tenant.place.spec.units})
             await self._library.refresh(0)
 
-    def _write(self, now: report.Report, processes: list[Process]) -> None:
+    def _write(self, now: status_file.Report, processes: list[Process]) -> None:
         for process in processes:
             process.trim_output()
         with suppress(OSError):
-            report.write(self._config, now)
+            status_file.write(self._config, now)
 
-    def _report(self) -> report.Report:
+    def _report(self) -> status_file.Report:
         agent = self._agent
-        return report.Report(
+        return status_file.Report(
             pid=os.getpid(),
             units=agent.units,
             draining=agent.draining,

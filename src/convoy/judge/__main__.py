@@ -1,4 +1,4 @@
-"""The process that judges a broker's share of the runs, as errands: see `wire.errands`."""
+"""The process that judges a broker's share of the runs, as errands: see `wire.jobs.child`."""
 
 import sys
 import threading
@@ -12,11 +12,11 @@ from msgspec import Raw
 from convoy.errors import ConvoyError, Refused
 from convoy.judge.hearing import judge
 from convoy.judge.notes import Shelf
-from convoy.wire.errands import Session, serve
-from convoy.wire.jobs import fetch_job
-from convoy.wire.pages import stream
-from convoy.wire.requests import GetRows, Rows
-from convoy.wire.verdicts import Case, Judgement
+from convoy.wire.jobs.child import Session, serve
+from convoy.wire.jobs.fetch_job import fetch_job
+from convoy.wire.jobs.fetch_rows import stream
+from convoy.wire.messages.requests import GetRows, Rows
+from convoy.wire.messages.verdicts import Case, Judgement
 
 _THREADS = 4  # so that a long run holds up no other, and the broker reads one page while another is decoded
 _NICENESS = 10

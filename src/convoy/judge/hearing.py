@@ -14,13 +14,13 @@ import numpy as np
 from convoy.judge.notes import Notes
 from convoy.judge.reader import Reader, numbers
 from convoy.judge.tally import Envelope, Summary, Tally, Values, summarise
-from convoy.scenario import checks
-from convoy.scenario.checks import Cells, Probe, Watch
-from convoy.scenario.plan import Plan
-from convoy.scenario.rules import Check
-from convoy.scenario.settings import basis, settings
-from convoy.scenario.tables import all_rows
-from convoy.wire.verdicts import Case, CheckResult, FigureResult, Judgement, Plot
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.rules import Check
+from convoy.scenario.resolve import checks
+from convoy.scenario.resolve.checks import Cells, Probe, Watch
+from convoy.scenario.resolve.settings import basis, settings
+from convoy.scenario.semantics.table_sampling import all_rows
+from convoy.wire.messages.verdicts import Case, CheckResult, FigureResult, Judgement, Plot
 
 CHUNK_ROWS = 4096
 _PLOT_POINTS = 400

@@ -8,8 +8,8 @@ import xxhash
 from msgspec import Struct
 
 from convoy.judge.tally import Envelope, Summary, Tally
-from convoy.scenario.checks import Probe, Watch
-from convoy.wire.verdicts import Case, Judgement
+from convoy.scenario.resolve.checks import Probe, Watch
+from convoy.wire.messages.verdicts import Case, Judgement
 
 _FORMAT = 2  # raise it when notes change in shape or meaning; the older ones then count as missing
 _CHECKSUM_BYTES = 8

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from convoy.errors import Unavailable
-from convoy.scenario.interface import VariableType
+from convoy.scenario.model.interface import VariableType
 
 Cells = NDArray[np.uint64]
 Blocks = Callable[[int], Iterable[tuple[int, int, bytes]]]

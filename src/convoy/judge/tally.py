@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from convoy.scenario.checks import Number, Watch
+from convoy.scenario.resolve.checks import Number, Watch
 
 Values = NDArray[Any]
 """One line an element of the signal, and one column a row."""

@@ -21,7 +21,7 @@ from convoy.log.model import (
 )
 from convoy.log.replica import Replica
 from convoy.log.state import Events
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 __all__ = ["Copy", "Events", "Logs"]
 

@@ -6,7 +6,7 @@ from msgspec import msgpack
 
 from convoy.log.messages import Message
 from convoy.log.model import Batch, Cut, Head, Ledger, Put
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 _FEW_BYTES = 256 << 10  # a commit of less costs about the same, whatever it holds
 

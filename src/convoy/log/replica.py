@@ -10,7 +10,7 @@ from msgspec import msgpack
 from convoy.log.messages import Retire, Trust
 from convoy.log.model import DIRECTORY, START, Cut, Head, Members, OwnKind, Position, Put, Reader, Record, era
 from convoy.log.outbox import Outbox
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
 
 
 @dataclass(slots=True)

@@ -4,9 +4,9 @@ from collections import Counter
 from collections.abc import Collection
 
 from convoy.master.exact.sheet import history_steps
-from convoy.scenario.initialisation import most_rounds
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.plan import Group, Plan
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Group, Plan
+from convoy.scenario.semantics.initialisation import most_rounds
 
 LEAST_CREDIT_STEPS = 16
 MOST_CREDIT_BYTES = 32 << 20

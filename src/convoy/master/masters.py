@@ -15,11 +15,11 @@ from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Comparison, Tenure
-from convoy.wire.hosting import Load, Message, Offer
-from convoy.wire.records import Job
-from convoy.wire.seating import Ledger
-from convoy.wire.status import RunStatus
-from convoy.wire.stepping import Detach, ForCopy, FromHost, Release, Strays
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.hosting import Load, Message, Offer
+from convoy.wire.messages.seating import Ledger
+from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.stepping import Detach, ForCopy, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, so five times a second
 _SHIFT_RUNS = 128  # at most, or tending would hold up the event loop and crowd out steps

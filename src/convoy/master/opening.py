@@ -12,8 +12,8 @@ from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
 from convoy.master.starting.reserving import Reserving
 from convoy.master.starting.starter import Starter
 from convoy.master.surroundings import Surroundings
-from convoy.wire.records import Job
-from convoy.wire.stepping import FromCopy, Outputs
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.stepping import FromCopy, Outputs
 
 
 class Opening:

@@ -15,9 +15,9 @@ from convoy.master.opening import Opening
 from convoy.master.runlog import PlacesRecord
 from convoy.master.saver import Saver
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.wording import listed, quoted
-from convoy.wire.records import Job
-from convoy.wire.status import RunStatus, State, UnitStatus
+from convoy.text import listed, quoted
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.status import RunStatus, State, UnitStatus
 
 _STANDSTILL_S = 8.0  # a run that has saved nothing for so long says what it waits for
 

@@ -27,9 +27,9 @@ from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Tenure
-from convoy.wire.records import Kind
-from convoy.wire.status import RunStatus, State
-from convoy.wire.stepping import (
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.status import RunStatus, State
+from convoy.wire.messages.stepping import (
     Attached,
     Declined,
     Failed,

@@ -5,9 +5,9 @@ from typing import Literal, Protocol
 import zstandard
 from msgspec import Struct, msgpack
 
-from convoy.wire.records import Kind
-from convoy.wire.status import Recovery, RunStatus
-from convoy.wire.stepping import Beginning
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.status import Recovery, RunStatus
+from convoy.wire.messages.stepping import Beginning
 
 _PART_BYTES = 4 << 20
 

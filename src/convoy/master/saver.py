@@ -7,8 +7,8 @@ import msgspec
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import PlacesRecord, RunLog
 from convoy.master.surroundings import Clock
-from convoy.scenario.interface import CELL_BYTES
-from convoy.wire.records import Kind
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire.formats.records import Kind
 
 _SAVE_S = 0.5  # rows are saved this often, or as soon as they fill a record
 _RECORDS_PER_S = 400  # for all a broker's runs, apart from full records. Each costs as much as several steps.

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from convoy.master.footprint import MOST_CREDIT_BYTES
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.seating import Seating
-from convoy.wire.hosting import Message
+from convoy.wire.messages.hosting import Message
 
 
 @dataclass(slots=True)

@@ -16,8 +16,8 @@ from convoy.master.exact.hindsight import Hindsight
 from convoy.master.exact.sheet import Sheet
 from convoy.master.runlog import RunLog, confirmed_step
 from convoy.master.surroundings import Surroundings
-from convoy.wire.records import Job, Kind
-from convoy.wire.status import RunStatus
+from convoy.wire.formats.records import Job, Kind
+from convoy.wire.messages.status import RunStatus
 
 _MOST_FAULTS = 10
 _MOST_FAULTS_IN_PLACE = 3  # with no rows written between them

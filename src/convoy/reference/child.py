@@ -8,12 +8,12 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
-from convoy.fmi import isolate, offspring, switchboard
-from convoy.fmi.apart import Household
-from convoy.fmi.group import Clash
-from convoy.fmi.model import Model
-from convoy.scenario.plan import Plan
-from convoy.scenario.search import Search
+from convoy.fmi.package.model import Model
+from convoy.fmi.run.group import Clash
+from convoy.fmi.run.unit_process import Household
+from convoy.fmi.sandbox import child_programs, isolate, switchboard
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.semantics.init_search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
 SEARCH_FILE, STOP_FILE, CLASH_FILE = "search", "stop", "clash"
@@ -29,7 +29,7 @@ def _compute(scratch: Path) -> None:
     isolate.dedicate_process()
     household = Household()
     household.settle(scratch, [models[unit.sha256] for _, unit in plan.unit_specs()])
-    from convoy.fmi.reference import Attempts, run  # only now, as numpy starts threads
+    from convoy.reference.plain_loop import Attempts, run  # only now, as numpy starts threads
 
     def note_attempt(state: object) -> None:
         is_first = not (scratch / SEARCH_FILE).exists()
@@ -56,11 +56,11 @@ def main() -> None:
     os.chdir(scratch := Path(sys.argv[1]))
     switchboard.plug_in(int(sys.argv[2]))
     switchboard.work_for(str(scratch))
-    offspring.join(family := offspring.family_of(scratch))
+    child_programs.join(family := child_programs.family_of(scratch))
     try:
         _compute(scratch)
     finally:
-        offspring.end(family)  # its parent would too, but may be gone
+        child_programs.end(family)  # its parent would too, but may be gone
 
 
 if __name__ == "__main__":

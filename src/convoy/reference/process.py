@@ -17,12 +17,13 @@ import msgspec
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi import environment, offspring, progress
-from convoy.fmi.binds import Unprobed
-from convoy.fmi.group import Clash
-from convoy.fmi.model import Model, Ports
-from convoy.fmi.qualify import probe
-from convoy.fmi.switchboard import Switchboard
+from convoy.fmi.package.model import Model, Ports
+from convoy.fmi.probe.qualify import probe
+from convoy.fmi.run import progress
+from convoy.fmi.run.group import Clash
+from convoy.fmi.sandbox import child_programs, environment
+from convoy.fmi.sandbox.binds import Unprobed
+from convoy.fmi.sandbox.switchboard import Switchboard
 from convoy.reference.child import (
     AGAIN_FILE,
     CLASH_FILE,
@@ -32,10 +33,10 @@ from convoy.reference.child import (
     SEARCH_FILE,
     STOP_FILE,
 )
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.lookout import Stop
-from convoy.scenario.plan import Plan
-from convoy.scenario.search import Search, Symptom
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.semantics.init_search import Search, Symptom
+from convoy.scenario.semantics.stop_watch import Stop
 
 _READ_BYTES = 1 << 20
 HANG_TIMEOUT_S = 60.0
@@ -145,7 +146,7 @@ def _attempt(
                 watch.stop()
                 child.kill()
                 child.wait()
-                offspring.bury(offspring.family_of(Path(scratch)))
+                child_programs.bury(child_programs.family_of(Path(scratch)))
         for key, why in killed.items():
             if not isinstance(why, Unprobed):
                 raise Clash(f"{plan.name}: {models[key].name} cannot run: {why}. {_ADVICE}")

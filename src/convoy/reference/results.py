@@ -14,16 +14,16 @@ from msgspec.structs import replace
 from convoy.client.result import Result
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.describe import unpack
-from convoy.fmi.model import Model
-from convoy.fmi.platform import platform_id
+from convoy.fmi.package.model import Model
+from convoy.fmi.package.platform import platform_id
+from convoy.fmi.probe.describe import unpack
 from convoy.reference.process import HANG_TIMEOUT_S, blocks, find_stop
-from convoy.scenario.definition import Scenario
-from convoy.scenario.interface import Interface
-from convoy.scenario.lookout import Stop
-from convoy.scenario.plan import Plan
-from convoy.scenario.resolve import resolve_all
-from convoy.scenario.wording import quoted, suggestion
+from convoy.scenario.model.definition import Scenario
+from convoy.scenario.model.interface import Interface
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.resolve.resolver import resolve_all
+from convoy.scenario.semantics.stop_watch import Stop
+from convoy.text import quoted, suggestion
 
 _USUAL_TEXT_BYTES = 256
 _MOST_TEXT_BYTES = 65_536  # that a supplier can allow

@@ -1,1 +1,11 @@
-"""The scenario file, its checks and its coupling graph."""
+"""From a scenario's files to the plan of a run.
+
+Imports point down this list:
+
+    ssp          Turns an SSP package into a scenario.
+    read         Reads scenario files and sweeps.
+    read/tables  Reads tables from CSV, Excel and MDF files.
+    resolve      Checks a scenario against the models on offer, and makes its plan.
+    semantics    What a plan means: initialisation, stops and the sampling of tables.
+    model        The types of scenarios, interfaces and plans, and their limits.
+"""

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from functools import cached_property
 
 from convoy.errors import Refused
-from convoy.wire.identity import Certificate, Credentials
-from convoy.wire.revocation import Revocation
+from convoy.wire.trust.identity import Certificate, Credentials
+from convoy.wire.trust.revocation import Revocation
 
 _SIZES = struct.Struct("<HH")
 

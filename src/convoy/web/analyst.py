@@ -1,4 +1,4 @@
-"""The process that does a broker's dashboard work, as errands: see `wire.errands`."""
+"""The process that does a broker's dashboard work, as errands: see `wire.jobs.child`."""
 
 import gzip
 import traceback
@@ -11,8 +11,8 @@ from convoy.client.api import Client
 from convoy.errors import ConvoyError, Refused
 from convoy.web.api import Api
 from convoy.web.messages import Visit, failure
-from convoy.wire.errands import Session, serve
-from convoy.wire.http import Response
+from convoy.wire.jobs.child import Session, serve
+from convoy.wire.link.http import Response
 
 _THREADS = 16
 _GZIP_FROM_BYTES = 1000

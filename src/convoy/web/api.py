@@ -19,18 +19,18 @@ from convoy.client.folder import stem_of
 from convoy.client.forecast import forecast, rivals
 from convoy.client.pace import Conditions
 from convoy.errors import Refused, Unavailable
-from convoy.scenario import limits
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.wording import quoted, suggestion
+from convoy.scenario.model import limits
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.text import quoted, suggestion
 from convoy.web import outline
 from convoy.web.messages import exact, failure, json_response
 from convoy.web.night import Nights
 from convoy.web.verdicts import Verdicts
-from convoy.wire.cache import Cache
-from convoy.wire.http import Response
-from convoy.wire.records import Job
-from convoy.wire.requests import BrokerList, GetBrokers, Models
-from convoy.wire.status import RunStatus
+from convoy.wire.formats.cache import Cache
+from convoy.wire.formats.records import Job
+from convoy.wire.link.http import Response
+from convoy.wire.messages.requests import BrokerList, GetBrokers, Models
+from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
     from convoy.web.series import Plotter
@@ -157,7 +157,7 @@ class Api:
         return {"report": report, "outside": outside}
 
     def _series(self, client: Client, asked: _Plot) -> Struct:
-        from convoy.scenario.tables import all_rows  # and with it numpy
+        from convoy.scenario.semantics.table_sampling import all_rows  # and with it numpy
         from convoy.web.series import Plotter
 
         status = _status(client, asked.id)

@@ -5,9 +5,9 @@ from functools import partial
 from convoy.judge.hearing import difference
 from convoy.judge.reader import Blocks, Reader, numbers
 from convoy.judge.tally import within
-from convoy.scenario import checks
-from convoy.scenario.plan import Plan
-from convoy.scenario.tables import all_rows
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.resolve import checks
+from convoy.scenario.semantics.table_sampling import all_rows
 from convoy.web import outline
 
 

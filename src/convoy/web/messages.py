@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from convoy.wire.http import Response
+from convoy.wire.link.http import Response
 
 
 class Visit(Struct):

@@ -11,9 +11,9 @@ from msgspec import Struct
 from convoy.client.api import Client
 from convoy.client.overview import Overview, overview, times_left_s
 from convoy.client.parallel import in_parallel
-from convoy.wire.cache import Cache
-from convoy.wire.requests import GetRunIds, RunIds
-from convoy.wire.status import ENDED, RunStatus, State
+from convoy.wire.formats.cache import Cache
+from convoy.wire.messages.requests import GetRunIds, RunIds
+from convoy.wire.messages.status import ENDED, RunStatus, State
 
 PAGE_RUNS = 50  # the broker gathers one page in one pass of its event loop
 # Pages set out at a steady pace, and do not wait for each other: without a majority, each takes seconds.

@@ -4,9 +4,9 @@ import itertools
 
 from msgspec import Struct
 
-from convoy.scenario.interface import Value, VariableType
-from convoy.scenario.plan import Connection, Plan
-from convoy.scenario.table_columns import table_columns
+from convoy.scenario.model.interface import Value, VariableType
+from convoy.scenario.model.plan import Connection, Plan
+from convoy.scenario.resolve.table_columns import table_columns
 
 _SHOWN_CHARACTERS = 200
 

@@ -15,7 +15,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from convoy.wire.identity import DAY_S, PEOPLE, Certificate, Credentials, Denied, Identity
+from convoy.wire.trust.identity import DAY_S, PEOPLE, Certificate, Credentials, Denied, Identity
 
 LINK_S = 300
 COOKIE_S = DAY_S

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from convoy.judge.reader import NOTHING, Blocks, Cells, Reader, Tables, numbers
 from convoy.web.outline import Signal
-from convoy.wire.cache import Cache
+from convoy.wire.formats.cache import Cache
 
 CHUNK_ROWS = 8192
 _PLOTTED_BYTES = 96 << 20

@@ -12,10 +12,10 @@ import msgspec
 from convoy.errors import Unavailable
 from convoy.web.messages import Visit, failure, json_response
 from convoy.web.passes import COOKIE_S, Passes
-from convoy.wire.http import Request, Response
-from convoy.wire.identity import Certificate, Credentials, Denied, Identity
-from convoy.wire.liaison import AskBroker, Liaison
-from convoy.wire.sign_outs import SignOuts
+from convoy.wire.jobs.parent import AskBroker, Liaison
+from convoy.wire.link.http import Request, Response
+from convoy.wire.trust.identity import Certificate, Credentials, Denied, Identity
+from convoy.wire.trust.sign_outs import SignOuts
 
 _OPEN_ERRANDS = 16  # of one company
 _PUBLIC = frozenset({"login.html", "login.js", "base.css", "icon.svg"})

@@ -18,7 +18,7 @@ from python_socks.async_.asyncio.v2 import Proxy
 
 from convoy.client.profile import Profile
 from convoy.errors import Unavailable
-from convoy.wire.route import Route, public_tls, split_address
+from convoy.wire.link.route import Route, public_tls, split_address
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 

@@ -12,10 +12,10 @@ from convoy.client import report_columns
 from convoy.client.api import Client
 from convoy.client.report import Report, assemble
 from convoy.client.verdict import RunReport, Verdict, counts
-from convoy.wire.cache import Cache
-from convoy.wire.records import Job
-from convoy.wire.status import ENDED, RunStatus
-from convoy.wire.verdicts import Judgement
+from convoy.wire.formats.cache import Cache
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.status import ENDED, RunStatus
+from convoy.wire.messages.verdicts import Judgement
 
 if TYPE_CHECKING:
     from convoy.client.comparison import Comparison

@@ -10,8 +10,8 @@ from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
 
 from convoy.log.model import DIRECTORY
-from convoy.wire import requests as rq
-from convoy.wire.records import Kind
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages import requests as rq
 from sim.checker import require
 from sim.disk import Image
 
@@ -39,7 +39,7 @@ class Operations:
         self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
 
     def run(self):
-        with patch("convoy.broker.rehoming._LOST_S", LOST_S):
+        with patch("convoy.broker.upkeep.rereplication._LOST_S", LOST_S):
             if self.random.random() < 0.3:
                 [self.long_run] = self.cluster.submit([ring(LONG_STEPS)])
             for act in self.acts:

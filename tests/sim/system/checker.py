@@ -10,9 +10,9 @@ from msgspec import msgpack, structs
 from support import toys
 
 from convoy.log.model import DIRECTORY, FIRST_USER_KIND
-from convoy.wire import blocks
-from convoy.wire.records import Job, Kind
-from convoy.wire.status import ENDED, RunStatus
+from convoy.wire.formats import blocks
+from convoy.wire.formats.records import Job, Kind
+from convoy.wire.messages.status import ENDED, RunStatus
 from sim import checker
 from sim.checker import require
 from sim.system.models import FAILURES, loop_of

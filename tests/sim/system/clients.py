@@ -8,7 +8,7 @@ from collections import defaultdict
 from msgspec import msgpack, structs
 from support.front import CUSTOMER, OPERATOR, batch_of
 
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
 from sim.checker import require
 
 _HEDGE_S = 0.75

@@ -3,10 +3,10 @@
 from msgspec import msgpack
 from support import front, stepping, toys
 
-from convoy.host.brokers import BrokerBook
-from convoy.wire.hosting import Brokers
-from convoy.wire.identity import Identity
-from convoy.wire.stepping import Attach, FromHost, Release, ToHost
+from convoy.host.links.brokers import BrokerBook
+from convoy.wire.messages.hosting import Brokers
+from convoy.wire.messages.stepping import Attach, FromHost, Release, ToHost
+from convoy.wire.trust.identity import Identity
 from sim.broker import SimBroker
 from sim.checker import require
 from sim.link import End

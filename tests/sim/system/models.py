@@ -6,8 +6,8 @@ from collections import Counter
 from support import toys
 
 from convoy.errors import Refused
-from convoy.fmi.group import ModelError
-from convoy.scenario.definition import Scenario, Series, Unit, Wire
+from convoy.fmi.run.group import ModelError
+from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
 
 MOST_UNITS = 6
 FAILURES = ("error_at", "crash_at", "hang_at")

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from support import toys
 
 from convoy.log.model import DIRECTORY
-from convoy.wire import requests as rq
+from convoy.wire.messages import requests as rq
 from sim.checker import require
 from sim.faults import FAULTY_S, WIDER_FROM, Faults
 from sim.system.checker import leftovers
@@ -35,11 +35,11 @@ SMALL_LIMITS = {
     "convoy.master.scouts.account._LEAST_REST": 4,
     "convoy.master.copies.crew._MOVE_S": 3.0,
     "convoy.master.copies.crew._STANDBY_FROM_S": 0.0,
-    "convoy.wire.packing._SHARED_FROM_BYTES": 0,
-    "convoy.host.snapshotting._ORIGIN_FROM_BYTES": 0,
-    "convoy.host.snapshotting.WHOLE_BYTES": 0,
-    "convoy.host.stepper._RESEND_BYTES": 300,
-    "convoy.host.tenant._OUTLOOK_S": 1.0,
+    "convoy.wire.formats.packed_batch._SHARED_FROM_BYTES": 0,
+    "convoy.host.snapshots.schedule._ORIGIN_FROM_BYTES": 0,
+    "convoy.host.snapshots.schedule.WHOLE_BYTES": 0,
+    "convoy.host.workers.stepper._RESEND_BYTES": 300,
+    "convoy.host.copy._OUTLOOK_S": 1.0,
 }
 REPEAT_LIMITS = {
     "convoy.master.copies.repeats._EARLY_FROM_S": 0.0,
@@ -75,7 +75,7 @@ class Story(Faults):
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
         aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
         self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
-        self.limits["convoy.host.tenant._SILENT_S"] = 10.0
+        self.limits["convoy.host.copy._SILENT_S"] = 10.0
         if random.random() < 0.7:
             self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}
         self.cluster.chances = {name: chance for name, chance in MISHAPS.items() if random.random() < 0.35}

@@ -14,7 +14,7 @@ from convoy.client.files import Format, Written, is_one_table, stopping
 from convoy.client.folder import Owner, destinations, set_aside
 from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
 from convoy.errors import ConvoyError, Refused, Unavailable
-from convoy.wire.status import RunStatus
+from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.result import Result

@@ -9,11 +9,11 @@ from convoy.client import profile as profiles
 from convoy.client.parallel import in_parallel
 from convoy.client.session import Session
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.wording import listed, quoted
-from convoy.wire import requests
-from convoy.wire.jobs import fetch_job
-from convoy.wire.records import Job
-from convoy.wire.status import ENDED, HostStatus, RunStatus
+from convoy.text import listed, quoted
+from convoy.wire.formats.records import Job
+from convoy.wire.jobs.fetch_job import fetch_job
+from convoy.wire.messages import requests
+from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
 
 if TYPE_CHECKING:
     pass
@@ -45,7 +45,7 @@ class Following:
         self.close()
 
     def request(self, request: requests.Request) -> requests.Reply:
-        """Make any request of `convoy.wire.requests`, such as an operator's."""
+        """Make any request of `convoy.wire.messages.requests`, such as an operator's."""
         return self.session.ask(request, requests.Reply)
 
     def models(self) -> requests.Models:

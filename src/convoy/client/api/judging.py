@@ -14,11 +14,11 @@ from convoy.client.api.reading import Reading, patterns_of
 from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
 from convoy.client.tolerances import Amounts, Tolerances
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.definition import placed
-from convoy.scenario.rules import Rules
-from convoy.wire import requests
-from convoy.wire.status import ENDED, RunStatus
-from convoy.wire.verdicts import Judgement
+from convoy.scenario.model.definition import placed
+from convoy.scenario.model.rules import Rules
+from convoy.wire.messages import requests
+from convoy.wire.messages.status import ENDED, RunStatus
+from convoy.wire.messages.verdicts import Judgement
 
 if TYPE_CHECKING:
     from convoy.client.comparison import Comparison
@@ -102,8 +102,8 @@ class Judging(Reading):
         draws, for the first runs that broke a limit.
         """
         from convoy.client.report import assemble
-        from convoy.scenario.file import load_rules
-        from convoy.scenario.rule_tables import RuleTables
+        from convoy.scenario.read.file import load_rules
+        from convoy.scenario.read.rule_tables import RuleTables
 
         rules = checks if checks is None or isinstance(checks, Rules) else load_rules(Path(checks))
         runs = self.status(target, brief=True)

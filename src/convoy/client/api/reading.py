@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target, unreadable
 from convoy.client.parallel import in_parallel
 from convoy.errors import Refused, Unavailable
-from convoy.wire import requests
-from convoy.wire.status import RunStatus
+from convoy.wire.messages import requests
+from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.batch_table import BatchTable
@@ -102,7 +102,7 @@ class Reading(Following):
 
     def blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
         """A function that, given a step, streams the run's saved rows from there: see `result.Blocks`."""
-        from convoy.wire.pages import stream
+        from convoy.wire.jobs.fetch_rows import stream
 
         return functools.partial(
             stream, lambda step: self.session.ask(requests.GetRows(str(run_id), step), requests.Rows)

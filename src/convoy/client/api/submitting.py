@@ -13,10 +13,11 @@ from msgspec.structs import replace
 
 from convoy.client.api.following import Following, Target
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.definition import Original, Scenario
-from convoy.wire import packing, requests
-from convoy.wire.records import Job
-from convoy.wire.status import RunStatus
+from convoy.scenario.model.definition import Original, Scenario
+from convoy.wire.formats import packed_batch
+from convoy.wire.formats.records import Job
+from convoy.wire.messages import requests
+from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.forecast import Forecast
@@ -28,7 +29,7 @@ Source = str | PathLike[str] | Scenario
 
 def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
     """Every scenario of the sources, in order. A sweep gives many."""
-    from convoy.scenario.file import load_all
+    from convoy.scenario.read.file import load_all
 
     listed = [sources] if isinstance(sources, str | PathLike | Scenario) else sources
     scenarios: list[Scenario] = []
@@ -51,9 +52,9 @@ class Submitting(Following):
     def check(self, scenarios: Source | Iterable[Source], *, scouts: bool = True) -> requests.Checked:
         """All that `submit` checks, with nothing stored or run. The reply has each scenario as resolved."""
         loaded = load_scenarios(scenarios)
-        request = requests.Check(packing.pack_scenarios(loaded), bool(scouts), jobs=True)
+        request = requests.Check(packed_batch.pack_scenarios(loaded), bool(scouts), jobs=True)
         checked = self.session.ask(request, requests.Checked)
-        jobs = packing.unpack_jobs(checked.packed_jobs, packing.shared_tables(loaded))
+        jobs = packed_batch.unpack_jobs(checked.packed_jobs, packed_batch.shared_tables(loaded))
         return requests.Checked(checked.notes, checked.result_bytes, jobs=jobs)
 
     def submit(
@@ -73,7 +74,7 @@ class Submitting(Following):
         self, scenarios: Source | Iterable[Source], priority: int, scouts: bool, key: str, advice: str
     ) -> requests.Submitted:
         """`advice` is for a caller who gets no answer."""
-        packed = packing.pack_scenarios(load_scenarios(scenarios))
+        packed = packed_batch.pack_scenarios(load_scenarios(scenarios))
         try:
             request = requests.Submit(key, packed, operator.index(priority), bool(scouts))
             return self.session.ask(request, requests.Submitted)
@@ -92,7 +93,7 @@ class Submitting(Following):
 
         One that gives others fails. With `current_models` they run on what the suppliers offer today.
         """
-        from convoy.scenario.render import pinned
+        from convoy.scenario.resolve.unresolve import pinned
 
         runs = self.status(target) if isinstance(target, Target) else target
         jobs = self.jobs(runs)

@@ -14,7 +14,7 @@
 
 #include "../../wire/native/convert.h"
 
-typedef uint64_t Cell; /* see scenario/interface.py */
+typedef uint64_t Cell; /* see scenario/model/interface.py */
 
 /* In the order of layout.TYPES. */
 typedef enum {

@@ -162,10 +162,10 @@ PyObject *imported(const char *module_name, const char *name) {
 }
 
 bool windows_prepare(PyObject *module) {
-    if (!(Guess = imported("convoy.wire.stepping", "Guess")) || !(Scouted = imported("convoy.wire.stepping", "Scouted")) ||
+    if (!(Guess = imported("convoy.wire.messages.stepping", "Guess")) || !(Scouted = imported("convoy.wire.messages.stepping", "Scouted")) ||
         !(pack_changes = imported("convoy.wire._native", "pack_changes")) ||
         !(unpack_changes = imported("convoy.wire._native", "unpack_changes")) ||
-        !(Window = imported("convoy.fmi.scout_process", "Window")) || !(nothing = PyBytes_FromString("")) ||
+        !(Window = imported("convoy.fmi.run.scout_process", "Window")) || !(nothing = PyBytes_FromString("")) ||
         !(scouted_names = Py_BuildValue("(NNN)", PyUnicode_InternFromString("steps"), PyUnicode_InternFromString("failed"),
                                         PyUnicode_InternFromString("number"))))
         return false;

@@ -4,7 +4,7 @@
 #include <Python.h>
 #include <stdbool.h>
 
-/* The last window of a series, as in wire/changes.py. */
+/* The last window of a series, as in wire/formats/row_deltas.py. */
 typedef struct {
     Py_ssize_t cells;
     long long first_step;

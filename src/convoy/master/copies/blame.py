@@ -14,8 +14,8 @@ from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
 from convoy.master.runlog import Rivals
-from convoy.wire.records import Job
-from convoy.wire.stepping import fingerprint
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.stepping import fingerprint
 
 _MOST_REWINDS = 3
 _PASSING = ("error", "discard")  # what a model may report for a trouble of its host's, such as a full disk

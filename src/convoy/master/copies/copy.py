@@ -10,9 +10,9 @@ from convoy.master.copies.table import Role
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.host import Host
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.plan import Group
-from convoy.wire.stepping import Outlook
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Group
+from convoy.wire.messages.stepping import Outlook
 
 
 @dataclass(slots=True)

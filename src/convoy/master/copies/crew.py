@@ -20,8 +20,8 @@ from convoy.master.placement import moves
 from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
 from convoy.master.surroundings import Surroundings
-from convoy.wire.status import Recovery
-from convoy.wire.stepping import SNAPSHOT_MARGIN_STEPS, Outlook, Start
+from convoy.wire.messages.status import Recovery
+from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Outlook, Start
 
 _SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 _HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage

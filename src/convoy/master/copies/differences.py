@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import Difference, PlacesRecord, Verdict
-from convoy.wire.stepping import fingerprint
+from convoy.wire.messages.stepping import fingerprint
 
 log = logging.getLogger(__name__)
 

@@ -4,9 +4,9 @@ from convoy.master.copies.copy import Copy
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.run import Failure
-from convoy.scenario.plan import Plan
-from convoy.scenario.wording import printable
-from convoy.wire.records import Job
+from convoy.scenario.model.plan import Plan
+from convoy.text import printable
+from convoy.wire.formats.records import Job
 
 _DEEDS = {
     "error": "reported an error",

@@ -9,10 +9,10 @@ from convoy.master.exact.sheet import history_steps
 from convoy.master.footprint import LEAST_CREDIT_STEPS, MOST_CREDIT_BYTES, step_cells
 from convoy.master.runlog import Unreadable
 from convoy.master.surroundings import Clock
-from convoy.scenario.interface import CELL_BYTES
-from convoy.wire.changes import pack_rows, unpack_rows
-from convoy.wire.hosting import Message
-from convoy.wire.stepping import Attached, Inputs, Outputs, fingerprint
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire.formats.row_deltas import pack_rows, unpack_rows
+from convoy.wire.messages.hosting import Message
+from convoy.wire.messages.stepping import Attached, Inputs, Outputs, fingerprint
 
 _CREDIT_STEPS = 65_536  # how far a group may run ahead of the saved step, if its run has the memory
 _PAST_BYTES = 2 << 20  # of the saved rows that are read for one block, and of which one call reads...

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from convoy.master.copies.copy import Copy
 from convoy.master.copies.table import Event, Role
-from convoy.wire.stepping import Declined, Failed, Lost
+from convoy.wire.messages.stepping import Declined, Failed, Lost
 
 _WRONG_ROWS = ("differs", "nan", "terminate")  # no trouble of a host's makes a model do these
 _CLASHES = ("port", "busy_port")  # its model was not even loaded

@@ -26,10 +26,10 @@ from convoy.master.placement import repinning
 from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord, RunLog
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.plan import Group
-from convoy.wire.records import Job
-from convoy.wire.stepping import Start
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Group
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.stepping import Start
 
 _EARLY_FROM_S = 10.0  # a group whose replay takes less waits for the last row
 _EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries and queued runs

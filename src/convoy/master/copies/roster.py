@@ -10,11 +10,11 @@ from convoy.master.placement.admission import Rank
 from convoy.master.placement.host import Host
 from convoy.master.runlog import Place, RunLog
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.initialisation import Care
-from convoy.scenario.plan import GroupSpec
-from convoy.wire.hosting import Message
-from convoy.wire.records import Job
-from convoy.wire.stepping import Attach, Detach, Release, Reserve, Resume, Start, in_parts
+from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.semantics.initialisation import Care
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.hosting import Message
+from convoy.wire.messages.stepping import Attach, Detach, Release, Reserve, Resume, Start, in_parts
 
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10

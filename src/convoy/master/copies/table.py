@@ -49,7 +49,9 @@ class Action(Enum):
     RECHECK = auto()  # note it for a replay to judge, and drop it; if a second differs too, fail the run
     REWIND = auto()  # forget the rows that have not left the stage, and rebuild all its groups
     FAIL = auto()  # fail the run at that step, if a second copy fails there too
-    TREAT = auto()  # let `scenario.search` find out whether it is a need, a trouble or the run's failure
+    TREAT = (
+        auto()
+    )  # let `scenario.semantics.init_search` find out whether it is a need, a trouble or the run's failure
     STRIKE = auto()  # drop it; after enough of these in one step, fail the run
 
 

@@ -1,11 +1,11 @@
 """What a new master must know of the saved rows, to end a run at the row that its first master would have."""
 
 from convoy.master.runlog import RunLog, Unreadable
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.lookout import Lookout
-from convoy.scenario.plan import Plan
-from convoy.wire import blocks
-from convoy.wire.records import Kind
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.wire.formats import blocks
+from convoy.wire.formats.records import Kind
 
 _FIRST_BYTES = 1 << 20  # it looks back so far, and four times further while a stay began before that
 _SLICE_BYTES = 16 << 20  # between two heartbeats

@@ -6,7 +6,7 @@ from array import array
 from collections import deque
 from dataclasses import dataclass, field
 
-from convoy.scenario.plan import Group, Plan, last_fed_step
+from convoy.scenario.model.plan import Group, Plan, last_fed_step
 
 UNLIMITED = 1 << 60
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Sheet
-from convoy.scenario.plan import last_fed_step
+from convoy.scenario.model.plan import last_fed_step
 
 
 class Trial(NamedTuple):

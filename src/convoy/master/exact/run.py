@@ -16,10 +16,10 @@ from convoy.master.exact.hindsight import Hindsight
 from convoy.master.exact.marks import UNLIMITED, Marks, Stage
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.runlog import RunLog
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.lookout import Stop
-from convoy.scenario.plan import Plan
-from convoy.wire.stepping import digest
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.semantics.stop_watch import Stop
+from convoy.wire.messages.stepping import digest
 
 
 class Failure(NamedTuple):

@@ -8,12 +8,12 @@ import numpy as np
 from msgspec import structs
 
 from convoy.master.runlog import RunLog, Unreadable
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.plan import Group, Plan, Source
-from convoy.scenario.tables import table_rows
-from convoy.wire import blocks
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Group, Plan, Source
+from convoy.scenario.semantics.table_sampling import table_rows
 from convoy.wire._native import Rows, Wiring
-from convoy.wire.records import Kind
+from convoy.wire.formats import blocks
+from convoy.wire.formats.records import Kind
 
 _TABLE_STEPS, _TABLE_CELLS = 1024, 32_768  # table rows are made this far ahead of their use, at most
 _TABLE_PIECE_CELLS = 1 << 20

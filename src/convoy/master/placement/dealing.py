@@ -11,8 +11,8 @@ from statistics import median
 
 from convoy.master.placement.host import PLACE_CORES, Host
 from convoy.master.placement.hosts import Hosts, crowding
-from convoy.scenario.plan import Group
-from convoy.wire.records import Job
+from convoy.scenario.model.plan import Group
+from convoy.wire.formats.records import Job
 
 _SCOUTED_STEPS = 12  # that a group in a loop with scouts takes for each real one, about
 

@@ -4,9 +4,9 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from convoy.scenario import platforms
-from convoy.scenario.plan import Group, UnitSpec
-from convoy.wire.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
+from convoy.scenario.model import platforms
+from convoy.scenario.model.plan import Group, UnitSpec
+from convoy.wire.messages.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere

@@ -7,9 +7,9 @@ from statistics import median
 
 from convoy.master.placement import packing
 from convoy.master.placement.host import UNREACHABLE_S, Host
-from convoy.scenario.plan import Group, Plan
-from convoy.wire.hosting import Level, Load, Offer, Offered, Pulse
-from convoy.wire.status import HostStatus
+from convoy.scenario.model.plan import Group, Plan
+from convoy.wire.messages.hosting import Level, Load, Offer, Offered, Pulse
+from convoy.wire.messages.status import HostStatus
 
 _RETIRED_S = 600.0  # after so long a silence, no run is accepted in the hope that a host returns changed...
 _FORGOTTEN_S = 86_400.0  # ...and after this its name is free

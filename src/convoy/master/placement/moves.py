@@ -1,15 +1,16 @@
 """When groups should leave a host, and for which other.
 
 Masters share no view but the hosts' reports. From those each can tell that a host is draining or slow, and
-move its own groups off it. A host that is only busy names those that should leave (host/shedding.py).
+move its own groups off it. A host that is only busy names those that should leave
+(host/admission/shedding.py).
 """
 
 from statistics import median
 from zlib import crc32
 
 from convoy.master.placement.host import Host
-from convoy.wire.hosting import Level, Taker
-from convoy.wire.stepping import Outlook
+from convoy.wire.messages.hosting import Level, Taker
+from convoy.wire.messages.stepping import Outlook
 
 _MOST_TAKERS = 8
 _SLACK_STEPS = 64

@@ -7,8 +7,8 @@ from collections import defaultdict
 from collections.abc import Generator, Iterator
 
 from convoy.master.placement.host import Host
-from convoy.scenario.plan import Group, UnitSpec
-from convoy.wire.hosting import Offered
+from convoy.scenario.model.plan import Group, UnitSpec
+from convoy.wire.messages.hosting import Offered
 
 _MOST_TRIES = 2000  # in a search for a packing. One that is cut short proves nothing, and the run may wait
 

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
-from convoy.scenario.plan import Group
-from convoy.wire.records import Job
+from convoy.scenario.model.plan import Group
+from convoy.wire.formats.records import Job
 
 
 def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, Group]]:

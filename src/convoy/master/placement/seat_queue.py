@@ -7,7 +7,7 @@ for ever, by turns. So once it has missed its turn twice, it keeps them from all
 from collections import Counter
 from typing import NamedTuple
 
-from convoy.wire.seating import Claim, Quota
+from convoy.wire.messages.seating import Claim, Quota
 
 Model = tuple[str, str]  # its supplier and its name
 Held = Counter[tuple[str, Model]]  # by customer and model

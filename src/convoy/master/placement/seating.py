@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from convoy.master.placement.host import UNREACHABLE_S, Host
 from convoy.master.placement.seat_queue import Held, Model, SeatQueue, Wish
-from convoy.wire.seating import Holding, Ledger, Tally
+from convoy.wire.messages.seating import Holding, Ledger, Tally
 
 _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
 _RESTART_KEPT_S = 3.0  # likewise, those of a host that has come back without them

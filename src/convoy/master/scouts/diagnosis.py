@@ -13,9 +13,9 @@ from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
 from convoy.master.scouts.layout import signals_of
 from convoy.master.scouts.member import Member
-from convoy.scenario import elements
-from convoy.scenario.plan import Plan
-from convoy.wire.status import LoopLimit, ProofStop, StopCause, WaitCause
+from convoy.scenario.model import elements
+from convoy.scenario.model.plan import Plan
+from convoy.wire.messages.status import LoopLimit, ProofStop, StopCause, WaitCause
 
 _LOOK_ROUNDS = 16
 _RECENT = 0.75  # what is kept of the recent waits at each look

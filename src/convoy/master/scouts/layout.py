@@ -6,7 +6,7 @@ from typing import NamedTuple
 from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
 from convoy.master.exact.sheet import Sheet
-from convoy.scenario.plan import Feed, last_fed_step
+from convoy.scenario.model.plan import Feed, last_fed_step
 
 # A round's work and the solver's memory grow with these, in part by their square, on the broker's one thread.
 _MOST_CELLS = 8192  # of a loop's signals and pins together

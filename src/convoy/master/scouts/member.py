@@ -10,9 +10,9 @@ from convoy.master.exact.sheet import Sheet
 from convoy.master.scouts import discretion
 from convoy.master.scouts.account import Timing
 from convoy.master.scouts.layout import layout_of
-from convoy.scenario.interface import CELL_BYTES
-from convoy.wire.changes import CELL_NUMBER_BYTES, Changes
-from convoy.wire.stepping import Guess, Scouted
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire.formats.row_deltas import CELL_NUMBER_BYTES, Changes
+from convoy.wire.messages.stepping import Guess, Scouted
 
 # What an exchange costs whatever its window: the broker's, agent's and worker's CPU, and its frames.
 _EXCHANGE_CPU_S, _EXCHANGE_BYTES = 0.0005, 400

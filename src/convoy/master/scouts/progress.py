@@ -1,7 +1,7 @@
 """How fast a loop goes, lately and on the whole, and how that stands with the rest of its batch."""
 
 from convoy.master.scouts.standings import Standings
-from convoy.wire.records import Job
+from convoy.wire.formats.records import Job
 
 _PACE_S = 5.0  # the time over which the pace is averaged
 _SETTLE_S = 2.0  # until then, a new loop's pace says little of when it will end

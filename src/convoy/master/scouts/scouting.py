@@ -21,9 +21,9 @@ from convoy.master.scouts.progress import Progress
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
-from convoy.wire.records import Job
-from convoy.wire.status import LoopStatus
-from convoy.wire.stepping import Guess, Scouted
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.status import LoopStatus
+from convoy.wire.messages.stepping import Guess, Scouted
 
 _WINDOW_BYTES = 16 << 20  # the most that a loop's rows may take over a window
 _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its links

@@ -7,7 +7,7 @@ brokers need not tell each other anything.
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from convoy.wire.records import Job
+from convoy.wire.formats.records import Job
 
 _PERIOD_S = 1.0
 _LAST_SHARE = 0.25  # at most these of a batch's runs count as its last...

@@ -8,12 +8,12 @@ from dataclasses import dataclass, field
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import ExchangeRecord
-from convoy.scenario.initialisation import Care, Gaps, Moment, Rounds, Treatments
-from convoy.scenario.interface import CELL_BYTES
-from convoy.scenario.lookout import ends_at_once
-from convoy.scenario.plan import GroupSpec
-from convoy.scenario.search import Symptom
-from convoy.wire.stepping import Beginning, Outputs, Reading, fingerprint
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.semantics.init_search import Symptom
+from convoy.scenario.semantics.initialisation import Care, Gaps, Moment, Rounds, Treatments
+from convoy.scenario.semantics.stop_watch import ends_at_once
+from convoy.wire.messages.stepping import Beginning, Outputs, Reading, fingerprint
 
 Question = tuple[bytes | None, Gaps, bool]  # as in Exchange
 LEAVE: Question = None, Gaps(), False

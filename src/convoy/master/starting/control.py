@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from convoy.master.placement.host import Host
 from convoy.master.starting.attempt import LEAVE, Dialogue
-from convoy.scenario.initialisation import Care
-from convoy.scenario.interface import PROBED_STEPS
-from convoy.scenario.limits import ROW_CELLS
-from convoy.scenario.plan import GroupSpec, UnitSpec, plain_name
-from convoy.scenario.search import Symptom
-from convoy.wire.offers import outputs_of
+from convoy.scenario.model.interface import PROBED_STEPS
+from convoy.scenario.model.limits import ROW_CELLS
+from convoy.scenario.model.plan import GroupSpec, UnitSpec, plain_name
+from convoy.scenario.semantics.init_search import Symptom
+from convoy.scenario.semantics.initialisation import Care
+from convoy.wire.messages.offers import outputs_of
 
 _REPEATS = 2  # of a start that must pass, and of its counterpart that must fail
 _SHIFTS = 3, 7

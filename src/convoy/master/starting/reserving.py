@@ -11,11 +11,11 @@ from convoy.master.exact.run import Failure
 from convoy.master.placement.host import Host
 from convoy.master.placement.seat_queue import MOST_MISSES, Model
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.plan import Group
-from convoy.scenario.wording import printable
-from convoy.wire.hosting import Offer
-from convoy.wire.records import Job
-from convoy.wire.stepping import Declined, FromCopy, Lost, Reserved
+from convoy.scenario.model.plan import Group
+from convoy.text import printable
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.hosting import Offer
+from convoy.wire.messages.stepping import Declined, FromCopy, Lost, Reserved
 
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
 _DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others

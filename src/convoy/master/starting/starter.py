@@ -14,8 +14,18 @@ from convoy.master.runlog import ExchangeRecord
 from convoy.master.starting.attempt import Attempt, Dialogue
 from convoy.master.starting.control import Control, as_probed
 from convoy.master.surroundings import Surroundings
-from convoy.scenario.search import Search, Verdict
-from convoy.wire.stepping import Declined, Exchange, Failed, FromCopy, Lost, Outputs, Reading, Resumed, Start
+from convoy.scenario.semantics.init_search import Search, Verdict
+from convoy.wire.messages.stepping import (
+    Declined,
+    Exchange,
+    Failed,
+    FromCopy,
+    Lost,
+    Outputs,
+    Reading,
+    Resumed,
+    Start,
+)
 
 _SLOW_START_S = 8.0
 _PATIENCE_S = 600.0

@@ -3,7 +3,7 @@
 from convoy.errors import Refused
 from convoy.scenario.ssp.matching import Match
 from convoy.scenario.ssp.structure import Element, End, Structure
-from convoy.scenario.wording import quoted
+from convoy.text import quoted
 
 
 def first_index(structure: Structure, matches: dict[Element, Match], stated: int | None) -> int:

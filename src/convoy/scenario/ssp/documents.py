@@ -15,8 +15,8 @@ from urllib.parse import unquote
 from lxml import etree
 
 from convoy.errors import Refused
-from convoy.scenario import limits, toml_file
-from convoy.scenario.wording import printable, quoted, suggestion
+from convoy.scenario.model import limits, toml_file
+from convoy.text import printable, quoted, suggestion
 
 _DEFAULT_SYSTEM = "SystemStructure.ssd"
 _INNER_PACKAGE_BYTES = 1 << 30

@@ -9,18 +9,19 @@ import msgspec
 import tomli_w
 
 from convoy.errors import Refused
-from convoy.scenario import connectors, elements, form, measures
-from convoy.scenario.connectors import IDENTITY, NO_UNITS
-from convoy.scenario.definition import CONSTANTS, at
-from convoy.scenario.elements import Index
-from convoy.scenario.interface import Interface, Value, Variable
+from convoy.scenario.model import elements, measures, validation
+from convoy.scenario.model.definition import CONSTANTS, at
+from convoy.scenario.model.elements import Index
+from convoy.scenario.model.interface import Interface, Value, Variable
+from convoy.scenario.resolve import connectors
+from convoy.scenario.resolve.connectors import IDENTITY, NO_UNITS
+from convoy.scenario.resolve.wiring import mixes_enumeration
 from convoy.scenario.ssp import counting, matching, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Match
 from convoy.scenario.ssp.structure import Element, End, Structure, Way
 from convoy.scenario.ssp.values import Bound, Hop
-from convoy.scenario.wiring import mixes_enumeration
-from convoy.scenario.wording import listed, printable, quoted
+from convoy.text import listed, printable, quoted
 
 _OVER_THE_SYSTEM = 1  # the level of the parameter files that a person adds
 
@@ -387,5 +388,5 @@ def _times(
             raise Refused(f"{description.place}: states no stop time; give one with --stop")
         stop_s = experiment.number(experiment.get("stopTime")) - start_s
     with at(str(description.place)):
-        form.count_steps(step_s, stop_s)
+        validation.count_steps(step_s, stop_s)
     return {"step": step_s, "stop": stop_s}

@@ -7,11 +7,11 @@ from typing import NamedTuple
 from urllib.parse import unquote
 
 from convoy.errors import Refused
-from convoy.scenario.definition import CONSTANTS
-from convoy.scenario.interface import Interface, Variable
+from convoy.scenario.model.definition import CONSTANTS
+from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.ssp.documents import Documents
 from convoy.scenario.ssp.structure import Element
-from convoy.scenario.wording import listed, quoted, suggestion
+from convoy.text import listed, quoted, suggestion
 
 _NAME_CHARACTERS = 48  # of up to 4 bytes each, which leaves room for a number
 

@@ -5,14 +5,14 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario import elements, limits, measures
-from convoy.scenario.definition import at
-from convoy.scenario.elements import Index
-from convoy.scenario.interface import Variable
+from convoy.scenario.model import elements, limits, measures
+from convoy.scenario.model.definition import at
+from convoy.scenario.model.elements import Index
+from convoy.scenario.model.interface import Variable
 from convoy.scenario.ssp import values
 from convoy.scenario.ssp.documents import Documents, XmlNode
 from convoy.scenario.ssp.values import Bound, Hop
-from convoy.scenario.wording import quoted, suggestion
+from convoy.text import quoted, suggestion
 
 _DEEPEST = 50
 _SUBSYSTEMS = ("application/x-ssp-definition", "application/x-ssp-package")

@@ -9,12 +9,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario import connectors, measures
-from convoy.scenario.connectors import IDENTITY
-from convoy.scenario.definition import at
-from convoy.scenario.interface import BaseUnit, Value, Variable
+from convoy.scenario.model import measures
+from convoy.scenario.model.definition import at
+from convoy.scenario.model.interface import BaseUnit, Value, Variable
+from convoy.scenario.resolve import connectors
+from convoy.scenario.resolve.connectors import IDENTITY
 from convoy.scenario.ssp.documents import Documents, XmlNode
-from convoy.scenario.wording import listed, quoted
+from convoy.text import listed, quoted
 
 _REALS = ("Real", "Float64", "Float32")
 _INTEGERS = ("Integer", *(f"{sign}Int{bits}" for sign in ("", "U") for bits in (8, 16, 32, 64)))

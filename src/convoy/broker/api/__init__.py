@@ -1,0 +1,1 @@
+"""Answers the requests of customers, operators and joining members."""

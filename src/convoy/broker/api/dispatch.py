@@ -1,0 +1,168 @@
+"""Where the requests of customers and operators come in: who may ask what, when, and which part answers."""
+
+from collections.abc import Callable, Coroutine, Iterable
+from random import Random
+from typing import Any, TypeVar
+
+import msgspec
+
+from convoy.broker.api.customers import CustomerRequests, customer_of
+from convoy.broker.api.operators import OperatorRequests
+from convoy.broker.base import halt
+from convoy.broker.base.tasks import Future
+from convoy.broker.cluster import read_barrier
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.cluster.idempotency import Overtaken, Tickets
+from convoy.broker.directory import batches
+from convoy.broker.restore.probation import Probation
+from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.verdicts import Verdicts
+from convoy.broker.submit.resolving import Order
+from convoy.broker.submit.submission import Gone, Resolution, Submissions
+from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.messages import requests as rq
+from convoy.wire.trust.identity import PEOPLE, Identity
+from convoy.wire.trust.revocation import Holder
+
+T = TypeVar("T")
+
+_REDEEMING_S = 3.0  # a handshake has only a little longer
+_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
+
+
+def _asks_why(request: rq.AnyRequest) -> bool:
+    return isinstance(request, rq.GetStatus) and read_barrier.bears_doubt(request)
+
+
+class Desk:
+    """Serves one broker's requests."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        probation: Probation,
+        held: Held,
+        verdicts: Verdicts,
+        random: Random,
+        resolve: Callable[[Order], Resolution],
+    ) -> None:
+        self.stopping = False
+        self._cluster = cluster
+        self._logs, self._tasks = cluster.logs, cluster.tasks
+        self._probation = probation
+        self._held = held
+        self._verdicts = verdicts
+        self._submissions = Submissions(cluster, random, resolve)
+        self._tickets = Tickets(cluster, random)
+        self.customers = CustomerRequests(cluster)
+        self.operators = OperatorRequests(cluster, self._tickets, probation)
+
+    def ask(self, who: Identity, request: rq.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
+        """`gone` says whether the caller has hung up, so that long work for it can stop."""
+
+        def replied(reply: rq.Reply | ConvoyError) -> None:
+            if isinstance(reply, Overtaken):
+                reply = rq.Void()
+            elif isinstance(reply, ConvoyError):
+                reply = rq.Failure(str(reply), refused=isinstance(reply, Refused))
+            result.set(msgspec.structs.replace(reply, id=request.id))
+
+        result: Future[rq.Reply] = Future()
+        self._attempt(self._serve(who, request, gone)).then(replied)
+        return result
+
+    def redeem(
+        self, token_sha256: str, name: str, key_sha256: str, enforced: Iterable[str] = ()
+    ) -> Future[Holder | ConvoyError]:
+        async def redeem() -> Holder:
+            await self._probation.require_no_doubt(_REDEEMING_S)
+            return await self.operators.membership.redeem(token_sha256, name, key_sha256, enforced)
+
+        return self._attempt(redeem())
+
+    def _attempt(self, work: Coroutine[Any, Any, T]) -> Future[T | ConvoyError]:
+        async def attempt() -> T | ConvoyError:
+            try:
+                return await work
+            except ConvoyError as error:
+                return error
+            except Exception as error:
+                self._tasks.crashed(error)
+                return ConvoyError(f"an internal error; the log of {self._cluster.name} has the details")
+
+        return self._tasks.spawn(attempt())
+
+    async def _require_standing(self, who: Identity, request: rq.AnyRequest) -> str | None:
+        """Raises Unavailable while the brokers may have lost data, but for what shows or ends that state.
+
+        Gives the doubt that such a request meets.
+        """
+        operating = who.role == "operator" and self.operators.is_served_in_doubt(request)
+        if operating or isinstance(request, rq.GetBrokers) or _asks_why(request):
+            await self._probation.settle()
+        else:
+            await self._probation.require_no_doubt()
+        if self._logs.losses and not isinstance(request, _WHILE_HALTED):
+            raise Unavailable(halt.explanation(self._logs))
+        return self._probation.doubt()
+
+    async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
+        if who.role not in PEOPLE:
+            raise Refused(f"{who} may make no requests")
+        if who.role == "viewer" and isinstance(request, rq.Change):
+            raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
+        if self.stopping and isinstance(request, rq.Submit):
+            raise Unavailable("it is stopping")
+        probation = await self._require_standing(who, request)
+        if isinstance(request, rq.Submit | rq.Check | rq.GetModels | rq.GetHosts):
+            await self._cluster.catalogue.apply_terms(self._tasks)
+        doubt = await read_barrier.establish(self._cluster.directory_log, request, gone)
+        if doubt is None and not isinstance(request, rq.Override):
+            await self._probation.find_shown_entries()
+        # The majority may have come back meanwhile.
+        probation = await self._require_standing(who, request) or probation
+        customer, customers, tickets = customer_of(who), self.customers, self._tickets
+        match request:
+            case rq.GetTicket():
+                issued = tickets.issue(request)
+                issued.code_folders = self.operators.code_folders() if who.role == "operator" else []
+                return issued
+            case rq.Submit():
+                await tickets.decide(who, request, lambda: self._submissions.prepare(who, request, gone))
+                return self._submissions.accepted(who.company, request.key)
+            case rq.Check():
+                return await self._submissions.check(who.company, request, gone)
+            case rq.GetStatus():
+                return await customers.status(who, request, doubt, probation)
+            case rq.GetRows():
+                return await customers.rows(customer, request)
+            case rq.GetJob():
+                return await customers.job(customer, request)
+            case rq.GetVerdicts():
+                customers.require_runs(customer, request.last_steps)
+                return await self._verdicts.answer(request)
+            case rq.GetTable():
+                customers.require_runs(customer, [request.run])
+                return rq.SharedTable(
+                    await self._held.tables.numbers(batches.split(request.run)[0], request.number)
+                )
+            case rq.GetRunIds():
+                return customers.run_ids(customer, request)
+            case rq.GetBatches():
+                return customers.batches(customer, request)
+            case rq.GetModels():
+                return customers.models(customer, request)
+            case rq.GetHosts():
+                return customers.hosts(customer)
+            case rq.GetBrokers():
+                return self.operators.brokers(current=doubt is None)
+            case rq.Cancel():
+                await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
+                return await customers.cancelled(customer, request)
+            case rq.Delete():
+                return rq.Done(
+                    await tickets.decide(who, request, lambda: customers.prepare_delete(who, request))
+                )
+        if who.role != "operator":
+            raise Refused(f"only an operator may do that, and these are the credentials of {who}")
+        return await self.operators.administer(who, request)

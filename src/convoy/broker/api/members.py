@@ -1,0 +1,209 @@
+"""Who belongs to the cluster and who is invited: the operators' requests about that, and enrolment."""
+
+import math
+import re
+from collections.abc import Iterable, Mapping, Sequence
+
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.cluster.idempotency import Proposal
+from convoy.broker.directory import entries
+from convoy.broker.directory.identities import name_is_taken
+from convoy.errors import Refused, Unavailable
+from convoy.text import quoted, suggestion
+from convoy.wire.messages import requests as rq
+from convoy.wire.trust.identity import Identity, InvitedRole, check_name
+from convoy.wire.trust.revocation import Holder, Revocation
+
+RECORD_S = 0.25
+_ENROLLING_S = 3.5  # a handshake has only a little longer
+_MAX_USES = 10_000
+_FOR_EVER_UNIX_S = 1e18  # JSON has no infinity
+
+
+class Membership:
+    """Invites, enrols, lists and revokes hosts and people. Call `record` every RECORD_S."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.kept: Sequence[Revocation] = ()  # beside this broker's credentials, where no restore reaches
+        self._cluster = cluster
+        self._directory = cluster.directory
+        self._propose = cluster.directory_log.propose
+        self._unrecorded: dict[Holder, None] = {}
+        self._dialled: dict[tuple[str, str], Holder] = {}  # by supplier and host, on its newest link
+
+    def expect(self, holders: Iterable[Holder]) -> None:
+        """Of credentials that were issued directly."""
+        self._unrecorded.update(dict.fromkeys(holders))
+
+    def meet(self, holder: Holder) -> None:
+        """Of a party that has proven its key. A refusal is not final, as this broker may lag."""
+        if holder.role == "broker":
+            return
+        if self._directory.register.is_taken_from(holder):
+            raise Unavailable(f"another key holds the name {holder.name}; ask the operator for an invitation")
+        self.expect([holder])
+        if holder.role == "host":
+            self._dialled[holder.company, holder.name] = holder
+
+    async def record(self, limit_s: float = 8.0) -> None:
+        """Tells the directory of the revocations and the keys that only this broker knows of."""
+        for revocation in self.kept:
+            if revocation.id not in self._directory.register.revocation_ids:
+                await self._propose(entries.RevokedAgain(revocation), limit_s)
+        register, seen = self._directory.register, list(self._unrecorded)
+        if new := [each for each in seen if not (register.knows(each) or register.is_revoked(each))]:
+            await self._propose(entries.Met(tuple(new)), limit_s)
+        for holder in seen:
+            self._unrecorded.pop(holder, None)
+
+    def discard_what_was_sent(self, linked: Mapping[str, str]) -> None:
+        """By revoked hosts, to this broker. `linked` has the supplier of each host that has a link."""
+        register, catalogue = self._directory.register, self._cluster.catalogue
+
+        def is_revoked(supplier: str, host: str) -> bool:
+            holder = self._dialled.get((supplier, host))
+            return register.is_revoked(holder) if holder else register.has_revoked("host", supplier, host)
+
+        catalogue.statements.forget(is_revoked)
+        for host, supplier in linked.items():
+            if is_revoked(supplier, host):
+                catalogue.offer(host, [])
+        for supplier in {each.company for each in register.revocations}:
+            catalogue.forget_unoffered(supplier)
+
+    def _traces(self) -> set[tuple[InvitedRole, str, str]]:
+        """The role, company and name of those that have acted, and whose keys the register does not have."""
+        directory, register = self._directory, self._directory.register
+        traces: set[tuple[InvitedRole, str, str]] = set()
+        traces.update(("customer", b.customer, b.submitted_by or "") for b in directory.batches.values())
+        traces.update(("host", host.supplier, host.name) for host in self._cluster.masters.hosts)
+        traces.update(
+            ("host", owner, host) for owner, hosts in directory.statements.items() for host in hosts
+        )
+        return {
+            (role, company, name)
+            for role, company, name in traces
+            if name
+            and not register.holders_of(company, name)
+            and not register.has_revoked(role, company, name)
+        }
+
+    def listing(self) -> rq.Members:
+        register, now_s = self._directory.register, self._cluster.unix_s()
+        members = {
+            (company, role, name): rq.Member(role, company, name, None)
+            for role, company, name in self._traces()
+        }
+        for each in register.holders():
+            assert each.role != "broker"
+            joined_at = each.issued_unix_s if each.token_sha256 else None
+            members[each.company, each.role, each.name] = rq.Member(
+                each.role, each.company, each.name, joined_at
+            )
+        invitations = [
+            rq.OpenInvitation(rq.invitation_id(token), each.role, each.company, left, each.expires_unix_s)
+            for token, each in register.invitations.items()
+            if (left := register.uses_left(token)) and each.expires_unix_s >= now_s and self._stands(each)
+        ]
+        return rq.Members([members[key] for key in sorted(members)], invitations)
+
+    def _stands(self, invitation: entries.Invited) -> bool:
+        """What an override gave up may have been this invitation's withdrawal, or its last use."""
+        return invitation.waivers >= self._cluster.logs.waivers
+
+    def withdraw(self, request: rq.Withdraw) -> Proposal:
+        for token, invitation in self._directory.register.invitations.items():
+            if rq.invitation_id(token) == request.invitation:
+                text = f"withdrew the invitation of {invitation.company}; those who have joined with it stay"
+                return Proposal(entries.Withdrawn(token), text)
+        raise Refused(f"there is no invitation {quoted(request.invitation)}; `convoy members` lists them")
+
+    def invite(self, operator: Identity, request: rq.Invite) -> Proposal:
+        company = check_name(request.company, "company")
+        if not 1 <= request.uses <= _MAX_USES:
+            raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
+        if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
+            raise Refused("an invitation must expire, and in the future; check the clocks")
+        token, waivers = token_digest(request.token_sha256), self._cluster.logs.waivers
+        terms = request.role, company, request.expires_unix_s, request.uses
+        return Proposal(entries.Invited(token, *terms, operator, waivers))
+
+    def revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
+        company, name = check_name(request.company, "company"), request.name
+        if name is not None:
+            check_name(name, "name")
+        if (company, name) == (operator.company, operator.name):
+            raise Refused("an operator cannot revoke its own credentials; have another operator do it")
+        register, known = self._directory.register, self._parties()
+        if name in self._directory.brokers and (company, name) not in known and company == operator.company:
+            raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
+        doubt = None
+        names = sorted(each for owner, each in known if owner == company and each)
+        if company not in (companies := sorted({owner for owner, _ in known})):
+            doubt = f"the brokers know of no such company{suggestion(company, companies)}"
+        elif name is not None and name not in names:
+            doubt = f"the brokers know of nobody there by that name{suggestion(name, names)}"
+        if doubt and request.only_known:
+            raise Refused(
+                f"nothing was revoked, as {doubt}\n"
+                "They may not know of credentials that `convoy deploy` made; for those, add --force."
+            )
+        unix_s = max(self._cluster.unix_s(), request.unix_s)
+        if not unix_s < _FOR_EVER_UNIX_S:
+            raise Refused("the time of a revocation must be a date; check the clock")
+        if name is None or (company, name) not in register.ever:
+            unix_s = _FOR_EVER_UNIX_S  # nobody can tell the key that is meant from a later one
+        assert request.ticket
+        entry = entries.Revoked(
+            company, name, unix_s, f"{request.ticket.version} {request.ticket.nonce[:64]}"
+        )
+        text = f"revoked {name or 'all hosts, customers and viewers'} of {company}"
+        if name is None:
+            text += "; from now on they get in only by invitation, and not from `convoy deploy`"
+        return Proposal(entry, f"{text}\nBut {doubt}" if doubt else text)
+
+    def _parties(self) -> set[tuple[str, str | None]]:
+        """Each company and each name that the brokers have heard of, revoked or not."""
+        register = self._directory.register
+        named = register.ever | {(company, name) for _, company, name in self._traces()}
+        companies = {batch.customer for batch in self._directory.batches.values()}
+        companies.update(invitation.company for invitation in register.invitations.values())
+        return {*named, *((company, None) for company in companies)}
+
+    async def redeem(self, token_sha256: str, name: str, key_sha256: str, enforced: Iterable[str]) -> Holder:
+        """Spend an invitation on a newcomer's name and key. The same newcomer may ask again.
+
+        `enforced` has the ids of the revocations that this broker knew of before the newcomer asked.
+        """
+        await self._propose(None, _ENROLLING_S)
+        await self.record(_ENROLLING_S)
+        ticket = self._directory.register.ticket(token_sha256, name, enforced)
+        entry = entries.Enrolled(token_sha256, name, key_sha256, self._cluster.unix_s(), ticket)
+        if not self._directory.register.granted(entry) and not self._directory.register.objection(entry):
+            invitation = self._directory.register.invitations[token_sha256]
+            if not self._stands(invitation):
+                raise Refused(
+                    "the brokers have lost data since the invitation; ask the operator for a new one"
+                )
+            self._require_unused(invitation, name)
+            await self._propose(entry, _ENROLLING_S)
+        if holder := self._directory.register.granted(entry):
+            return holder
+        if objection := self._directory.register.objection(entry):
+            raise Refused(objection)
+        raise Unavailable(f"{name} was revoked while it was joining")
+
+    def _require_unused(self, invitation: entries.Invited, name: str) -> None:
+        if name in self._directory.brokers:
+            raise Refused(f"a broker is named {name}; choose another name")
+        for role, company, other in sorted(self._traces()):
+            if other == name and company == invitation.company:
+                raise Refused(name_is_taken(role, name))
+            if other == name and role == invitation.role == "host":
+                raise Refused(f"another supplier has a host named {name}; choose another name")
+
+
+def token_digest(text: str) -> str:
+    if not re.fullmatch("[0-9a-f]{64}", text):
+        raise Refused("a token must be given as its SHA-256, in hexadecimal")
+    return text

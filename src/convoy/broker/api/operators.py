@@ -1,0 +1,356 @@
+"""Operators' requests. Those about hosts and people are passed on to `members`."""
+
+import logging
+import math
+import secrets
+from collections.abc import Callable
+
+from msgspec import Struct, structs
+
+from convoy.broker.api.members import Membership, token_digest
+from convoy.broker.base import halt
+from convoy.broker.cluster.config import check_site
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.cluster.idempotency import Proposal, Tickets
+from convoy.broker.directory import entries
+from convoy.broker.directory.entries import Site
+from convoy.broker.restore.probation import Probation
+from convoy.errors import Refused, Unavailable
+from convoy.log import forks
+from convoy.log.model import DIRECTORY
+from convoy.text import listed, quoted, suggestion
+from convoy.wire.link.route import split_address
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.peers import AtRisk, Doomed, FindDoomed, GetHistory, Risks
+from convoy.wire.trust import override_code
+from convoy.wire.trust.identity import Identity
+
+log = logging.getLogger(__name__)
+
+_UNCHANGED = "Nothing was changed. To go ahead, repeat with --accept-loss."
+_SUSPENDS = (
+    "An override suspends the retention, if there is one, until `convoy broker retention` sets it again."
+)
+_HOW_TO_PROVE = (
+    "These brokers may have forgotten that an operator was revoked. So add --code with what the file "
+    "override-code-* holds, in the credentials folder of a broker that is up. On that broker's machine, as "
+    "its user, the command finds it."
+)
+_WITH_CODE = rq.Override, rq.Revoke
+_STORING_S = 5.0
+_POLL_S = 0.02
+
+
+class _Holding(Struct, array_like=True):
+    """A broker's answer to `GetHistory`."""
+
+    history: forks.History
+    heard: list[str]
+
+
+class OperatorRequests:
+    """Lists and changes the brokers and the cluster's settings."""
+
+    def __init__(self, cluster: Cluster, tickets: Tickets, probation: Probation) -> None:
+        self._probation = probation
+        self._tickets = tickets
+        self._cluster = cluster
+        self._directory = cluster.directory
+        self.membership = Membership(cluster)
+        self.code = secrets.token_hex(override_code.CODE_BYTES)
+        self.code_folder = ""  # where the shell has put it
+        self._told_outranked: list[str] = []  # as this broker's last statement of a loss named them
+
+    def brokers(self, current: bool) -> rq.BrokerList:
+        rows = []
+        for name, site in sorted(self._directory.brokers.items()):
+            row = rq.BrokerStatus(name, site.public_address or site.address, site.machine, "down")
+            row.leaving = name in self._directory.leaving
+            if beat := self._cluster.peers.beats.get(name):
+                row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
+                row.free_bytes = beat.free_bytes
+            rows.append(row)
+        delays = (beat.removal_delay for beat in self._cluster.peers.beats.values())
+        delay = next(filter(None, delays), None)
+        for row in rows:
+            row.waits_because = delay if row.leaving else None
+        days = self._directory.retention_in_force(self._cluster.logs.overrides)
+        suspended = None if days else self._directory.retention_days
+        removed = sorted(self._directory.removed)
+        return rq.BrokerList(rows, not current, days, self._probation.doubt(), suspended, removed)
+
+    def is_served_in_doubt(self, request: rq.AnyRequest) -> bool:
+        """The rest waits: these brokers may be written off, or have forgotten the caller's revocation."""
+        if isinstance(request, rq.Revoke) and request.in_doubt and request.name:
+            holders = self._directory.register.holders_of(request.company, request.name)
+            return all(each.role == "host" for each in holders)
+        return isinstance(request, rq.GetTicket | rq.Override)
+
+    async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
+        if isinstance(request, rq.GetMembers):
+            await self.membership.record()
+            return self.membership.listing()
+        shown = structs.replace(request, code="") if isinstance(request, _WITH_CODE) else request
+        log.info("operator request", extra={"operator": operator.name, "request": repr(shown)[:500]})
+        if isinstance(request, rq.Override):
+            text = await self._tickets.decide_here(request, lambda: self._override(request))
+            if request.accept_loss:
+                await self._override_stored()
+            elif self._needs_code():
+                text += f"\n{_HOW_TO_PROVE}"
+            return rq.Done(text)
+        if isinstance(request, rq.Revoke) and request.in_doubt:
+            self._require_code(request.code)
+        return rq.Done(
+            await self._tickets.decide(operator, request, lambda: self._prepare(operator, request))
+        )
+
+    def code_folders(self) -> list[str]:
+        """Of all brokers that are up, as the operator may be on the machine of any."""
+        return sorted(
+            {self.code_folder, *(beat.code_folder for beat in self._cluster.peers.beats.values())} - {""}
+        )
+
+    def _needs_code(self) -> bool:
+        return bool(self._cluster.logs.losses) or self._probation.footing != "sure"
+
+    def _require_code(self, code: str) -> None:
+        known = {beat.code_digest for beat in self._cluster.peers.beats.values()}
+        if self._needs_code() and override_code.digest(code) not in known:
+            problem = "that is not the present code of a broker that is up" if code else "it needs a code"
+            raise Refused(f"nothing was changed, as {problem}.\n{_HOW_TO_PROVE}")
+
+    async def _prepare(self, operator: Identity, request: rq.Change) -> Proposal:
+        match request:
+            case rq.AddBroker():
+                return self._add(request)
+            case rq.RemoveBroker():
+                return self._remove(request.name)
+            case rq.SetRetention():
+                return self._set_retention(request.days)
+            case rq.Invite():
+                return self.membership.invite(operator, request)
+            case rq.Withdraw():
+                return self.membership.withdraw(request)
+            case rq.Revoke():
+                await self.membership.record()
+                return self.membership.revoke(operator, request)
+        assert isinstance(request, rq.SetMetricsToken)
+        return Proposal(entries.MetricsToken(token_digest(request.token_sha256)))
+
+    # Brokers
+
+    def _site(self, request: rq.AddBroker) -> Site:
+        """A new broker is taken to be on the machine of those that have its HOST."""
+        sites, host = self._directory.brokers, split_address(request.address)[0]
+        beside = {each.machine for each in sites.values() if split_address(each.address)[0] == host}
+        guess = Site(request.address, beside.pop() if len(beside) == 1 else host.replace(":", "_"))
+        before = sites.get(request.name, guess)
+        public_address = request.public_address or before.public_address
+        return Site(request.address, request.machine or before.machine, public_address)
+
+    def _add(self, request: rq.AddBroker) -> Proposal:
+        name, site = request.name, self._site(request)
+        check_site(name, site)
+        if name in self._directory.removed | self._directory.leaving | self._cluster.logs.written_off():
+            raise Refused(f"{name} was removed, and a broker's name is never used again; choose a new one")
+        for other, known in self._directory.brokers.items():
+            if other != name and known.address == site.address and other not in self._directory.leaving:
+                raise Refused(f"{other} has the address {site.address}; remove it first, or choose another")
+        if request.replaces:
+            self._require_enough_without(request.replaces, self._directory.machines() | {name: site.machine})
+        known_before = name in self._directory.brokers
+        text = f"{name} is {'now' if known_before else 'added,'} at {site.address}"
+        text += f", on the machine {site.machine}"
+        if site.public_address:
+            text += f"; hosts and customers reach it at {site.public_address}"
+        return Proposal(entries.BrokerAdded(name, site), text)
+
+    def _require_broker(self, name: str) -> None:
+        if name not in self._directory.brokers:
+            raise Refused(f"there is no broker {quoted(name)}{suggestion(name, self._directory.brokers)}")
+
+    def _remove(self, name: str) -> Proposal:
+        if name in self._directory.removed:
+            return Proposal(None, f"{name} is removed")
+        self._require_broker(name)
+        self._require_enough_without(name, self._directory.machines())
+        text = f"the logs of {name} are moving; `convoy broker list` drops it when the others hold them all"
+        return Proposal(entries.BrokerLeaving(name), text)
+
+    def _require_enough_without(self, name: str, before: dict[str, str]) -> None:
+        """`before` has the machine of each broker that is not leaving."""
+        after = {other: machine for other, machine in before.items() if other != name}
+        replicas = self._cluster.replicas
+        machines = min(replicas, len(set(before.values())))
+        if name in before and (len(after) < replicas or len(set(after.values())) < machines):
+            raise Refused(
+                f"without {name}, too few brokers or machines are left for {replicas} replicas of each log; "
+                "add another first, with `convoy broker add`"
+            )
+
+    def at_risk(self, question: AtRisk) -> Risks:
+        heard = [name for name in question.lost if name in self._cluster.peers.beats]
+        logs = self._cluster.logs
+        return Risks(logs.at_risk(question.lost), heard, self._directory.version, logs.unended())
+
+    def holding(self) -> _Holding:
+        return _Holding(self._cluster.logs.history(DIRECTORY), list(self._cluster.peers.beats))
+
+    async def _override(self, request: rq.Override) -> Callable[[], str]:
+        """Gives the action. Until that is called, nothing is given up and no doubt ends."""
+        cluster, lost = self._cluster, sorted(set(request.lost))
+        if request.accept_loss:
+            self._require_code(request.code)
+        if not lost:
+            await halt.counted(cluster.logs, cluster.tasks)
+            return await self._accept_losses(request.accept_loss)
+        if cluster.logs.written_off().issuperset(lost):
+            return lambda: f"{listed(lost)}: written off"
+        for name in lost:
+            if name not in cluster.logs.known_brokers():
+                self._require_broker(name)
+        asked = {
+            peer: cluster.tasks.spawn(cluster.peers.ask(peer, AtRisk(lost), Risks, 5.0))
+            for peer in cluster.peers.beats
+        }
+        at_risk, unended = set[str](), set[str]()
+        versions: dict[str, int] = {}
+        for peer, answer in asked.items():
+            if (risks := await answer) is None:
+                raise Unavailable(f"{peer} did not say which of its logs are at risk")
+            if risks.heard:
+                raise Refused(
+                    f"{risks.heard[0]} is up, as {peer} hears it, so it cannot be written off; "
+                    "`convoy broker remove` loses nothing"
+                )
+            at_risk.update(risks.logs)
+            unended.update(risks.unended)
+            versions[peer] = risks.version
+        freshest = max(versions, key=versions.__getitem__)  # this broker may not know the newest batches
+        doomed = await cluster.peers.ask(freshest, FindDoomed(list(asked)), Doomed, 8.0)
+        if doomed is None:
+            raise Unavailable("not every broker that is up has said which logs it holds")
+        statement = self._statement(lost, at_risk, doomed)
+        if not request.accept_loss:
+            return lambda: f"{statement}\n{_UNCHANGED}"
+
+        def write_off() -> str:
+            risks_nothing = not (at_risk or doomed.runs or doomed.batches)
+            cluster.logs.override(lost, risks_nothing, spared=unended.difference(at_risk, doomed.runs))
+            log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
+            return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
+
+        return write_off
+
+    async def _override_stored(self) -> None:
+        """No majority saves an override, so a crash would undo one that is not on this broker's disk."""
+        tasks = self._cluster.tasks
+        deadline_s = tasks.now_s + _STORING_S
+        while not self._cluster.logs.overrides_are_stored:
+            if tasks.now_s >= deadline_s:
+                raise Unavailable("its disk has not taken the override yet")
+            await tasks.sleep(_POLL_S)
+
+    async def _outranked(self) -> list[str]:
+        """An acceptance spreads to every broker that any hears, so the best copy may be on any of those."""
+        cluster, histories = self._cluster, {}
+        asked = {
+            peer: cluster.tasks.spawn(cluster.peers.ask(peer, GetHistory(), _Holding, 5.0))
+            for peer in sorted({*cluster.peers.beats, cluster.name})
+        }
+        for peer, answer in asked.items():
+            if (holding := await answer) is None:
+                raise Unavailable(f"{peer} did not say what its directory holds")
+            if unasked := sorted(set(holding.heard).difference(asked)):
+                raise Unavailable(f"it cannot ask what {listed(unasked)} holds, whom {peer} hears")
+            histories[peer] = holding.history
+        return forks.outranked(histories)
+
+    async def _accept_losses(self, accept: bool) -> Callable[[], str]:
+        logs = self._cluster.logs
+        outranked = await self._outranked() if logs.losses else []
+        if not logs.losses:
+            return await self._vouch(accept)
+        lines = [halt.statement(logs, outranked), *self._also_down([], "no log goes on"), _SUSPENDS]
+        statement = "\n".join(lines)
+        is_news, self._told_outranked = bool(outranked) and outranked != self._told_outranked, outranked
+        if not accept:
+            return lambda: f"{statement}\n{_UNCHANGED}"
+        if is_news:
+            raise Refused(f"{statement}\nNothing was changed. To go ahead all the same, repeat the command.")
+
+        def go_on() -> str:
+            log.warning("the loss of saved data was accepted", extra={"losses": logs.losses})
+            logs.accept_losses()
+            self._probation.end()
+            return f"{statement}\nDone."
+
+        return go_on
+
+    async def _vouch(self, accept: bool) -> Callable[[], str]:
+        if not (doubt := self._probation.doubt()):
+            raise Refused("the brokers know of no missing data; name those that are gone for good")
+        statement = f"{halt.statement_of_doubt(doubt)}\n{_SUSPENDS}"
+        if not accept:
+            return lambda: f"{statement}\n{_UNCHANGED}"
+        await self._cluster.directory_log.propose(entries.Vouched(self._directory.version))
+        if self._cluster.logs.losses:
+            raise Refused(halt.explanation(self._cluster.logs))
+
+        def go_on() -> str:
+            log.warning("an operator has vouched for the brokers' data")
+            self._probation.end()
+            return f"{statement}\nDone."
+
+        return go_on
+
+    def _statement(self, lost: list[str], at_risk: set[str], doomed: Doomed) -> str:
+        who = listed(lost)
+        lines = [f"Writing off {who} lets the logs that wait for them go on from the best copy that is left."]
+        if runs := sorted(at_risk.difference(doomed.runs, [DIRECTORY])):
+            lines.append(
+                f"{len(runs):,} runs may lose their newest saved steps, so their saved_step may go down; "
+                f"the steps are computed again, and a cancellation may be undone: {listed(runs)}."
+            )
+        if DIRECTORY in at_risk:
+            lines.append(
+                "The directory may lose its newest entries: a batch accepted just then, a deletion, "
+                "an enrolment or a revocation. Check recent ones, and repeat them."
+            )
+        if runs := doomed.runs:
+            lines.append(f"{len(runs):,} runs have no copy on a broker that is up, and fail: {listed(runs)}.")
+        if doomed.batches:
+            lines.append(
+                "The runs of these batches share a table that has no copy on a broker that is up, so they "
+                f"may fail, and their results can no longer be exported: {listed(doomed.batches)}."
+            )
+        if len(lines) > 1:
+            lines.append(
+                "If the brokers that are left were restored from a backup, all that these logs saved after "
+                "it is given up too, and nothing will show that later. Every open invitation becomes void."
+            )
+        lines += self._also_down(lost, "no log goes on that has lost its majority")
+        if len(lines) == 1:
+            lines.append("No log is at risk; `convoy broker remove` would do as well.")
+        return "\n".join([*lines, _SUSPENDS])
+
+    def _also_down(self, lost: list[str], effect: str) -> list[str]:
+        cluster = self._cluster
+        if not (down := cluster.logs.absent().difference(lost, cluster.peers.beats)):
+            return []
+        return [
+            f"These brokers are down too, and may hold the best copies: {listed(sorted(down))}. "
+            f"Until they are back or written off, {effect}."
+        ]
+
+    def _set_retention(self, days: float | None) -> Proposal:
+        if days is not None and not (math.isfinite(days) and days > 0):
+            raise Refused("the retention must be a positive number of days")
+        if days is None:
+            return Proposal(entries.Retention(None), "batches are kept until they are deleted")
+        entry = entries.Retention(days, self._cluster.logs.overrides)
+        text = f"a batch is deleted {days:g} days after its last run ended"
+        if self._cluster.clock.is_lone():
+            text += ". With one machine's clock, only days in which it runs with a retention count"
+        return Proposal(entry, text)

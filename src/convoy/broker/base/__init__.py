@@ -1,0 +1,1 @@
+"""Tasks, peers and the placement of replicas."""

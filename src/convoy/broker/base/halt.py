@@ -1,0 +1,53 @@
+"""What users are told while the brokers have lost saved data, or cannot tell."""
+
+from convoy.broker.base.tasks import Tasks
+from convoy.log.logs import Logs
+from convoy.text import listed
+
+_COUNTING_S = 4.0  # a merge takes a second or two, unless a broker that it needs is down
+_POLL_S = 0.05
+_SHOWN_LOSSES = 8
+
+
+def explanation(logs: Logs) -> str:
+    return (
+        f"the brokers have halted, because saved data may be missing: {logs.losses[0]}. "
+        "An operator must restore it or accept the loss; `convoy broker override` says more"
+    )
+
+
+def statement(logs: Logs, outranked: list[str]) -> str:
+    """For the operator who is about to accept the loss."""
+    erasure = (
+        f"Going on erases saved entries of the directory that are left only on {listed(outranked)}, with "
+        "their batches, since other brokers have gone on without them. To keep those entries instead, and "
+        "give up what came in their place, first restore the other brokers from their backups again."
+    )
+    return "\n".join(
+        [
+            "The brokers have halted, because saved data may be missing:",
+            *(f"- {evidence}" for evidence in logs.losses[:_SHOWN_LOSSES]),
+            "If newer disks exist, start the brokers on those first. Each log goes on from the best copy.",
+            "Runs may lose saved steps, which are computed again. Newer batches may be gone, and "
+            "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",
+            "Every open invitation becomes void.",
+            *([erasure] if outranked else []),
+        ]
+    )
+
+
+def statement_of_doubt(doubt: str) -> str:
+    """For the operator who is about to vouch for the brokers."""
+    return (
+        f"No loss is known, but {doubt.partition('. ')[0]}.\n"
+        "Go ahead only if they were not restored from a backup, and none of them has been written off. "
+        "Otherwise customers may get old answers, and those revoked since may get in, until a host dials.\n"
+        "Every open invitation becomes void."
+    )
+
+
+async def counted(logs: Logs, tasks: Tasks) -> None:
+    """Waits for the brokers to find all that is missing, so that one override covers it."""
+    deadline_s = tasks.now_s + _COUNTING_S
+    while logs.losses and logs.is_counting_losses and tasks.now_s < deadline_s:
+        await tasks.sleep(_POLL_S)

@@ -1,0 +1,410 @@
+"""One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
+
+import logging
+from collections.abc import Awaitable, Callable, Mapping
+from random import Random
+from typing import Protocol
+
+from convoy.broker.api import members
+from convoy.broker.api.dispatch import Desk
+from convoy.broker.base import halt
+from convoy.broker.base.peers import Peers
+from convoy.broker.base.replica_placement import fill
+from convoy.broker.base.tasks import Future, Tasks
+from convoy.broker.cluster.addresses import Addresses
+from convoy.broker.cluster.clock import Clock
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory import batches, entries
+from convoy.broker.directory.batches import Batch
+from convoy.broker.directory.catalogue import Catalogue
+from convoy.broker.directory.directory_log import DirectoryLog
+from convoy.broker.directory.entries import Effect, Site
+from convoy.broker.directory.state import Directory
+from convoy.broker.restore.probation import REVIEW_S, Probation
+from convoy.broker.restore.receipts import Notary, ReceiptBook
+from convoy.broker.runs import replica_survey, reruns
+from convoy.broker.runs.disk_budget import Stock
+from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_status import Reporter
+from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
+from convoy.broker.submit.resolving import Order
+from convoy.broker.submit.submission import Resolution
+from convoy.broker.upkeep import pins
+from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
+from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
+from convoy.broker.upkeep.orphans import Sweeper
+from convoy.broker.upkeep.removal import Departures
+from convoy.broker.upkeep.retention import EXPIRE_S, Retention
+from convoy.errors import Refused
+from convoy.log.logs import Logs
+from convoy.log.model import DIRECTORY
+from convoy.master.masters import Masters
+from convoy.wire.messages import peers as peer_wire
+from convoy.wire.messages.hosting import Load, Offer, OfferPart
+from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
+from convoy.wire.messages.receipts import Receipts
+from convoy.wire.messages.stepping import FromHost
+from convoy.wire.trust import override_code
+from convoy.wire.trust.identity import Identity
+
+logger = logging.getLogger(__name__)
+
+TICK_S = 0.05
+_TICKS_A_BEAT = 5
+_STOPPING_S = 5.0
+_JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
+
+
+class Shell(Notary, Protocol):
+    """What a broker needs of the world. A message to a party that has no link is dropped."""
+
+    @property
+    def to_peer(self) -> Callable[[str, PeerMessage, bool], None]:
+        """Takes the peer, the message, and whether it may wait behind the logs' traffic."""
+
+    def wake(self) -> None:
+        """Call `Broker.work` soon, but after the input that is waiting."""
+
+    def crashed(self, error: Exception) -> None:
+        """A bug ended one piece of work. The rest goes on."""
+
+    def directory_changed(self, directory: Directory) -> None:
+        """Its brokers, its revocations or its sign-outs have."""
+
+    def resolve(self, order: Order) -> Resolution:
+        """Begins to work out `resolving.pieces`."""
+
+    def disk_state(self) -> tuple[int, bool, bool]:
+        """The free bytes, whether the disk is failing, and whether that is for lack of room."""
+
+
+class Broker:
+    """Ties the logs, the masters and the requests of one broker together.
+
+    Call `start` once, and then `tick` every TICK_S.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        founders: Mapping[str, Site],
+        replicas: int,
+        logs: Logs,
+        shell: Shell,
+        seed: int,
+        now_s: float,
+        unix_s: float,
+    ) -> None:
+        self.name = name
+        self._logs = logs
+        self._shell = shell
+        self._ticks = 0
+        machines = {founder: site.machine for founder, site in founders.items()}
+        self._first_members = fill([], sorted(machines), machines, replicas)
+        self._founding = f"replicas = {replicas}, founded by {', '.join(self._first_members)}"
+        self._hosts: dict[str, str] = {}  # those with a link, and their suppliers
+        self._linked_peers: set[str] = set()
+        self._log_count = 0
+        random = Random(seed)
+        self._tasks = tasks = Tasks(shell.wake, shell.crashed, now_s)
+        self._masters = masters = Masters(name, shell.to_host, random.getrandbits(64))
+        self._peers = peers = Peers(name, tasks, shell.to_peer, self._answer, random.getrandbits(60))
+        self._directory = directory = Directory(founders)
+        self._directory_log = directory_log = DirectoryLog(directory, logs, peers, tasks, self._applied)
+        self._clock = Clock(tasks, peers, directory, logs)
+        self._clock.tick(now_s, unix_s)
+        self.cluster = cluster = Cluster(
+            name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
+            self._clock,
+        )  # fmt: skip
+        self._probation = probation = Probation(cluster, unix_s)
+        self.receipts = ReceiptBook(cluster, shell, self._hosts, random.getrandbits(60), probation.withholds)
+        self.stock = Stock(cluster, self._beat)
+        self.held = held = Held(cluster, self.receipts, self.stock)
+        self._sweeper, self._reporter = Sweeper(cluster, held), Reporter(cluster, held)
+        self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
+        self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
+        self._balancer = Balancer(cluster, held)
+        self.addresses = Addresses(directory, directory_log, logs)
+        self._departures = Departures(cluster)
+        self.verdicts = Verdicts(cluster)
+        self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
+        self._retention = Retention(cluster, desk.customers.surveyor)
+        self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
+        self.membership = desk.operators.membership
+        masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
+        masters.on_bug = shell.crashed
+        masters.on_pulse = self.receipts.send  # so that the two share a frame
+
+    def start(self) -> None:
+        self._logs.create(DIRECTORY, self._first_members)
+        self._directory_log.follow()
+        self._brokers_changed()
+        self._beat()
+        self._tasks.repeat(REVIEW_S, self._probation.review)
+        self._tasks.repeat(0.25, self._record_models)
+        self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
+        self._tasks.repeat(PERIOD_S, self._balancer.spread)
+        self._tasks.repeat(PERIOD_S, self._balancer.rehoming.mend)
+        self._tasks.repeat(PERIOD_S, self._departures.settle)
+        self._tasks.repeat(2.0, self._take_stock)
+        self._tasks.repeat(0.25, self.held.share_room)
+        self._tasks.repeat(1.0, self.held.repin)
+        self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
+        self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
+        self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
+        self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.expire))
+        self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
+        self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
+        self._tasks.repeat(PROVE_S, self._host_lists.prove)
+
+    def _when_sure(self, chore: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
+        """For a chore that acts on what the directory says, which is old after a restore."""
+
+        async def guarded() -> None:
+            if self._probation.footing == "sure":
+                await chore()
+
+        return guarded
+
+    def stop(self) -> Future[None]:
+        """Hand every log over to another broker. Done when it is safe to exit without delaying a run."""
+        self._desk.stopping = True
+        self._beat()
+
+        async def hand_over() -> None:
+            deadline_s = self._tasks.now_s + _STOPPING_S
+            while self._balancer.hand_over_all() and self._tasks.now_s < deadline_s:
+                await self._tasks.sleep(TICK_S)
+            await self._tasks.sleep(4 * TICK_S)  # the heirs may need this broker's votes
+
+        return self._tasks.spawn(hand_over())
+
+    @property
+    def state(self) -> State:
+        return self._peers.beats[self.name].state
+
+    # Time
+
+    def tick(self, now_s: float, unix_s: float, wait_s: float = 0.0) -> None:
+        """`wait_s` is how long the oldest of the hosts' messages has been waiting for `from_host`."""
+        self._clock.tick(now_s, unix_s)
+        self._ticks += 1
+        self._peers.tick(self._logs.alive())
+        if not self._ticks % _TICKS_A_BEAT or self.state == "starting" or self._clock.was_set:
+            self._beat()
+        self._tasks.now_s = now_s
+        self._probation.tick(unix_s)
+        self.work(now_s)
+        self.cluster.catalogue.statements.tell(self._shell.to_host)
+        others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
+        self._masters.hosts.heard_elsewhere = frozenset[str]().union(*others)
+        self._masters.hosts.enrolled = self.cluster.directory.statements
+        self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
+
+    def work(self, now_s: float) -> bool:
+        """Does a slice of what is ready. True if more is."""
+        return self._tasks.run(now_s)
+
+    def _beat(self) -> None:
+        free_bytes, failing, lacks_room = self._shell.disk_state()
+        state: State = "up" if self._logs.caught_up() else "starting"
+        if failing or self._desk.stopping:
+            state = "disk failed" if failing else "stopping"
+        if self._logs.losses:
+            if self.name not in self._peers.beats or self.state != "data lost":
+                logger.error("%s", halt.explanation(self._logs))
+            state = "data lost"
+        hosts = self._masters.hosts
+        reach = (sum(map(hosts.reachable, set(self._hosts.values()))), len(self._hosts))
+        heard = frozenset(host.supplier for host in hosts if host.connected and host.quiet_s < _JUST_NOW_S)
+        beat = Beat(
+            self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
+            self.stock.promised_bytes, self.stock.counted_batches, self._balancer.rehoming.settled_version,
+            self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
+            moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
+            brokers=self.addresses.own(), lacks_room=lacks_room,
+            spare_memory_bytes=self.held.room.spare_bytes,
+            brokers_rank=self.addresses.rank(),
+            code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
+        )  # fmt: skip
+        for peer in sorted(self._linked_peers | {self.name}):
+            self._peers.tell(peer, beat)
+
+    async def _take_stock(self) -> None:
+        self._log_count = await self.stock.update()
+
+    # The logs' events
+
+    def became_master(self, log: str, epoch: int, now_s: float) -> None:
+        self._tasks.now_s = now_s
+        if log == DIRECTORY:
+            self._directory_log.lead(epoch)
+        else:
+            self.held.became_master(log, epoch)
+
+    def deposed(self, log: str, now_s: float) -> None:
+        self._tasks.now_s = now_s
+        if log == DIRECTORY:
+            self._directory_log.lead(None)
+        else:
+            self.held.deposed(log)
+
+    def saved(self, log: str, index: int, now_s: float) -> None:
+        self._tasks.now_s = now_s
+        if log == DIRECTORY:
+            self.receipts.note_directory()
+            if self._logs.leads(log):
+                self.receipts.send()
+            self._directory_log.follow()
+        else:
+            self.held.saved(log, index)
+
+    def _applied(self, applied: list[Effect]) -> None:
+        directory = self._directory
+        for entry in applied:
+            if isinstance(entry, Batch) and entry.id in directory.batches:
+                self.held.committed(entry.id)
+            elif isinstance(entry, Batch):
+                self.held.discard([*entry.run_ids(), *entry.table_ids()])
+            elif isinstance(entry, entries.Abandoned) and entry.batch not in directory.batches:
+                self.held.discard([run for run in self._logs.names() if run.startswith(entry.batch)])
+            elif isinstance(entry, entries.Cancelled):
+                self.held.cancel_soon(entry.batch)
+            elif isinstance(entry, entries.Deleted) and (batch := directory.batches.get(entry.batch)):
+                if not batch.packed:
+                    self.held.discard([*batch.run_ids(), *batch.table_ids()])
+                elif entry.index is not None:
+                    self.held.discard([batches.run_id(batch.id, entry.index)])
+        known = directory.brokers.keys() | directory.removed
+        self._logs.note_settled(directory.settled_overrides, known, directory.removed)
+        kinds = {type(entry) for entry in applied}
+        if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
+            self.membership.discard_what_was_sent(self._hosts)
+        if self.addresses.have_changed() or revoked or entries.SignedOut in kinds:
+            self._brokers_changed()
+
+    # Other brokers
+
+    def admits(self, peer: Identity) -> bool:
+        if peer.role == "host":  # or it could take over the place of another supplier's host
+            register = self._directory.register
+            if register.supplier_of(peer.name) not in (None, peer.company):
+                return False
+            holder = self._masters.hosts.get(peer.name, peer.company)
+            if holder.supplier != peer.company and register.has_revoked("host", holder.supplier, holder.name):
+                self._masters.forget_hosts([holder])
+            return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
+        return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
+
+    def peer_dialled(self, peer: str, settled: int) -> None:
+        """Before it is admitted. A backup with all its peers as removed would hear of no later history."""
+        if peer not in self.addresses.removed():
+            return
+        self._logs.hear_of_overrides(peer, settled)
+        if self._logs.is_of_later_history(peer, settled):
+            self.addresses.readmit(peer)
+            if self.addresses.have_changed():
+                self._brokers_changed()
+
+    def has_dismissed(self, broker: str) -> bool:
+        return broker in self.addresses.removed() or broker in self._logs.written_off()
+
+    def peer_connected(self, peer: str) -> None:
+        self._linked_peers.add(peer)
+        self._peers.tell(peer, self._peers.beats[self.name])
+
+    def peer_lost(self, peer: str) -> None:
+        self._linked_peers.discard(peer)
+        self._peers.lose(peer)
+        self._logs.peer_closed(peer)
+
+    def from_peer(self, peer: str, message: PeerMessage) -> None:
+        """Raises Refused for a broker that would take another log for the directory."""
+        if isinstance(message, Beat) and message.founding != self._founding:
+            raise Refused(
+                f"`replicas` and [brokers] must be the same in every broker.toml, but {peer} has "
+                f"{message.founding}, and {self.name} has {self._founding}"
+            )
+        if isinstance(message, Beat):
+            self._clock.hear(peer, message.unix_s)
+        self._peers.receive(peer, message)
+        if isinstance(message, Beat):
+            self.addresses.hear(peer, message.brokers, message.brokers_rank)
+            if self.addresses.have_changed():
+                self._brokers_changed()
+
+    def _brokers_changed(self) -> None:
+        self._logs.set_peers(self.addresses.all(), self.addresses.removed())
+        self._shell.directory_changed(self._directory)
+
+    async def _answer(self, question: Question) -> object:
+        match question:
+            case peer_wire.Survey():
+                return await self._reporter.survey(question)
+            case peer_wire.ReadRows():
+                return await self.held.reader.read_rows(question)
+            case peer_wire.ReadJob():
+                return self.held.reader.read_job(question)
+            case peer_wire.Judge():
+                return await self.verdicts.judge(question.case)
+            case peer_wire.ReadTable():
+                return self.held.tables.read(question)
+            case peer_wire.Store():
+                return await self.held.store(question)
+            case peer_wire.Propose():
+                return await self._directory_log.serve(question)
+            case peer_wire.Census():
+                return await replica_survey.answer(self.cluster, question)
+            case peer_wire.FindDoomed():
+                return await replica_survey.doomed(self.cluster, question)
+            case peer_wire.Vouch():
+                return self._probation.answer(question)
+            case peer_wire.GetHistory():
+                return self.operators.holding()
+            case peer_wire.AtRisk():
+                return self.operators.at_risk(question)
+
+    # Hosts
+
+    def host_connected(self, host: Identity, now_s: float) -> None:
+        """Of a host that it `admits`. A second link replaces the first."""
+        if host.name in self._hosts:
+            self.host_lost(host.name, now_s)
+        self._hosts[host.name] = host.company
+        self._shell.to_host(host.name, self.cluster.catalogue.statements.greet(host.company, host.name))
+        self._masters.host_connected(host.name, host.company, now_s)
+        self._host_lists.greet(host.name)
+        self._pinning.greet(host.name)
+
+    def host_lost(self, host: str, now_s: float) -> None:
+        self.cluster.catalogue.statements.part(self._hosts.pop(host, ""), host)
+        self.cluster.catalogue.offer(host, [])
+        self.cluster.catalogue.note_draining(host, False)
+        self._masters.host_lost(host, now_s)
+
+    def from_host(self, host: Identity, message: FromHost, now_s: float) -> None:
+        """The hot path. Raises Refused for an offer that the host has no right to make."""
+        if type(message) is Receipts:
+            self.receipts.check(message, host.name)
+            self._probation.host_dialled(host.name, message)
+            return
+        if type(message) is OfferPart:
+            self.cluster.catalogue.gather(host.company, host.name, message.models)
+            return
+        if type(message) is Offer:
+            message = self.cluster.catalogue.hear(host.company, host.name, message)
+        elif type(message) is Load:
+            self.cluster.catalogue.note_draining(host.name, message.draining)
+        self._masters.receive(host.name, message, now_s)
+
+    async def _record_terms(self) -> None:
+        for entry in list(self.cluster.catalogue.statements.news()):
+            if self._probation.may_know(entry.host):
+                await self._directory_log.propose(entry)
+
+    async def _record_models(self) -> None:
+        if self._directory_log.epoch is not None:
+            await self._record_terms()
+            for entry in list(self.cluster.catalogue.news()):
+                await self._directory_log.propose(entry)

@@ -1,0 +1,73 @@
+"""Which brokers this one dials, and where.
+
+Its own directory is not enough. After an empty or old disk it lacks the brokers that were added or moved
+later, and two such brokers must merge from each other before either is sent the directory again.
+"""
+
+from operator import itemgetter
+
+from convoy.broker.directory.directory_log import DirectoryLog
+from convoy.broker.directory.state import Directory
+from convoy.log.logs import Logs
+
+Rank = tuple[int, int, int]
+"""Of a list of brokers: its directory's settled overrides, and the position of its last change."""
+
+
+class Addresses:
+    """The brokers in this one's directory and in its peers', each at its address in the newest of those."""
+
+    def __init__(self, directory: Directory, directory_log: DirectoryLog, logs: Logs) -> None:
+        self._directory = directory
+        self._directory_log = directory_log
+        self._logs = logs
+        self._heard: dict[str, tuple[Rank, dict[str, str]]] = {}  # by the peer that lists them
+        self._readmitted: set[str] = set()
+        self._last: object = None
+
+    def own(self) -> dict[str, str]:
+        return {name: site.address for name, site in self._directory.brokers.items()}
+
+    def rank(self) -> Rank:
+        return self._directory.settled_overrides, *self._directory_log.brokers_position
+
+    def _peers_lists(self) -> list[tuple[Rank, dict[str, str]]]:
+        """A list from before this directory's last override is old, or of a history that was given up."""
+        return [each for each in self._heard.values() if each[0][0] >= self._directory.settled_overrides]
+
+    def all(self) -> dict[str, str]:
+        lists = sorted([*self._peers_lists(), (self.rank(), self.own())], key=itemgetter(0))
+        removed = self.removed()
+        return {name: at for _, listed in lists for name, at in listed.items() if name not in removed}
+
+    def others(self) -> dict[str, list[str]]:
+        """By broker, where other lists have it. It may have gone back there, with its old machine.
+
+        The broker's file counts too, as it alone outlasts a restore of every directory.
+        """
+        in_file = {name: site.address for name, site in self._directory.founders.items()}
+        lists = [in_file, self.own(), *(listed for _, listed in self._heard.values())]
+        return {
+            name: sorted({each[name] for each in lists if name in each} - {newest})
+            for name, newest in self.all().items()
+        }
+
+    def removed(self) -> set[str]:
+        """A restore may have undone a removal that this broker's backup has. Then its peers list that one."""
+        if self._logs.directory_may_be_undone:
+            listed = (listed for _, listed in self._peers_lists())
+            return self._directory.removed.difference(self._readmitted, *listed)
+        return self._directory.removed
+
+    def readmit(self, peer: str) -> None:
+        """For as long as the directory that has it as removed may be undone."""
+        self._readmitted.add(peer)
+
+    def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> None:
+        self._heard[peer] = rank, listed
+
+    def have_changed(self) -> bool:
+        """Since the last call."""
+        before = self._last
+        self._last = self.all(), self.others(), {*self.removed()}, self._logs.directory_may_be_undone
+        return self._last != before

@@ -1,0 +1,60 @@
+"""broker.toml. docs/operating.md describes each key."""
+
+from pathlib import Path
+
+from msgspec import Struct
+
+from convoy.broker.directory.entries import Site
+from convoy.errors import Refused
+from convoy.scenario.model import toml_file
+from convoy.scenario.model.definition import at
+from convoy.wire.link.route import split_address
+from convoy.wire.link.server import PublicTls
+from convoy.wire.trust.identity import check_name
+
+
+class BrokerConfig(Struct, frozen=True):
+    """The keys of broker.toml."""
+
+    name: str
+    listen: str
+    data: Path
+    credentials: Path
+    brokers: dict[str, Site]  # the founders: the same on every broker, for ever
+    authority: Path | None = None
+    # Lets a restarted broker vote at once, even beside a dead peer; the time that it saves was not measured
+    # apart. Off here, as no folder is on tmpfs on every machine, but `convoy deploy` and fleets set it. Set
+    # it wherever there is one. See journal/log-own-or-borrowed.md.
+    witness: Path | None = None
+    proxy: str | None = None
+    replicas: int = 3
+    # Lets browsers and inspecting proxies trust the broker, a gain that was not measured. Off, as it needs a
+    # certificate from a public authority. Set it where those must connect. See journal/dashboard.md.
+    tls: PublicTls | None = None  # served in place of the cluster's certificate
+
+
+def check_site(name: str, site: Site) -> None:
+    check_name(name, "broker")
+    check_name(site.machine, "machine")
+    for address in (site.address, site.public_address):
+        if address is not None and not split_address(address)[1]:
+            raise Refused(f"{address} has port 0, which nobody can dial")
+
+
+def load(path: Path) -> BrokerConfig:
+    config = toml_file.read(path, BrokerConfig)
+    with at(str(path)):
+        check_name(config.name, "name")
+        with at("listen"):
+            split_address(config.listen)
+        if config.replicas not in (1, 3, 5):
+            raise Refused(f"replicas: must be 1, 3 or 5, not {config.replicas}")
+        if not config.brokers:
+            raise Refused("brokers: is empty; list the founding brokers, each as [brokers.NAME]")
+        owners: dict[str, str] = {}
+        for name, site in config.brokers.items():
+            with at(f"brokers.{name}"):
+                check_site(name, site)
+                if owners.setdefault(site.address, name) != name:
+                    raise Refused(f"has the same address as {owners[site.address]}")
+    return config

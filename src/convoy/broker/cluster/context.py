@@ -1,0 +1,48 @@
+"""What all parts of a broker share."""
+
+from dataclasses import dataclass
+
+from convoy.broker.base.peers import Peers
+from convoy.broker.base.tasks import Tasks
+from convoy.broker.cluster.clock import Clock
+from convoy.broker.directory.catalogue import Catalogue
+from convoy.broker.directory.directory_log import DirectoryLog
+from convoy.broker.directory.state import Directory
+from convoy.log.logs import Logs
+from convoy.master.masters import Masters
+
+
+@dataclass(frozen=True, slots=True)
+class Cluster:
+    """The cluster as one broker sees it."""
+
+    name: str
+    replicas: int
+    tasks: Tasks
+    logs: Logs
+    masters: Masters
+    peers: Peers
+    directory: Directory
+    directory_log: DirectoryLog
+    catalogue: Catalogue
+    clock: Clock
+
+    def unix_s(self) -> float:
+        return self.clock.unix_s()
+
+    def unheard_suppliers(self) -> set[str]:
+        """Those that another broker hears, and this one has not heard for long enough to stall their runs."""
+        heard = set().union(*(beat.heard_suppliers for beat in self.peers.beats.values()))
+        return {supplier for supplier in heard if not self.masters.hosts.reachable(supplier)}
+
+    def is_absent(self, supplier: str) -> bool:
+        """Whether no broker hears it."""
+        heard = any(supplier in beat.heard_suppliers for beat in self.peers.beats.values())
+        return not heard and not self.masters.hosts.reachable(supplier)
+
+    def machines(self) -> dict[str, str]:
+        """The machine of each broker that logs may be placed on."""
+        written_off = self.logs.written_off()
+        return {
+            name: machine for name, machine in self.directory.machines().items() if name not in written_off
+        }

@@ -1,0 +1,1 @@
+"""The replicated directory of brokers, members, models and batches."""

@@ -1,0 +1,296 @@
+"""Which models exist: what connected hosts offer, over what the directory remembers."""
+
+import functools
+import logging
+from collections import ChainMap, Counter
+from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from convoy.broker.base.tasks import Tasks
+from convoy.broker.directory import catalogue_limit
+from convoy.broker.directory.entries import ModelKnown
+from convoy.broker.directory.state import Directory
+from convoy.broker.directory.statements import Statements
+from convoy.errors import Refused
+from convoy.scenario.model import limits
+from convoy.scenario.model.interface import Interface
+from convoy.text import quoted
+from convoy.wire.messages.access_policy import Names, Terms, narrowed
+from convoy.wire.messages.hosting import Offer, Offered
+from convoy.wire.messages.offers import MAX_STATEMENT_BYTES, Basket, Malformed, kept, weigh
+
+logger = logging.getLogger(__name__)
+
+Version = bytes
+"""An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
+
+_Entry = tuple[str, Version, bool]  # of an offer: model, version, current
+
+_REMEMBERED_VERSIONS = 8
+_SLICE_BYTES = 256 << 10
+
+
+class _Narrowed(NamedTuple):
+    """A version once all terms hold. It stays encoded, as its objects would take up to 20 times as much."""
+
+    whole: Version
+    for_customers: Version  # who else may run a model is its owner's business
+    customers: bytes | None  # their encoded names. None is everyone
+
+    def is_open(self, customer: str | None) -> bool:
+        if customer is None or self.customers is None:
+            return True
+        return customer in msgspec.msgpack.decode(self.customers, type=Names)
+
+
+def _apply(version: Version, terms: tuple[Terms, ...]) -> _Narrowed | None:
+    interface = msgspec.msgpack.decode(version, type=Interface)
+    try:
+        interface = narrowed(interface, terms)
+    except Refused as error:
+        logger.warning("%s is left out: %s", quoted(interface.model), error)
+        return None
+    if (whole := msgspec.msgpack.encode(interface)) == version:
+        whole = version  # frees the copy
+    if interface.customers is None:
+        return _Narrowed(whole, whole, None)
+    for_customers = msgspec.msgpack.encode(msgspec.structs.replace(interface, customers=None))
+    return _Narrowed(whole, for_customers, msgspec.msgpack.encode(interface.customers))
+
+
+def _entry(offered: Offered) -> _Entry:
+    return offered.interface.model, msgspec.msgpack.encode(offered.interface), offered.current
+
+
+class _Build(msgspec.Struct):
+    """Of an Interface. Decoding this skips the variables."""
+
+    sha256: str
+
+
+class Catalogue:
+    """The models that this broker knows of, and which of them a customer may use."""
+
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self.statements = Statements(directory)
+        self._narrowed: dict[Version, tuple[tuple[Terms, ...], _Narrowed | None]] = {}
+        self._builds: dict[Version, str] = {}  # hashes, as `versions` compares them several times a second
+        self._baskets: dict[str, tuple[Basket, list[_Entry]]] = {}  # by host: what has come of its next offer
+        self._offers: dict[str, list[_Entry]] = {}  # by host
+        self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
+        self._offered: dict[str, Counter[Version]] = {}
+        self._stand_ins: dict[
+            str, dict[str, Version]
+        ] = {}  # by model and host: current for want of a successor
+        self._coming: dict[str, set[tuple[str, str]]] = {}  # by host: models and hashes, soon on offer again
+        self._draining: set[str] = set()  # hosts
+        self._drained: Counter[Version] = Counter()  # how many of those call a version current
+        self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
+        self._pending: dict[str, tuple[Version, ...]] = {}  # until the directory has the model
+
+    @property
+    def _known(self) -> Mapping[str, tuple[Version, ...]]:
+        """Every model that was ever offered, whether or not its hosts are still there."""
+        return ChainMap(self._directory.models, self._pending)
+
+    def gather(self, supplier: str, host: str, models: list[Offered]) -> None:
+        """Takes a part of an offer, less models past a limit. Raises Refused for what no host sends."""
+        (basket, entries), problems = self._baskets.setdefault(host, (Basket(), [])), []
+        for offered in models:
+            interface = offered.interface
+            if interface.supplier != supplier:
+                raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
+            try:
+                size_bytes = weigh(interface)
+                basket.add(kept(offered), size_bytes)
+                entries.append(_entry(offered))
+            except Malformed:
+                raise
+            except Refused as error:
+                problems.append(f"{quoted(interface.name)}: {error}")
+        if problems:
+            logger.warning("%d models of %s are left out, such as %s", len(problems), host, problems[0])
+
+    def hear(self, supplier: str, host: str, last: Offer) -> Offer:
+        """Takes the end of an offer, and gives the whole, with each model as it is `Kept`."""
+        limits.require(len(msgspec.msgpack.encode(last.statement)), MAX_STATEMENT_BYTES, "bytes of policy")
+        self.gather(supplier, host, last.models)
+        basket, entries = self._baskets[host]
+        if last.statement:
+            self.statements.hear(supplier, host, last.statement)
+        before = self._offers.get(host, [])
+        self._replace(host, entries, {f"{supplier}/{name}" for name in last.unready})
+        if last.coming:
+            self._coming[host] = {(f"{supplier}/{name}", sha256) for name, sha256 in last.coming}
+        self._withdrawn |= {version for _, version, _ in before}
+        self._withdrawn &= {
+            version
+            for model, versions in self._directory.models.items()
+            for version in versions
+            if version not in self._offered.get(model, ())
+        }
+        return msgspec.structs.replace(last, models=basket.models)
+
+    def offer(self, host: str, models: list[Offered]) -> None:
+        """Replace what a host offers. A lost host offers nothing."""
+        self._replace(host, [_entry(offered) for offered in models])
+
+    def note_draining(self, host: str, draining: bool) -> None:
+        if draining != (host in self._draining):
+            self._draining ^= {host}
+            self._count_drained()
+
+    def _count_drained(self) -> None:
+        offers = (entry for host in self._draining for entry in self._offers.get(host, ()))
+        self._drained = Counter(version for _, version, current in offers if current)
+
+    def _replace(self, host: str, entries: list[_Entry], unready: Container[str] = ()) -> None:
+        self._baskets.pop(host, None)
+        self._coming.pop(host, None)
+        for model, _, _ in self._offers.get(host, ()):
+            if self._stand_ins.get(model, {}).pop(host, None) and not self._stand_ins[model]:
+                del self._stand_ins[model]
+        for model, version, current in entries:
+            if current and model in unready:
+                self._stand_ins.setdefault(model, {})[host] = version
+        self._count(self._offers.pop(host, []), -1)
+        if entries:
+            self._offers[host] = entries
+            self._count(entries, +1)
+        if host in self._draining:
+            self._count_drained()
+        unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
+        self._pending = dict(catalogue_limit.fitting(self._offered_first(unrecorded)))
+        held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
+        self._narrowed = {version: each for version, each in self._narrowed.items() if version in held}
+        self._builds = {version: self._builds[version] for version in held if version in self._builds}
+
+    def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, catalogue_limit.Versions]]:
+        """With the versions that are worth remembering."""
+        for model in sorted(models, key=lambda model: (model not in self._current, model)):
+            yield model, self.versions(model)[:_REMEMBERED_VERSIONS]
+
+    def forget_unoffered(self, supplier: str) -> None:
+        """Of a supplier one of whose hosts was revoked, so that the directory does not learn them now."""
+        for model in self._pending.keys() - self._current.keys():
+            if catalogue_limit.supplier_of(model) == supplier:
+                del self._pending[model]
+
+    def _count(self, offers: list[_Entry], change: int) -> None:
+        for model, version, current in offers:
+            for table in (self._offered, self._current) if current else (self._offered,):
+                counts = table.setdefault(model, Counter())
+                counts[version] += change
+                if not counts[version]:
+                    del counts[version]
+                if not counts:
+                    del table[model]
+
+    def versions(self, model: str) -> tuple[Version, ...]:
+        """The current version, then those that a scenario can pin.
+
+        The known current version stays so while any host calls it current, so that hosts that disagree
+        (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
+        are draining, it yields to the same build on a host that would take a run.
+        """
+        known = self._directory.models.get(model, ())
+        votes = self._current.get(model)
+        if votes and known and model in self._stand_ins:
+            votes = votes - self._outdated(model, self._build(known[0]))
+        if not votes:
+            return self._known.get(model, ())
+        current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
+        if votes[current] == self._drained[current]:
+            serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
+            alike = [version for version in serving if self._build(version) == self._build(current)]
+            current = max(alike, key=lambda v: (serving[v], v), default=current)
+        return (current, *sorted({*self._offered[model], *self._returning(model)} - {current}))
+
+    def _build(self, version: Version) -> str:
+        if version not in self._builds:
+            self._builds[version] = msgspec.msgpack.decode(version, type=_Build).sha256
+        return self._builds[version]
+
+    def _returning(self, model: str) -> list[Version]:
+        """The known versions whose builds no host offers just now, though one is about to."""
+        absent = set(self._directory.models.get(model, ())) - self._offered[model].keys()
+        if not (absent and self._coming):
+            return []
+        offered = {self._build(version) for version in self._offered[model]}
+        builds = {version: build for version in absent if (build := self._build(version)) not in offered}
+        return [v for v, build in builds.items() if any((model, build) in of for of in self._coming.values())]
+
+    def _outdated(self, model: str, current: str) -> Counter[Version]:
+        """A host that was down while a build was replaced stands in with the old one."""
+        return Counter(
+            version for version in self._stand_ins[model].values() if self._build(version) != current
+        )
+
+    def news(self) -> Iterator[ModelKnown]:
+        """What the directory lacks or should forget. A version that merely went out of reach is no news."""
+        for model, versions in catalogue_limit.fitting(
+            self._offered_first(self._current.keys() | self._pending.keys())
+        ):
+            known = self._directory.models.get(model, ())
+            if known[:1] != versions[:1] or not set(versions) <= set(known) or self._lost_one(model, known):
+                yield ModelKnown(model, versions, len(self._directory.register.revocations))
+
+    def _lost_one(self, model: str, known: tuple[Version, ...]) -> bool:
+        """Whether one of these versions is on offer no longer, and not just for want of a link."""
+        if model not in self._current or not (missing := set(known) - set(self.versions(model))):
+            return False
+        supplier, _, name = model.partition("/")
+        stated = self._directory.statements.get(supplier, {})
+        holders = {
+            host
+            for host, statement in stated.items()
+            if name in statement.terms and name not in statement.absent
+        }
+        return bool(missing & self._withdrawn) or (bool(holders) and holders <= self._offers.keys())
+
+    async def apply_terms(self, tasks: Tasks) -> None:
+        """Does in slices what the next `visible` would do at once, which for large models takes seconds."""
+        terms_of, size_bytes = functools.cache(self.statements.terms), 0
+        for model in sorted(self._known.keys() | self._current.keys()):
+            supplier, _, name = model.partition("/")
+            for version in self.versions(model):
+                before = self._narrowed.get(version)
+                self._narrow(version, tuple(terms_of(supplier).get(name, ())))
+                size_bytes += len(version) * (self._narrowed[version] is not before)
+                if size_bytes > _SLICE_BYTES:
+                    size_bytes = 0
+                    await tasks.pause()
+                    terms_of.cache_clear()
+
+    def visible(self, customer: str | None) -> dict[str, list[Version]]:
+        """By model, the versions that a customer may see, the current one first. None sees all.
+
+        The terms of all a supplier's hosts hold, whichever host made the offer.
+        """
+        visible, terms_of = {}, functools.cache(self.statements.terms)
+        held_by = functools.cache(self.statements.held)
+        for model in sorted(self._known.keys() | self._current.keys()):
+            supplier, _, name = model.partition("/")
+            stated, held = terms_of(supplier), held_by(supplier)
+            if customer is not None and held is not None and name not in held:
+                continue  # no host holds it any more, so nobody could take back what it last allowed
+            versions = [
+                self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)
+            ]
+            shared = [v for v in versions if v and v.is_open(customer)]
+            if shared and shared[0] is versions[0]:
+                visible[model] = [v.for_customers if customer else v.whole for v in shared]
+        return visible
+
+    def hosts_offering(self, model: str) -> int:
+        """How many connected hosts offer the current version."""
+        return self._offered[model][self.versions(model)[0]] if model in self._current else 0
+
+    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> _Narrowed | None:
+        """None if the terms are past a limit, and so cannot be applied."""
+        if version not in self._narrowed or self._narrowed[version][0] != terms:
+            self._narrowed[version] = terms, _apply(version, terms)
+        return self._narrowed[version][1]

@@ -1,0 +1,195 @@
+"""The entries of the directory's log.
+
+They are stored under their classes' names, so none may be renamed. A field may be added, but never changed
+or removed.
+"""
+
+from msgspec import Struct
+
+from convoy.broker.directory.batches import Batch
+from convoy.broker.directory.outcomes import Claim, Outcome
+from convoy.wire.messages.access_policy import Statement
+from convoy.wire.messages.requests import Act
+from convoy.wire.trust.identity import Identity, InvitedRole
+from convoy.wire.trust.revocation import Holder, Revocation
+
+
+class Site(Struct, frozen=True):
+    """Where a broker is."""
+
+    address: str
+    machine: str
+    public_address: str | None = None  # for hosts and customers, where it differs
+
+
+class Entry(Struct, frozen=True, tag=True):
+    """A record of the directory's log."""
+
+
+class BrokerAdded(Entry, frozen=True):
+    """A broker joins, or has a new address."""
+
+    name: str
+    site: Site
+
+
+class BrokerLeaving(Entry, frozen=True):
+    """A broker's logs are to move to the others."""
+
+    name: str
+
+
+class BrokerRemoved(Entry, frozen=True):
+    """No log names this broker any longer."""
+
+    name: str
+    counted_batches: int | None = None  # those that this was shown for; the entry is void if there are more
+
+
+class LossesSettled(Entry, frozen=True):
+    """Every run that so many overrides have left without a log has been given one again, to end it."""
+
+    overrides: int
+
+
+class ModelKnown(Entry, frozen=True):
+    """The versions of a model that hosts offer."""
+
+    model: str
+    versions: tuple[bytes, ...]  # encoded Interfaces, the current one first
+    revocations: int | None = None  # as in `Stated`
+
+
+class Stated(Entry, frozen=True):
+    """A host's terms. They bind its supplier's other hosts until it states others or is revoked."""
+
+    supplier: str
+    host: str
+    statement: Statement
+    revocations: int | None = None  # how many its proposer knew of; a later one of the sender voids it
+
+
+class Abandoned(Entry, frozen=True):
+    """This batch can no longer be committed, so its logs can go. Too late if it has been."""
+
+    batch: str
+
+
+class Deleted(Entry, frozen=True):
+    """A batch or one of its runs is deleted."""
+
+    batch: str
+    index: int | None  # None: all its runs
+    act: Act | None = None
+    retention_days: float | None = None  # if that is why: the entry is void under another setting
+
+
+class Cancelled(Entry, frozen=True):
+    """Whichever broker leads these runs, now or later, ends them."""
+
+    batch: str
+    index: int | None  # None: all its runs
+    act: Act
+
+
+class Retention(Entry, frozen=True):
+    """How long ended batches are kept."""
+
+    days: float | None
+    overrides: int = 0  # how many there had been; one more suspends the setting
+
+
+class Vouched(Entry, frozen=True):
+    """An operator ends a doubt. It suspends the retention and voids invitations, as they may be old."""
+
+    version: int  # of the directory at the time, so that a repeated entry does nothing
+
+
+class Counted(Entry, frozen=True):
+    """Time that a broker has seen pass on its monotonic clock. See `retention`."""
+
+    total_s: float
+    ended: tuple[str, ...]  # batches whose runs had all ended by then, and that no earlier entry names
+
+
+class Invited(Entry, frozen=True):
+    """An invitation was made."""
+
+    token_sha256: str
+    role: InvitedRole
+    company: str
+    expires_unix_s: float
+    uses: int
+    by: Identity | None = None  # whose revocation withdraws it
+    waivers: int = 0  # how many overrides had given up data; one more voids it
+
+
+class Withdrawn(Entry, frozen=True):
+    """Nobody more may enrol with this invitation."""
+
+    token_sha256: str
+
+
+class Enrolled(Entry, frozen=True):
+    """An invitation was used."""
+
+    token_sha256: str
+    name: str
+    key_sha256: str
+    unix_s: float
+    # The ids of the name's revocations when the request was begun; one more voids it. None before 0.5.0.
+    ticket: tuple[str, ...] | None = None
+
+
+class Met(Entry, frozen=True):
+    """These credentials exist, though no `Enrolled` says so."""
+
+    holders: tuple[Holder, ...]
+
+
+class Revoked(Entry, frozen=True):
+    """The keys and invitations that the party has at this entry are void. See `Revocation`."""
+
+    company: str
+    name: str | None  # None: all but its operators
+    unix_s: float
+    nonce: str = ""
+
+
+class RevokedAgain(Entry, frozen=True):
+    """A revocation that a broker had kept, and that a restore or an override took out of the directory."""
+
+    revocation: Revocation
+
+
+class MetricsToken(Entry, frozen=True):
+    """The token for /metrics, which replaces the last."""
+
+    token_sha256: str
+
+
+class SignedOut(Entry, frozen=True):
+    """A dashboard cookie is void, and with it every copy."""
+
+    user: Identity
+    session: str
+
+
+Effect = (
+    Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
+    | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
+    | SignedOut | Met | RevokedAgain | Counted | Vouched
+)  # fmt: skip
+
+
+class Decided(Entry, frozen=True):
+    """What one broker made of a client's request. See `tickets`."""
+
+    claim: Claim
+    outcome: Outcome
+    effect: Effect | None
+    by: Identity | None = None
+    revocations: int | None = None  # as in `Stated`
+
+
+AnyEntry = Effect | Decided

@@ -1,0 +1,333 @@
+"""The directory: what every broker knows, as the sum of its log's entries.
+
+Any broker may propose an entry, twice even, so whether it takes effect is decided here, the same way on
+every broker.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+from itertools import islice
+from typing import Literal
+
+from msgspec import structs
+
+from convoy.broker.directory import batches, catalogue_limit
+from convoy.broker.directory.batches import Batch, Slot
+from convoy.broker.directory.entries import (
+    Abandoned,
+    AnyEntry,
+    BrokerAdded,
+    BrokerLeaving,
+    BrokerRemoved,
+    Cancelled,
+    Counted,
+    Decided,
+    Deleted,
+    Effect,
+    Enrolled,
+    Invited,
+    LossesSettled,
+    Met,
+    MetricsToken,
+    ModelKnown,
+    Retention,
+    Revoked,
+    RevokedAgain,
+    SignedOut,
+    Site,
+    Stated,
+    Vouched,
+    Withdrawn,
+)
+from convoy.broker.directory.identities import Register
+from convoy.broker.directory.outcomes import Decisions
+from convoy.wire.messages.access_policy import Shared, Statement
+from convoy.wire.messages.requests import Act
+from convoy.wire.trust.identity import Identity
+from convoy.wire.trust.revocation import Revocation
+
+_REVOKED_REVISIONS = 1 << 20  # more than a host's statements can be ahead of the directory
+_SIGN_OUTS = 1000  # far more than a user makes in the day that a cookie lasts
+
+Fate = Literal["committed", "gone", "undecided"]
+
+
+def _first_act(acts: dict[str, dict[int | None, Act]], target: str) -> Act | None:
+    batch, index = batches.split(target)
+    of_batch = acts.get(batch, {})
+    return min(filter(None, [of_batch.get(index), of_batch.get(None)]), key=lambda act: act.at, default=None)
+
+
+class Directory:
+    """The batches, brokers, models, members and settings, after the entries applied so far."""
+
+    def __init__(self, founders: Mapping[str, Site]) -> None:
+        self.founders = founders  # as this broker's file has them
+        self.clear()
+
+    def clear(self) -> None:
+        """Go back to before the first entry."""
+        self.version = 0  # the index of the last entry applied
+        self.epoch = 0  # of that entry
+        self.brokers = dict(self.founders)
+        self.brokers_version = 0
+        self.leaving: set[str] = set()
+        self.removed: set[str] = set()
+        self.settled_overrides = 0
+        self.counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
+        self._remembered = catalogue_limit.Remembered()
+        self.models = self._remembered.models
+        self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
+        # By supplier, newest first: the terms on which revoked hosts had last held replaced builds.
+        self.bequests: dict[str, list[Shared]] = {}
+        self.statements_version = 0
+        self.stated_at: dict[str, tuple[int, int]] = {}  # by supplier: the last entry that changed those
+        self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
+        self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
+        # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
+        # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
+        self.retention_days: float | None = None
+        self._retention_overrides = 0
+        self._vouched_version = 0
+        self.counted_s = 0.0
+        self.ended_by_count_s: dict[str, float] = {}  # by batch
+        self.register = Register()
+        self.metrics_token_sha256: str | None = None
+        self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
+        self.decisions = Decisions()
+        self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
+        self.deletions: dict[str, dict[int | None, Act]] = {}
+        self._by_key: dict[tuple[str, str], str] = {}
+        self._abandoned: set[str] = set()
+        self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
+        # Before 0.5.0 a revocation forgot no model, so one that another host offered was not recorded again.
+        self._set_aside: dict[str, catalogue_limit.Versions] = {}
+        self._lifted: dict[tuple[str, str], int] = {}  # by supplier and revoked host: its last revision
+
+    def apply(self, index: int, entry: AnyEntry) -> Effect | None:
+        """Returns what took effect, for the broker to act on."""
+        self.version = index
+        effect: Effect | None
+        if not isinstance(entry, Decided):
+            effect = entry
+        elif not self._is_too_late(entry) and self.decisions.decide(index, entry.claim, entry.outcome):
+            effect = entry.effect
+        else:
+            effect = Abandoned(entry.effect.id) if isinstance(entry.effect, Batch) else None
+        if isinstance(effect, Deleted) and effect.retention_days not in (None, self.retention_days):
+            return None
+        if effect is not None:
+            self._take_effect(effect)
+        return effect
+
+    def _is_too_late(self, entry: Decided) -> bool:
+        who = entry.by
+        return any(who and each.names(who.role, who.company, who.name) for each in self._revoked_since(entry))
+
+    def _take_effect(self, entry: Effect) -> None:
+        match entry:
+            case Batch():
+                self._commit(entry)
+            case Abandoned() if entry.batch not in self.batches:
+                self._abandoned.add(entry.batch)
+            case Cancelled():
+                self.cancellations.setdefault(entry.batch, {}).setdefault(entry.index, entry.act)
+            case Deleted():
+                self._delete(entry)
+            case Retention():
+                self.retention_days = entry.days
+                self._retention_overrides = max(entry.overrides, self.settled_overrides)
+            case Vouched() if entry.version >= self._vouched_version:
+                self._vouched_version, self._retention_overrides = self.version, -1
+                for token in self.register.invitations:
+                    self.register.withdraw(token)
+            case Counted():
+                self.counted_s = max(self.counted_s, entry.total_s)
+                for batch in entry.ended:
+                    self.ended_by_count_s.setdefault(batch, self.counted_s)
+            case BrokerAdded() | BrokerLeaving() | BrokerRemoved():
+                self._change_brokers(entry)
+            case LossesSettled():
+                self.settled_overrides = max(self.settled_overrides, entry.overrides)
+            case ModelKnown():
+                self._know(entry)
+            case Stated():
+                self._state(entry)
+            case Invited():
+                self.register.invite(entry)
+            case Withdrawn():
+                self.register.withdraw(entry.token_sha256)
+            case Enrolled():
+                self.register.enrol(entry)
+            case Met():
+                for holder in entry.holders:
+                    self.register.meet(holder)
+            case Revoked():
+                self._revoke(self.register.scope(entry))
+            case RevokedAgain() if entry.revocation.id not in self.register.revocation_ids:
+                self._revoke(entry.revocation)
+            case SignedOut():
+                self.signed_out.setdefault(entry.user, deque(maxlen=_SIGN_OUTS)).append(entry.session)
+            case MetricsToken():
+                self.metrics_token_sha256 = entry.token_sha256
+
+    # Batches
+
+    def retention_in_force(self, overrides: int) -> float | None:
+        """None if an override has come since it was set, as that may have undone a later setting."""
+        return self.retention_days if overrides <= self._retention_overrides else None
+
+    def batch_of_key(self, customer: str, key: str) -> Batch | None:
+        return self.batches.get(self._by_key.get((customer, key), ""))
+
+    def fate(self, run: str) -> Fate:
+        batch_id, index = batches.split(run)
+        batch = self.batches.get(batch_id)
+        if batch is None:
+            return "gone" if batch_id in self._abandoned else "undecided"
+        return "committed" if batch.packed and index not in self._deleted.get(batch_id, ()) else "gone"
+
+    def cancellation(self, run: str) -> Act | None:
+        return _first_act(self.cancellations, run)
+
+    def deletion(self, target: str) -> Act | None:
+        """Of a deleted run or batch. None if that was before names were recorded."""
+        return _first_act(self.deletions, target) or self.last_deletion(target)
+
+    def last_deletion(self, batch: str) -> Act | None:
+        return next(reversed(self.deletions.get(batch, {}).values()), None)
+
+    def runs_of(self, batch: Batch) -> list[str]:
+        """Those that are not deleted."""
+        deleted = self._deleted.get(batch.id, ())
+        return (
+            [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
+        )
+
+    def logs_of(self, batch: Batch) -> list[str]:
+        """Those of its runs and shared tables that are not deleted."""
+        return [*batch.table_ids(), *self.runs_of(batch)] if batch.packed else []
+
+    def is_table(self, log: str) -> bool:
+        """Of a committed log."""
+        batch_id, index = batches.split(log)
+        return index is not None and index >= self.batches[batch_id].runs
+
+    def count_runs(self, batch: Batch) -> int:
+        return batch.runs - len(self._deleted.get(batch.id, ())) if batch.packed else 0
+
+    def slot(self, run: str) -> tuple[Batch, Slot]:
+        """Of a committed run."""
+        batch_id, index = batches.split(run)
+        assert index is not None
+        return self.batches[batch_id], self.batches[batch_id].details.slots[index]
+
+    def _commit(self, batch: Batch) -> None:
+        if batch.id in self.batches or batch.id in self._abandoned:
+            return
+        if self.counted_out and any(self.counted_out.intersection(s.members) for s in batch.details.slots):
+            self._abandoned.add(batch.id)  # it was stored before a removal, which has not counted it
+        elif self._has_lost_its_room(batch):
+            self._abandoned.add(batch.id)  # its client tries again, and the disks are then looked at afresh
+        elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
+            self.batches[batch.id] = batch
+        else:
+            self._abandoned.add(batch.id)  # a retry through another broker got there first
+
+    def _has_lost_its_room(self, batch: Batch) -> bool:
+        """Whether batches that its broker had not counted may have taken it."""
+        if (use := batch.disk_use) is None:
+            return False
+        uncounted = islice(reversed(self.batches.values()), max(len(self.batches) - use.counted_batches, 0))
+        return sum(each.disk_use.most_bytes for each in uncounted if each.disk_use) > use.spare_bytes
+
+    def _delete(self, entry: Deleted) -> None:
+        batch = self.batches.get(entry.batch)
+        if batch is None or not batch.packed:
+            return
+        if entry.act:
+            self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
+        deleted = self._deleted.setdefault(batch.id, set())
+        if entry.index is not None:
+            deleted.add(entry.index)
+        if entry.index is None or len(deleted) == batch.runs:
+            self.batches[batch.id] = structs.replace(batch, packed=b"")
+            del self._deleted[batch.id]
+            self.ended_by_count_s.pop(batch.id, None)
+
+    # Brokers
+
+    def machines(self) -> dict[str, str]:
+        """The machine of each broker that is to hold logs."""
+        return {name: site.machine for name, site in self.brokers.items() if name not in self.leaving}
+
+    def _change_brokers(self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved) -> None:
+        self.brokers_version = self.version
+        if isinstance(entry, BrokerAdded):
+            if entry.name not in self.removed | self.leaving:
+                self.brokers[entry.name] = entry.site
+        elif isinstance(entry, BrokerLeaving):
+            if entry.name in self.brokers and len(self.machines()) > 1:
+                self.leaving.add(entry.name)
+        elif entry.name in self.leaving and entry.counted_batches in (None, len(self.batches)):
+            if entry.counted_batches is not None:
+                self.counted_out.add(entry.name)
+            self.leaving.remove(entry.name)
+            self.removed.add(entry.name)
+            del self.brokers[entry.name]
+
+    # What hosts have sent
+
+    def _revoked_since(self, entry: ModelKnown | Stated | Decided) -> list[Revocation]:
+        return [] if entry.revocations is None else self.register.revocations[entry.revocations :]
+
+    def _know(self, entry: ModelKnown) -> None:
+        supplier = catalogue_limit.supplier_of(entry.model)
+        if not any(each.company == supplier for each in self._revoked_since(entry)):
+            self._set_aside.pop(entry.model, None)
+            self._remembered.add(entry.model, entry.versions)
+
+    def _state(self, entry: Stated) -> None:
+        supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
+        if any(each.names("host", supplier, host) for each in self._revoked_since(entry)):
+            return
+        lifted = self._lifted.get((supplier, host))
+        if entry.revocations is None and lifted is not None and revision <= lifted + _REVOKED_REVISIONS:
+            return  # before 0.5.0, only this told a late entry from one of the name's next holder
+        (self.early_hosts.add if entry.revocations is None else self.early_hosts.discard)(host)
+        hosts = self.statements.setdefault(supplier, {})
+        if host not in hosts or revision > hosts[host].revision:
+            hosts[host], self.statements_version = entry.statement, self.version
+            self.stated_at[supplier] = self.epoch, self.version
+        if entry.revocations is None:
+            self._bring_back(supplier, entry.statement)
+
+    def _bring_back(self, supplier: str, statement: Statement) -> None:
+        for name in sorted(statement.held):
+            if (versions := self._set_aside.pop(f"{supplier}/{name}", None)) is not None:
+                self._remembered.add(f"{supplier}/{name}", versions)
+
+    def _revoke(self, revocation: Revocation) -> None:
+        """A model stays only if no revoked host had it and another has. Hosts that are up offer anew."""
+        supplier, ended = revocation.company, self.register.revoke(revocation)
+        hosts, theirs = self.statements.get(supplier, {}), set[str]()
+        named = [host for host in hosts if revocation.names("host", supplier, host)]
+        gone = [host for host in named if not self.register.holders_of(supplier, host)]
+        for host in gone:
+            statement = hosts.pop(host)
+            theirs.update(statement.terms)
+            self.bequests[supplier] = catalogue_limit.bequeathed(
+                self.bequests.get(supplier, []), host, statement
+            )
+            self._lifted[supplier, host] = statement.revision
+        if supplier in self.statements:  # its hosts may know terms of this one that a restore has taken away
+            self.statements_version, self.stated_at[supplier] = self.version, (self.epoch, self.version)
+        if gone or revocation.name is None or any(each.role == "host" for each in ended):
+            kept = {model for statement in hosts.values() for model in statement.terms} - theirs
+            for model in self._remembered.of(supplier):
+                if model.partition("/")[2] not in kept:
+                    if not revocation.nonce:
+                        self._set_aside[model] = self.models[model]
+                    self._remembered.discard(model)
+        for statement in () if revocation.nonce else hosts.values():
+            self._bring_back(supplier, statement)

@@ -1,0 +1,1 @@
+"""Tells whether a broker's disk is current after a start or a restore."""

@@ -1,0 +1,37 @@
+"""Whether the other brokers have removed this one or written it off.
+
+Its own directory cannot say so, since the others no longer talk to it. Two such brokers that came back
+would be a majority of the logs as they knew them, and would take batches that the cluster never sees.
+"""
+
+from collections.abc import Iterable
+
+from convoy.wire.link.dialer import Dialer
+from convoy.wire.trust.write_offs import WriteOffs
+
+
+def dismissal(broker: str) -> str:
+    """The words with which the others refuse it."""
+    return f"{broker} was removed from the cluster; stop it for good"
+
+
+class Standing:
+    """Whether this broker must turn its callers away."""
+
+    def __init__(self, broker: str, write_offs: WriteOffs) -> None:
+        self._broker = broker
+        self._write_offs = write_offs
+        self.dismissal = dismissal(broker)
+        self._dismissed_by: set[str] = set()
+
+    @property
+    def dismissed(self) -> bool:
+        return bool(self._dismissed_by) or self._broker in self._write_offs.names
+
+    def review(self, dialers: Iterable[Dialer]) -> None:
+        """A peer's refusal stands until that peer takes a link again. Silence does not lift it."""
+        self._dismissed_by = {
+            dialer.name
+            for dialer in dialers
+            if dialer.problem and (dialer.name in self._dismissed_by or self.dismissal in str(dialer.problem))
+        }

@@ -1,0 +1,1 @@
+"""The runs that a broker holds: their logs, budgets, status and rows."""

@@ -1,0 +1,353 @@
+"""The runs whose logs this broker holds: storing their jobs, and leading them."""
+
+import itertools
+import logging
+from collections.abc import Iterable
+from functools import cache
+
+import msgspec
+
+from convoy.broker.base.tasks import Signal
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.batches import split
+from convoy.broker.restore.receipts import ReceiptBook
+from convoy.broker.runs.disk_budget import Stock
+from convoy.broker.runs.memory_budget import Claim, Rest, Room
+from convoy.broker.runs.reading import Reader
+from convoy.broker.runs.run_log import OneLog
+from convoy.broker.runs.status import outline
+from convoy.broker.runs.table_store import Missing, TableStore
+from convoy.errors import Refused, Unavailable
+from convoy.wire.formats.records import Job, Kind
+from convoy.wire.formats.shared_tables import without_shared
+from convoy.wire.messages.peers import Store
+from convoy.wire.messages.status import State
+
+log = logging.getLogger(__name__)
+
+STORE_S = 3.0
+_RETRY_S = 0.5
+_REST_S = 15.0  # a stalled run that lost its room would otherwise take it straight back
+_STRANDED_S = 5.0  # a host that only starts again is back by then, and a batch keeps one platform
+_LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
+_LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
+_CANCELS_A_SLICE = 50
+_decode_job = msgspec.msgpack.Decoder(Job).decode
+
+
+class Held:
+    """Keeps nothing in memory for a run that has ended."""
+
+    def __init__(self, cluster: Cluster, receipts: ReceiptBook, stock: Stock) -> None:
+        self.led: dict[str, float] = {}  # runs that `masters` has, and since when
+        self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
+        self.released = 0  # how many have left `led`
+        self.epochs: dict[str, int] = {}  # unended logs that this broker leads
+        self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
+        self.room = Room()
+        self.tables = TableStore(cluster)
+        self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
+        self._stock = stock
+        self._receipts = receipts
+        self._cluster = cluster
+        self._name = cluster.name
+        self._logs = cluster.logs
+        self._masters = cluster.masters
+        self._directory = cluster.directory
+        self._directory_log = cluster.directory_log
+        self._tasks = cluster.tasks
+        self._unix_s = cluster.unix_s
+        self._arriving: dict[
+            str, tuple[bytes, set[str]]
+        ] = {}  # a job to save, and what its Store still lacks
+        self._appended: set[str] = set()  # logs given a first record in this epoch
+        self._ending: set[str] = set()  # logs without a run to lead, given their end in this epoch
+        self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
+        self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
+        self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
+        self._queued_leads = self._slice_bytes = 0
+        self._due: dict[str, None] = {}
+        self._progress = Signal(cluster.tasks)
+
+    # Events
+
+    def became_master(self, run: str, epoch: int) -> None:
+        if not self._logs.ended(run):
+            self.epochs[run] = epoch
+            self._look_at([run])
+
+    def deposed(self, run: str) -> None:
+        self.epochs.pop(run, None)
+        self._appended.discard(run)
+        self._ending.discard(run)
+        self._job_marks.pop(run, None)
+        self.inherited_steps.pop(run, None)
+        self.room.leave(run)
+        self._masters.depose(run, self._tasks.now_s)
+        self._let_go(run)
+
+    def _let_go(self, run: str) -> None:
+        if self.led.pop(run, None) is not None:
+            del self.suppliers[run]
+            self.released += 1
+            self._progress.fire()
+
+    async def share_room(self) -> None:
+        room, now_s, is_absent = self.room, self._tasks.now_s, cache(self._cluster.is_absent)
+        room.wake(is_absent, now_s)
+        ousted, granted = room.review(self._masters.is_idle, now_s)
+        for run in ousted:
+            if not self._is_new(run) and (status := self._masters.status(run, brief=True)):
+                room.rest(run, False, Rest(frozenset(status.waiting_for), now_s + _REST_S, status.notes))
+        for run, suppliers in self.suppliers.items() if room.is_short else ():
+            if (absent := frozenset(filter(is_absent, suppliers))) and self._masters.is_idle(run):
+                room.rest(run, self._is_new(run), Rest(absent))
+                ousted.append(run)
+        for run in dict.fromkeys(ousted):
+            self._masters.set_aside(run, now_s)
+            self._let_go(run)
+        self._look_at(granted + ousted)  # the latter may have been cancelled just now
+
+    async def repin(self) -> None:
+        """Gives new platforms to runs that have not begun. Each is led again once its new job is saved."""
+        before, now_s = self._stranded_since_s, self._tasks.now_s
+        self._stranded_since_s = {}
+
+        def look(run: str) -> None:
+            if not (job := self._masters.repinned(run)):
+                return
+            self._stranded_since_s[run] = before.get(run, now_s)
+            if now_s - self._stranded_since_s[run] < _STRANDED_S:
+                return
+            if record := self._logs.last(run, Kind.JOB):
+                data = msgspec.msgpack.encode(without_shared(job, _decode_job(record.data).shared))
+                self._job_marks[run] = record.mark + 1
+                self._logs.append(run, Kind.JOB, record.mark + 1, data)
+                self._masters.set_aside(run, self._tasks.now_s)
+                self._let_go(run)
+                log.info("run gets new platforms", extra={"run": run})
+
+        await self._tasks.sliced(list(self.led), _LEADS_A_SLICE, look)
+
+    def epoch_if_placeless(self, run: str) -> int | None:
+        """Of a run that waits for room, and whose log names no copy."""
+        claim = self.room.waiting.get(run)
+        return self.epochs[run] if claim and claim.is_new else None
+
+    def saved(self, run: str, index: int) -> None:
+        if run in self.inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self.inherited_steps[run]:
+            log.info("run saves again", extra={"run": run, "after_step": self.inherited_steps.pop(run)})
+        if run in self.led:
+            # Once the log has stepped down, the index says nothing of what this master has appended.
+            if self._logs.leads(run) or self._logs.ended(run):
+                self._receipts.note_run(run, self.suppliers[run])
+                self._masters.saved(run, index, self._tasks.now_s)
+        elif run in self.epochs or run in self._arriving:
+            self._look_at([run])
+        if self._logs.ended(run):
+            self._stock.promise(run, 0)
+            if run in self.epochs:
+                log.info("run ended", extra={"run": run})
+                self.deposed(run)
+
+    def committed(self, batch: str) -> None:
+        self._look_at([run for run in self.epochs if run.startswith(batch)])
+        self._stock.committed(batch)
+
+    def cancel_soon(self, batch: str) -> None:
+        """End those of the batch's runs that are led here, and that the directory has as cancelled."""
+        if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
+            self._tasks.spawn(self.cancel(runs))
+        waiting = (run for run in self.room.waiting if run.startswith(batch))
+        self._look_at([run for run in waiting if self._directory.cancellation(run)])
+
+    def discard(self, runs: Iterable[str]) -> None:
+        if self._logs.directory_may_be_undone:
+            return  # `sweep` frees them later, if they stay deleted
+        for run in runs:
+            if self._logs.holds(run):
+                self.deposed(run)
+                self._logs.delete(run)
+
+    # From an empty log to a run with a master
+
+    def _look_at(self, runs: list[str]) -> None:
+        if runs and not self._due:
+            self._tasks.spawn(self._work())
+        self._due.update(dict.fromkeys(runs))
+
+    async def _work(self) -> None:
+        self._slice_bytes = 0
+        for run in list(itertools.islice(self._due, _LEADS_A_SLICE)):
+            if self._slice_bytes >= _LEAD_BYTES_A_SLICE:
+                break
+            del self._due[run]
+            try:
+                self._advance(run)
+            except Unavailable:
+                continue  # the job is being repaired, after which `saved` fires
+            except Exception as error:
+                self._tasks.crashed(error)  # one run's trouble must not strand the others
+        if self._due:
+            self._tasks.spawn(self._work())
+        self._progress.fire()
+
+    def _advance(self, run: str) -> None:
+        if run in self.led or not self._logs.holds(run):
+            return
+        fate, record = self._directory.fate(run), self._logs.last(run, Kind.JOB)
+        self._slice_bytes += len(record.data) if record else 0
+        if fate == "gone":
+            self.discard([run])
+        elif record is not None:
+            if run in self._arriving:
+                self._arriving.pop(run)[1].discard(run)
+            is_newest = record.mark >= self._job_marks.get(run, 0)
+            if is_newest and fate == "committed" and run in self.epochs and not self._logs.ended(run):
+                self._begin(run, record.data)
+        elif run in self.epochs and run not in self._appended:
+            if run in self._arriving:
+                self._logs.append(run, Kind.JOB, 0, self._arriving[run][0])
+                self._appended.add(run)
+            elif fate == "committed":
+                self._appended.add(run)
+                self._tasks.spawn(self._end_lost(run, self.epochs[run]))
+
+    async def _end_lost(self, run: str, epoch: int) -> None:
+        """Its log is empty. An override excuses that only until the losses that it accepted are settled."""
+        logs, directory = self._logs, self._directory
+        while self.epochs.get(run) == epoch and logs.leads(run) and logs.was_overridden(run):
+            try:
+                await self._directory_log.catch_up()
+                break
+            except Unavailable:
+                await self._tasks.sleep(_RETRY_S)
+        if self.epochs.get(run) != epoch or not logs.leads(run) or directory.fate(run) != "committed":
+            return
+        if logs.was_overridden(run) and directory.settled_overrides < logs.overrides:
+            end = outline(directory, run, lost=True)
+            end.ended_at = self._unix_s()
+            logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
+        else:
+            logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
+
+    def _begin(self, run: str, first_record: bytes) -> None:
+        term = (run, self.epochs[run])
+        if run in self._ending or term in self._awaiting:
+            return
+        if self._directory.is_table(run):
+            self._end(run, b"")
+        elif not self._has_room(run):
+            if self._directory.cancellation(run):
+                self._end_unled(run, "cancelled", None)
+        elif absent := self._in_vain(job := _decode_job(first_record)):
+            self.room.rest(run, True, Rest(absent))
+        elif job.shared:
+            self._awaiting[term] = []
+            self._tasks.spawn(self._await_tables(job, term))
+        else:
+            self._lead(job)
+
+    def _is_new(self, run: str) -> bool:
+        return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))
+
+    def _has_room(self, run: str) -> bool:
+        batch, slot = self._directory.slot(run)
+        rank = self._is_new(run), -batch.priority, batch.submitted_at, batch.id, split(run)[1] or 0
+        if not self.room.ask(Claim(*rank, run, slot.memory_bytes), self._tasks.now_s):
+            return False
+        self._slice_bytes += slot.memory_bytes
+        return True
+
+    def _in_vain(self, job: Job) -> frozenset[str]:
+        """The absent suppliers of a new run, if others wait. When those return, runs under way go first."""
+        if not self.room.waiting or not self._is_new(job.id) or self._directory.cancellation(job.id):
+            return frozenset()
+        return frozenset(filter(self._cluster.is_absent, {group.supplier for group in job.plan.groups}))
+
+    def _lead(self, job: Job) -> None:
+        run = job.id
+        if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
+            self.inherited_steps[run] = step
+            log.info("run taken over", extra={"run": run, "step": step})
+        self.led[run] = self._tasks.now_s
+        self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
+        self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s)
+        if self._directory.cancellation(run):
+            self._masters.cancel(run, self._tasks.now_s)
+
+    async def _await_tables(self, job: Job, term: tuple[str, int]) -> None:
+        """Lead the run once its tables are here. Until then it can only be cancelled."""
+        run, epoch = term
+
+        def is_ours() -> bool:
+            return self.epochs.get(run) == epoch and self._directory.fate(run) == "committed"
+
+        while is_ours() and run not in self._ending:
+            try:
+                whole = await self.tables.complete(job)
+            except Missing as error:
+                self._awaiting[term] = error.brokers
+                if is_ours() and self._directory.cancellation(run):
+                    self._end_unled(run, "cancelled", None)
+            except Refused as error:
+                if is_ours():
+                    self._end_unled(run, "failed", f"{error}; submit the run again")
+            else:
+                await self._wait_to_lead()
+                if is_ours():
+                    self._lead(whole)
+                break
+            await self._tasks.sleep(_RETRY_S)
+        del self._awaiting[term]
+        self._progress.fire()
+
+    async def _wait_to_lead(self) -> None:
+        """A table may arrive for hundreds of runs at once, and heartbeats must get through between them."""
+        slices, self._queued_leads = self._queued_leads // _LEADS_A_SLICE, self._queued_leads + 1
+        for _ in range(1 + slices):
+            await self._tasks.pause()
+        self._queued_leads -= 1
+
+    def _end_unled(self, run: str, state: State, error: str | None) -> None:
+        if (served_step := self.reader.last_served_step(run)) is None:
+            return  # its log is being repaired
+        end = outline(self._directory, run)
+        end.state, end.error, end.ended_at = state, error, self._unix_s()
+        end.saved_step = self._logs.last_mark(run, Kind.ROWS)
+        end.confirmed_step = served_step if served_step < end.saved_step else None
+        self._end(run, msgspec.msgpack.encode(end))
+
+    def _end(self, run: str, data: bytes) -> None:
+        self._logs.append(run, Kind.END, 0, data)
+        self._ending.add(run)
+
+    async def store(self, question: Store) -> list[str]:
+        wanted = [run.id for run in question.runs if run.job is not None]
+        lacking = set(wanted)
+        for run in question.runs:
+            if self._directory.fate(run.id) != "gone":
+                self._logs.create(run.id, run.members)
+                if run.job is not None:
+                    self._arriving[run.id] = (run.job, lacking)
+        self._look_at(wanted)
+        await self._progress.until(lambda: not lacking, STORE_S)
+        for run_id in lacking:
+            if run_id in self._arriving and self._arriving[run_id][1] is lacking:
+                del self._arriving[run_id]
+        return [run_id for run_id in wanted if run_id not in lacking]
+
+    async def looked_at(self, runs: list[str]) -> None:
+        """Waits a moment for those that are about to be led."""
+        await self._progress.until(lambda: not any(run in self._due for run in runs), 1.0)
+
+    def awaited_for_tables(self, run: str) -> list[str]:
+        return self._awaiting.get((run, self.epochs.get(run, 0)), [])
+
+    async def cancel(self, runs: list[str]) -> None:
+        def cancel(run: str) -> None:
+            if run in self.led:
+                self._masters.cancel(run, self._tasks.now_s)
+
+        await self._tasks.sliced(runs, _CANCELS_A_SLICE, cancel)
+        await self._progress.until(lambda: not any(run in self.led for run in runs), 1.0)

@@ -1,0 +1,87 @@
+"""What a broker reports of the runs whose logs it holds, when one of the brokers asks."""
+
+import msgspec
+
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.directory_log import confirmed
+from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.status import outline
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.peers import Findings, Survey
+from convoy.wire.messages.status import RunStatus
+
+_REPORTS_A_SLICE = 200
+_FINDINGS_BYTES = 4 << 20
+
+
+class Reporter:
+    """Gives a run's status only from its saved end, or as its proven master."""
+
+    def __init__(self, cluster: Cluster, held: Held) -> None:
+        self._held = held
+        self._cluster = cluster
+        self._name = cluster.name
+        self._logs = cluster.logs
+        self._masters = cluster.masters
+        self._directory = cluster.directory
+        self._directory_log = cluster.directory_log
+        self._tasks = cluster.tasks
+
+    async def survey(self, question: Survey) -> Findings:
+        await self._directory_log.reach(question.version, 0.5)
+        runs = [run for run in question.runs if self._logs.holds(run)]
+        await self._held.looked_at(runs)
+        if question.cancel:
+            await self._held.cancel([run for run in runs if run in self._held.led])
+        ours = [run for run in runs if run in self._held.led or run in self._held.room.waiting]
+        proven = await confirmed(self._logs, ours)
+        findings = Findings({}, {})
+        if question.cancel:
+            proven.clear()  # only an END will do
+
+        room_bytes = _FINDINGS_BYTES
+
+        def report(run: str) -> None:
+            nonlocal room_bytes
+            if room_bytes < 0:
+                findings.more = True
+            elif self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
+                findings.statuses[run] = end[0].data
+            elif run in proven and (status := self._status(run, question.brief)):
+                if status.waiting_for:
+                    self._own_up(status)
+                findings.statuses[run] = msgspec.msgpack.encode(status)
+            elif self._logs.holds(run):
+                lacking = self._held.awaited_for_tables(run) or self._logs.waiting_for(run)
+                findings.unsure[run] = (self._logs.members(run), lacking)
+            room_bytes -= len(findings.statuses.get(run, b""))
+
+        await self._tasks.sliced(runs, _REPORTS_A_SLICE, report)
+        return findings
+
+    def _status(self, run: str, brief: bool) -> RunStatus | None:
+        if not (claim := self._held.room.waiting.get(run)):
+            return self._masters.status(run, brief)
+        status = outline(self._directory, run)
+        status.state, status.master = "queued" if claim.is_new else "stalled", self._name
+        status.saved_step = status.computed_step = self._logs.last_mark(run, Kind.ROWS)
+        if (served_step := self._held.reader.last_served_step(run)) is None:
+            return None  # its log is being repaired
+        status.confirmed_step = served_step if served_step < status.saved_step else None
+        if rest := self._held.room.rests.get(run):
+            status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
+            status.notes += [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]
+        else:
+            status.notes.append(f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}.")
+        if brief:
+            status.units = {}
+        return status
+
+    def _own_up(self, status: RunStatus) -> None:
+        """A supplier that other brokers hear is not what the run waits for. Its master's link is."""
+        if unheard := sorted(self._cluster.unheard_suppliers().intersection(status.waiting_for)):
+            status.waiting_for = sorted({*status.waiting_for, self._name}.difference(unheard))
+            status.notes.append(
+                f"{self._name} is cut off from {', '.join(unheard)}, which other brokers hear. "
+                "It hands the run to one that hears all its suppliers."
+            )

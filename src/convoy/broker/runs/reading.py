@@ -1,0 +1,106 @@
+"""Serves the jobs and saved rows in the logs that this broker holds."""
+
+import hashlib
+from collections.abc import Container
+from typing import Any
+
+from convoy.broker.base.tasks import Tasks
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.directory_log import confirmed
+from convoy.broker.runs.run_log import OneLog
+from convoy.log.logs import Logs
+from convoy.master.runlog import Unreadable, confirmed_step
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire.formats.blocks import cut, unpack
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.peers import ReadJob, ReadRows
+from convoy.wire.messages.requests import MAX_DIGEST_BYTES, Rows
+
+_DIGEST_BYTES_A_SLICE = 128 << 10  # packed
+_READ_S = 5.0
+
+
+def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
+    """Of a committed run."""
+    return cluster.logs.members(run) if cluster.logs.holds(run) else cluster.directory.slot(run)[1].members
+
+
+async def ask_replicas(
+    cluster: Cluster, question: ReadJob | ReadRows, answer_type: Any, here_first: bool = True
+) -> Any:
+    """Asks each in turn about a committed run. None if none of them answers."""
+    own = [cluster.name] if cluster.logs.holds(question.run) and here_first else []
+    # Any other broker may hold it by now, if a replica has been replaced.
+    for peer in dict.fromkeys([*own, *members_of(cluster, question.run), *cluster.peers.beats]):
+        if (answer := await cluster.peers.ask(peer, question, answer_type, _READ_S)) is not None:
+            return answer
+    return None
+
+
+class Reader:
+    """An answer of None means that another replica must be asked."""
+
+    def __init__(self, logs: Logs, tasks: Tasks, leading: Container[str]) -> None:
+        """Its caller keeps `leading` up to date: the unended logs that this broker leads."""
+        self._logs = logs
+        self._tasks = tasks
+        self._leading = leading
+
+    def read_job(self, question: ReadJob) -> bytes | None:
+        logs, run = self._logs, question.run
+        if not logs.holds(run) or (question.has_rows and logs.last_mark(run, Kind.ROWS) < 0):
+            return None
+        records = logs.read(run, Kind.JOB, max(logs.last_mark(run, Kind.JOB), 0), 1)
+        return records[0].data if records else None
+
+    async def read_rows(self, question: ReadRows) -> Rows | None:
+        """Any replica can give rows that it knows are saved. That there are none takes more proof."""
+        run, first_step = question.run, question.first_step
+        if question.digest_steps and (sha256 := await self._digest(run, first_step, question.digest_steps)):
+            return Rows([], first_step + question.digest_steps, False, sha256)
+        if (last_step := self.last_served_step(run)) is None:
+            return None
+        if last_step < first_step and not self._logs.ended(run):
+            proven = run in self._leading and await confirmed(self._logs, [run])
+            if not (proven or self._logs.ended(run)) or (last_step := self.last_served_step(run)) is None:
+                return None
+        if last_step < first_step:
+            return Rows([], first_step, self._logs.ended(run))
+        blocks, next_step = [], first_step
+        for record in self._logs.read(run, Kind.ROWS, first_step, question.limit_bytes):
+            if next_step <= last_step:
+                blocks.append(record.data if record.mark <= last_step else cut(record.data, last_step))
+                next_step = min(record.mark, last_step) + 1
+        if not blocks:
+            return None  # being repaired
+        return Rows(blocks, next_step, self._logs.ended(run) and next_step > last_step)
+
+    def last_served_step(self, run: str) -> int | None:
+        """The last row that is saved and confirmed. None if this replica cannot tell."""
+        if not self._logs.holds(run):
+            return None
+        try:
+            limit, last_step = confirmed_step(OneLog(self._logs, run)), self._logs.last_mark(run, Kind.ROWS)
+        except Unreadable:
+            return None
+        return last_step if limit is None else min(limit, last_step)
+
+    async def _digest(self, run: str, step: int, count: int) -> bytes | None:
+        """Of so many rows, however they are cut into records. None if they are too many, or not all here."""
+        digest, end_step = hashlib.sha256(), step + count
+        if (last_step := self.last_served_step(run)) is None or last_step < end_step - 1:
+            return None
+        while self._logs.holds(run) and self._logs.last_mark(run, Kind.ROWS) >= end_step - 1:
+            records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_SLICE)
+            for block in (unpack(record.data) for record in records):
+                row_bytes = block.cells * CELL_BYTES
+                if count * row_bytes > MAX_DIGEST_BYTES:
+                    return None
+                first, end = step - block.first_step, end_step - block.first_step
+                digest.update(memoryview(block.rows)[first * row_bytes : end * row_bytes])
+                if (step := block.first_step + block.count) >= end_step:
+                    return digest.digest()
+            if not records:
+                break  # being repaired
+            await self._tasks.pause()
+        return None

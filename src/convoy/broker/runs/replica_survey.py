@@ -1,0 +1,77 @@
+"""Asking every broker what it has of every log in the directory, before any step that rests on that."""
+
+from collections import Counter
+from collections.abc import AsyncIterator, Collection, Set
+
+from convoy.broker.base.replica_placement import majority
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.batches import split
+from convoy.errors import Unavailable
+from convoy.log.logs import Copy
+from convoy.wire.messages.peers import Census, Doomed, FindDoomed
+
+_LOGS_A_QUESTION = 1000
+_ANSWER_S = 5.0
+
+Copies = dict[str, Copy]
+"""Of one log, by broker."""
+
+
+async def answer(cluster: Cluster, question: Census) -> list[Copy] | None:
+    if not await cluster.directory_log.reach(question.version, 1.0):
+        return None
+    return [cluster.logs.copy_of(log) for log in question.logs]
+
+
+async def take(
+    cluster: Cluster, batches: list[str], brokers: Collection[str], version: int = 0
+) -> AsyncIterator[tuple[str, Copies]]:
+    """Of the batches' logs. Raises Unavailable unless each broker answers, having reached `version`."""
+    directory = cluster.directory
+    logs: list[str] = []
+    for number, batch in enumerate(batches, 1):
+        if batch in directory.batches:
+            logs += directory.logs_of(directory.batches[batch])
+        while len(logs) >= _LOGS_A_QUESTION or (logs and number == len(batches)):
+            question, logs = Census(version, logs[:_LOGS_A_QUESTION]), logs[_LOGS_A_QUESTION:]
+            asked = {
+                name: cluster.tasks.spawn(cluster.peers.ask(name, question, list[Copy], _ANSWER_S))
+                for name in sorted(brokers)
+            }
+            answers = {name: await each for name, each in asked.items()}
+            if silent := [name for name, each in answers.items() if each is None]:
+                raise Unavailable(f"{silent[0]} did not say which logs it holds")
+            for index, log in enumerate(question.logs):
+                if directory.fate(log) == "committed":
+                    yield log, {name: each[index] for name, each in answers.items()}
+
+
+def is_nowhere(copies: Copies, removed: Set[str] = frozenset()) -> bool:
+    """A copy that names one of the `removed` as a member is an old one, and does not count."""
+    return not any(
+        copy.deleted or (copy.has_records and removed.isdisjoint(copy.members)) for copy in copies.values()
+    )
+
+
+async def doomed(cluster: Cluster, question: FindDoomed) -> Doomed | None:
+    directory, runs, batches = cluster.directory, list[str](), set[str]()
+    try:
+        async for log, copies in take(cluster, list(directory.batches), question.brokers):
+            if not is_nowhere(copies):
+                continue
+            if directory.is_table(log):
+                batches.add(split(log)[0])
+            else:
+                runs.append(log)
+    except Unavailable:
+        return None
+    return Doomed(runs, sorted(batches))
+
+
+def is_safe_on(copies: Copies, brokers: Collection[str]) -> bool:
+    """Whether the log has no other members than these, and most of its members say that they hold it."""
+    holders = Counter(copy.members for name, copy in copies.items() if copy.sound and name in brokers)
+    return any(
+        count >= majority(members) and all(name in brokers for name in members)
+        for members, count in holders.items()
+    )

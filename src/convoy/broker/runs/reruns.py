@@ -1,0 +1,154 @@
+"""Compares each rerun's saved rows with its original's, before it may finish.
+
+No platform names all that a model takes from its host, so only the rows can show that the bits are the same.
+"""
+
+import math
+from collections import deque
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory import batches
+from convoy.broker.runs.reading import ask_replicas
+from convoy.errors import Unavailable
+from convoy.master.tenure import Comparison
+from convoy.scenario.model.definition import Original
+from convoy.scenario.model.plan import Plan
+from convoy.text import quoted
+from convoy.wire.formats.blocks import unpack
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.peers import ReadJob, ReadRows
+from convoy.wire.messages.requests import Rows
+
+PERIOD_S = 0.1
+_AT_ONCE = 16
+_PAGE_BYTES = 256 << 10
+_RETRY_S = 1.0
+
+
+class _Gone(Exception):
+    """The run is deleted or lost, or is none of this customer's."""
+
+
+class _Cursor:
+    """One run's saved rows, a block at a time."""
+
+    def __init__(self, cluster: Cluster, customer: str, run: str) -> None:
+        self._cluster = cluster
+        self._customer = customer
+        self._run = run
+        self._blocks: deque[bytes] = deque()
+        self._first_step = 0
+        self._rows: NDArray[np.uint64] = np.empty((0, 0), np.uint64)
+
+    async def _ask(self, question: ReadJob | ReadRows, answer_type: Any) -> Any:
+        directory, (batch_id, index) = self._cluster.directory, batches.split(self._run)
+        batch = directory.batches.get(batch_id)
+        if not batch or batch.customer != self._customer or index not in range(batch.runs):
+            raise _Gone
+        if directory.fate(self._run) != "committed":
+            raise _Gone
+        if (answer := await ask_replicas(self._cluster, question, answer_type)) is None:
+            raise Unavailable(f"run {self._run} cannot be read now")
+        return answer
+
+    async def plan(self) -> Plan:
+        return msgspec.msgpack.decode(await self._ask(ReadJob(self._run), bytes), type=Job).plan
+
+    async def rows_from(self, step: int) -> NDArray[np.uint64]:
+        """At least one. Steps must not fall from one call to the next."""
+        while step >= self._first_step + len(self._rows):
+            if not self._blocks:
+                self._blocks += (await self._ask(ReadRows(self._run, step, _PAGE_BYTES), Rows)).blocks
+            if not self._blocks:
+                raise _Gone
+            self._first_step, count, cells, data = unpack(self._blocks.popleft())
+            self._rows = np.frombuffer(data, np.uint64).reshape(count, cells)
+        return self._rows[step - self._first_step :]
+
+
+def _pairs(old: Plan, new: Plan) -> tuple[list[str], NDArray[np.intp], NDArray[np.intp]]:
+    """For each cell that both have: its column, and its place in either row.
+
+    Units may be grouped otherwise, and a text may have more room. That begins with its length.
+    """
+    earlier = {column.name: column for column in old.columns if column.cell < old.row_cells}
+    names, old_cells, new_cells = list[str](), list[int](), list[int]()
+    for column in new.columns:
+        if (other := earlier.get(column.name)) and (elements := math.prod(column.variable.shape)):
+            width = min(other.variable.cells, column.variable.cells) // elements
+            names += [column.name] * (elements * width)
+            for cells, each in (old_cells, other), (new_cells, column):
+                starts = range(each.cell, each.cell + each.variable.cells, each.variable.cells // elements)
+                cells += (cell for start in starts for cell in range(start, start + width))
+    return names, np.array(old_cells, np.intp), np.array(new_cells, np.intp)
+
+
+class Reruns:
+    """Call `review` every PERIOD_S."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._busy: set[str] = set()
+        self._resting: set[str] = set()  # their originals are out of reach, and must hold up no others
+
+    async def review(self) -> None:
+        for job, last_step in self._cluster.masters.uncompared():
+            if len(self._busy) < _AT_ONCE and job.id not in self._busy and job.id not in self._resting:
+                self._busy.add(job.id)
+                self._cluster.tasks.spawn(self._settle(job, last_step))
+
+    async def _settle(self, job: Job, last_step: int) -> None:
+        try:
+            self._cluster.masters.note_compared(job.id, await self._compare(job, last_step))
+        except Unavailable:
+            pass
+        finally:
+            self._busy.remove(job.id)
+            self._resting.add(job.id)
+            self._cluster.tasks.sleep(_RETRY_S).when_done(lambda: self._resting.discard(job.id))
+
+    async def _compare(self, job: Job, last_step: int) -> Comparison:
+        original = job.original
+        assert original
+        try:
+            difference = await self._difference(job, original, last_step)
+        except _Gone:
+            return Comparison(
+                f"Its rows were not compared with those of {quoted(original.run)}, which is gone."
+            )
+        if not difference:
+            return Comparison()
+        said = f"It does not have the bits of {original.run}, which it repeats: {difference}."
+        if original.state == "failed":  # what was wrong with that one may have been mended
+            return Comparison(f"{said} That run had failed.")
+        release = "" if job.plan.edition else ", or the earlier release of Convoy stepped a model differently"
+        return Comparison(
+            f"{said} Something that a model takes from its host has changed, such as a library or a file"
+            f"{release}. To accept today's results, use `convoy rerun --current-models`.",
+            fails=True,
+        )
+
+    async def _difference(self, job: Job, original: Original, last_step: int) -> str | None:
+        old, new = (_Cursor(self._cluster, job.customer, run) for run in (original.run, job.id))
+        step, end_step = 0, min(original.last_step, last_step) + 1
+        if end_step > 0:
+            await old.rows_from(0)  # first, as a lost run has no job either
+            names, old_cells, new_cells = _pairs(await old.plan(), job.plan)
+        while step < end_step:
+            before, now = await old.rows_from(step), await new.rows_from(step)
+            count = min(len(before), len(now), end_step - step)
+            if (differs := before[:count, old_cells] != now[:count, new_cells]).any():
+                row, cell = divmod(int(differs.argmax()), len(names))
+                return f"{names[cell]} differs at step {step + row:,}"
+            step += count
+            await self._cluster.tasks.pause()
+        if last_step < original.last_step or (
+            last_step > original.last_step and original.state == "finished"
+        ):
+            return f"it ends at step {last_step:,}, and that one has rows up to step {original.last_step:,}"
+        return None

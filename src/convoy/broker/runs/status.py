@@ -1,0 +1,215 @@
+"""The status of any run, gathered from the brokers that can vouch for it.
+
+Only two sources count: a saved END record, and a master that has proven its mastership since the
+question was put. Both show saved facts only, so `saved_step` cannot go down from one answer to the next.
+"""
+
+from collections import OrderedDict
+
+import msgspec
+
+from convoy.broker.base import halt
+from convoy.broker.base.replica_placement import majority
+from convoy.broker.base.tasks import Signal
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.state import Directory
+from convoy.wire.messages.peers import Findings, Survey
+from convoy.wire.messages.status import ENDED, RunStatus, UnitStatus
+
+RIDE_OUT_S = 6.0  # longer than the worst failover
+PAGE_BYTES = 8 << 20  # of statuses or models in one reply, apart from the last
+_GRACE_S = 1.0  # for brokers that have only just started, or whose links are being redialled
+_SURVEY_S = 4.0
+_RETRY_S = 0.05
+_FINAL_STATUSES, _FINAL_BYTES = 4096, 32 << 20
+_DECODES_A_SLICE = 500
+_decode = msgspec.msgpack.Decoder(RunStatus).decode
+
+
+def outline(directory: Directory, run: str, lost: bool = False) -> RunStatus:
+    """A run's status from the directory alone: stalled, or failed if its log is lost."""
+    batch, slot = directory.slot(run)
+    models = msgspec.msgpack.decode(slot.units, type=dict[str, str])
+    units = {unit: UnitStatus(model, recovers_by=None) for unit, model in models.items()}
+    status = RunStatus(run, slot.name, "stalled", None, slot.steps, None, units)
+    status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at
+    if lost:
+        status.state = "failed"
+        status.error = "the run was lost with its brokers' data, as an operator accepted; submit it again"
+    return status
+
+
+def _cut_to_page(runs: list[str], found: dict[str, bytes]) -> list[str]:
+    """The first runs, up to the one whose status fills a page. What was found of the others is dropped."""
+    size_bytes = 0
+    for count, run in enumerate(runs, 1):
+        size_bytes += len(found.get(run, b""))
+        if size_bytes > PAGE_BYTES:
+            for later in runs[count:]:
+                found.pop(later, None)
+            return runs[:count]
+    return runs
+
+
+class _Round:
+    """What has come in so far of the answers to one survey."""
+
+    def __init__(self, runs: list[str], asked: int) -> None:
+        self.lacking = set(runs)
+        self.unanswered = asked
+        self.more = False  # some broker had no room for all that it knows
+        self.answered: set[str] = set()
+        self.members: dict[str, tuple[str, ...]] = {}
+        self.waiting_for: dict[str, set[str]] = {}
+        self.lacked: dict[tuple[str, str], list[str]] = {}  # by run and replica: whom that one waits for
+
+
+class Surveyor:
+    """Asks the brokers for runs' statuses, and waits out a failover."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._directory = cluster.directory
+        self._logs = cluster.logs
+        self._peers = cluster.peers
+        self._tasks = cluster.tasks
+        self._overrides = cluster.logs.overrides
+        self._final: OrderedDict[str, bytes] = OrderedDict()  # spares the disks while a night is polled
+        self._final_bytes = 0
+
+    async def outcomes(self, runs: list[str]) -> list[RunStatus]:
+        """The statuses of any number of runs, without the lists that can make one large."""
+        statuses: list[RunStatus] = []
+        while runs:
+            page, runs = await self.page(runs, brief=True)
+            statuses += (msgspec.structs.replace(status, recoveries=[], notes=[]) for status in page)
+        return statuses
+
+    async def page(
+        self, runs: list[str], cancel: bool = False, brief: bool = False
+    ) -> tuple[list[RunStatus], list[str]]:
+        """The first runs' statuses, but for any that were deleted meanwhile, and the runs that are left."""
+        if self._overrides != self._logs.overrides:  # one may have undone an end
+            self._overrides = self._logs.overrides
+            self._final.clear()
+            self._final_bytes = 0
+        found: dict[str, bytes] = {}
+        asked, latest = (runs, None) if self._logs.losses else await self._gather(runs, found, cancel, brief)
+        statuses: list[RunStatus] = []
+        size_bytes = done = 0
+        for run in asked:
+            if size_bytes > PAGE_BYTES:
+                break
+            done += 1
+            if not done % _DECODES_A_SLICE:
+                await self._tasks.pause()
+            if data := found.get(run):
+                status = _decode(data)
+                if status.state in ENDED:
+                    self._remember(run, data)
+            elif self._directory.fate(run) == "committed":
+                status = self._doubt(run, latest) if latest else self._halted(run)
+            else:
+                continue
+            if brief:
+                status.units, status.loops, status.moves = {}, [], []
+            size_bytes += len(data or msgspec.msgpack.encode(status))
+            statuses.append(status)
+        return statuses, runs[done:]
+
+    async def _gather(
+        self, runs: list[str], found: dict[str, bytes], cancel: bool, brief: bool
+    ) -> tuple[list[str], _Round]:
+        """Fills `found` for the first runs, as far as brokers can vouch. Gives those, and the last round."""
+
+        def lacking() -> list[str]:
+            return [run for run in runs if run not in found and self._directory.fate(run) == "committed"]
+
+        started_s, latest = self._tasks.now_s, _Round([], 0)
+        found.update((run, self._final[run]) for run in runs if run in self._final)
+        runs = _cut_to_page(runs, found)
+        while asked := lacking():
+            latest = await self._survey(Survey(self._directory.version, asked, cancel, brief), found)
+            runs = _cut_to_page(runs, found)
+            if latest.more:
+                started_s = self._tasks.now_s
+            elif missing := lacking():
+                hopeful = any(self._may_recover(run, latest) for run in missing)
+                if self._tasks.now_s - started_s >= (RIDE_OUT_S if hopeful else _GRACE_S):
+                    break
+                await self._tasks.sleep(_RETRY_S * (1 + len(missing) // 500))
+        return runs, latest
+
+    async def stalled_by_full_disks(self, runs: list[str]) -> set[str]:
+        """Those that can have no working master: most replicas are full, or wait for one that is."""
+        found: dict[str, bytes] = {}
+        latest = await self._survey(Survey(self._directory.version, runs, False, True), found)
+        while latest.more and (lacking := [run for run in runs if run not in found]):
+            found = dict.fromkeys(found, b"")
+            latest = await self._survey(Survey(self._directory.version, lacking, False, True), found)
+        full = {name for name, beat in self._peers.beats.items() if beat.lacks_room}
+
+        def is_stalled(run: str) -> bool:
+            members = self._members(run, latest)
+            able = [n for n in members if full.isdisjoint([n, *latest.lacked.get((run, n), ())])]
+            return len(able) < majority(members)
+
+        return {
+            r for r in runs if r not in found and self._directory.fate(r) == "committed" and is_stalled(r)
+        }
+
+    async def _survey(self, question: Survey, found: dict[str, bytes]) -> _Round:
+        """Ask every live broker, but wait only until each run is accounted for."""
+        this, progress = _Round(question.runs, len(self._peers.beats)), Signal(self._tasks)
+
+        async def ask(peer: str) -> None:
+            findings: Findings | None = await self._peers.ask(peer, question, Findings, _SURVEY_S)
+            this.unanswered -= 1
+            if findings is not None:
+                this.answered.add(peer)
+                this.more |= findings.more
+                found.update(findings.statuses)
+                this.lacking.difference_update(findings.statuses)
+                for run, (members, waiting_for) in findings.unsure.items():
+                    this.members[run] = members
+                    this.waiting_for.setdefault(run, set()).update(waiting_for)
+                    this.lacked[run, peer] = waiting_for
+            progress.fire()
+
+        for peer in self._peers.beats:
+            self._tasks.spawn(ask(peer))
+        await progress.until(lambda: not (this.lacking and this.unanswered), _SURVEY_S)
+        return this
+
+    def _members(self, run: str, latest: _Round) -> tuple[str, ...]:
+        return latest.members.get(run) or self._directory.slot(run)[1].members
+
+    def _may_recover(self, run: str, latest: _Round) -> bool:
+        """Whether this looks like a failover, and not like a stall."""
+        members = self._members(run, latest)
+        up = [name for name in members if name in self._peers.beats]
+        able = [name for name in up if self._peers.beats[name].state != "disk failed"]
+        return len(able) >= majority(members) and latest.waiting_for.get(run, set()) <= set(able)
+
+    def _doubt(self, run: str, latest: _Round) -> RunStatus:
+        members, written_off = self._members(run, latest), self._logs.written_off()
+        silent = self._directory.brokers.keys() - latest.answered - written_off
+        status = outline(self._directory, run)
+        listed = (self._directory.brokers.keys() & members) - written_off
+        absent = listed - (self._peers.willing().keys() & latest.answered)
+        starting = listed - self._peers.ready().keys()  # as a rule, these wait for the absent too
+        status.waiting_for = sorted(
+            absent.union(latest.waiting_for.get(run, ())) or starting or silent or members
+        )
+        return status
+
+    def _halted(self, run: str) -> RunStatus:
+        status = outline(self._directory, run)
+        status.waiting_for = sorted(self._logs.members(run) or self._directory.slot(run)[1].members)
+        status.notes = [f"It waits for an operator: {halt.explanation(self._logs)}."]
+        return status
+
+    def _remember(self, run: str, data: bytes) -> None:
+        self._final_bytes += len(data) - len(self._final.pop(run, b""))
+        self._final[run] = data
+        while len(self._final) > _FINAL_STATUSES or self._final_bytes > _FINAL_BYTES:
+            self._final_bytes -= len(self._final.popitem(last=False)[1])

@@ -1,0 +1,116 @@
+"""Which broker judges a run, and when.
+
+Each run has one judge: that of the first of its first members that is up. It follows a run that has checks
+while the rows are being saved, so that little is left to do when somebody asks. Any other broker's would
+come to the same result, only later. A long run without checks is read once after its end,
+so that checks which come later find notes too.
+"""
+
+import itertools
+from collections.abc import Callable
+
+from convoy.broker.base.tasks import Future
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory import batches
+from convoy.errors import Unavailable
+from convoy.scenario.model import limits
+from convoy.scenario.resolve import checks
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.peers import Judge
+from convoy.wire.messages.verdicts import Case, Judgement
+
+FOLLOW_S = 0.5
+_JUDGING_S = 140.0  # a client waits a little longer
+_FOLLOWED_S = 3 * 86_400  # older batches, which a broker meets when it starts, are judged only on request
+_STRIDE_ROWS = 8192  # a whole number of the judge's chunks
+_MOST_STRIDES = 64
+_SURVEYED_STEPS = 16_384  # a shorter run is read quickly enough when somebody asks
+_LOOKS_A_SLICE = 100
+_LOOKS_A_PERIOD = 400
+
+
+def _nobody(case: Case) -> Future[Judgement]:
+    answer: Future[Judgement] = Future()
+    answer.set(Judgement(error="this broker has no judge"))
+    return answer
+
+
+class Verdicts:
+    """One broker's share of judging runs against their checks."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.judge: Callable[[Case], Future[Judgement]] = _nobody  # this broker's, which its shell sets
+        self._cluster = cluster
+        self._known_batches: set[str] = set()
+        self._followed: dict[str, int] = {}  # the runs to judge here, and how many of their rows have been
+
+    async def answer(self, request: rq.GetVerdicts) -> rq.Verdicts:
+        """For runs that the asker may read."""
+        limits.require(len(request.last_steps), rq.MAX_JUDGED_RUNS, "runs in one request")
+        if request.rules:
+            checks.require_few(request.rules)
+        cases = [
+            Case(run, max(-1, min(last_step, limits.STEPS)), request.rules, request.plots)
+            for run, last_step in request.last_steps.items()
+        ]
+        judged = [self._cluster.tasks.spawn(self._ask(case, request.brief)) for case in cases]
+        judgements = [await each for each in judged]
+        for case, judgement in zip(cases, judgements, strict=True):
+            if judgement.error and not judgement.refused:
+                raise Unavailable(f"run {case.run} cannot be judged now: {judgement.error}")
+        return rq.Verdicts(judgements)
+
+    async def _ask(self, case: Case, brief: bool) -> Judgement:
+        cluster, answer = self._cluster, None
+        if cluster.directory.fate(case.run) != "committed":
+            return Judgement(error=f"{case.run} was deleted", refused=True)
+        _, slot = cluster.directory.slot(case.run)
+        if brief and not (slot.has_rules or case.rules):
+            return Judgement()
+        for peer in dict.fromkeys(
+            [*filter(cluster.peers.willing().__contains__, slot.members), cluster.name]
+        ):
+            answer = await cluster.peers.ask(peer, Judge(case), Judgement, _JUDGING_S)
+            if answer is not None and (answer.refused or not answer.error):
+                break
+        return answer or Judgement(error="its judge does not answer")
+
+    async def follow(self) -> None:
+        """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""
+        await self._take_in()
+        logs, directory, surveyed = self._cluster.logs, self._cluster.directory, False
+        for number, run in enumerate(list(itertools.islice(self._followed, _LOOKS_A_PERIOD)), 1):
+            if not number % _LOOKS_A_SLICE:
+                await self._cluster.tasks.pause()
+            judged_rows = self._followed[run] = self._followed.pop(run)
+            if directory.fate(run) != "committed":
+                del self._followed[run]
+            elif logs.holds(run):
+                ended, rows = logs.ended(run), logs.last_mark(run, Kind.ROWS) + 1
+                _, slot = directory.slot(run)
+                stride = _STRIDE_ROWS * (slot.steps // (_STRIDE_ROWS * _MOST_STRIDES) + 1)
+                if not slot.has_rules:
+                    if (
+                        ended and not surveyed
+                    ):  # one a period, so that runs with checks never queue behind them
+                        del self._followed[run]
+                        await self.judge(Case(run, rows - 1, survey=True))
+                        surveyed = True
+                elif ended:
+                    del self._followed[run]
+                    await self.judge(Case(run, rows - 1))
+                elif (rows := rows // stride * stride) > judged_rows:
+                    self._followed[run] = rows
+                    await self.judge(Case(run, rows - 1))
+
+    async def _take_in(self) -> None:
+        cluster, known = self._cluster, self._known_batches
+        new = list(itertools.takewhile(lambda id: id not in known, reversed(cluster.directory.batches)))
+        known.update(new)
+        for batch in [cluster.directory.batches[id] for id in new]:
+            if batch.packed and batch.submitted_at > cluster.unix_s() - _FOLLOWED_S:
+                for index, slot in enumerate(batch.details.slots):
+                    if (slot.has_rules or slot.steps >= _SURVEYED_STEPS) and slot.members[0] == cluster.name:
+                        self._followed[batches.run_id(batch.id, index)] = 0
+                await cluster.tasks.pause()

@@ -1,0 +1,1 @@
+"""The SQLite store under a broker's logs."""

@@ -1,0 +1,1 @@
+"""Resolves submitted scenarios, and saves them as one batch."""

@@ -1,0 +1,367 @@
+"""Accepting a batch: all of its runs or none, whichever broker dies when.
+
+1. Have every scenario resolved (see `resolving`), under a new random batch id, and deal its groups to hosts.
+2. Save each job as the first record of its own log, and likewise each shared table.
+   Nothing runs yet, and no customer can see it.
+3. Commit the batch with the directory entry that decides the request: see `tickets`.
+
+A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` frees them.
+"""
+
+import logging
+import secrets
+from collections import Counter
+from collections.abc import Callable
+from contextlib import ExitStack
+from random import Random
+from typing import NamedTuple, Protocol
+
+import msgspec
+from msgspec import Raw
+
+from convoy.broker.base.replica_placement import Placer
+from convoy.broker.base.tasks import Future, Signal
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.cluster.idempotency import Overtaken, Proposal
+from convoy.broker.directory import batches
+from convoy.broker.directory.batches import Batch, Details, DiskUse, Slot
+from convoy.broker.directory.entries import Abandoned
+from convoy.broker.runs.local_runs import STORE_S
+from convoy.broker.submit.resolving import (
+    Digest,
+    Finished,
+    Order,
+    Piece,
+    Resolved,
+    Runs,
+    Stopped,
+    Tables,
+    parts,
+)
+from convoy.broker.upkeep.orphans import ORPHAN_S
+from convoy.errors import Refused, Unavailable
+from convoy.log.model import MAX_RECORD_BYTES
+from convoy.master.placement.dealing import Dealer
+from convoy.scenario.model.definition import at
+from convoy.scenario.model.plan import Plan
+from convoy.wire.formats.records import Job
+from convoy.wire.messages.peers import NewRun, Store
+from convoy.wire.messages.requests import Accepted, Check, Checked, Submit, Submitted
+from convoy.wire.trust.identity import Identity
+
+log = logging.getLogger(__name__)
+
+MAX_PRIORITY = 1000
+_MAX_KEY_LENGTH = 200
+_AT_ONCE = 3  # submissions that one broker has in hand, and as many checks; the others wait
+_AT_ONCE_FOR_ONE = 2  # of those, for one company
+_RESOLVING_S = 135.0  # a client waits only a little longer
+_SLICE_RUNS = 16
+_SLICE_BYTES = 4 << 20
+_SLICE_MODELS = 8
+_SLICE_KINDS = 50
+_SLICE_UNITS = 4000
+_PARCEL_RUNS = 100
+_PARCEL_BYTES = 4 << 20
+_PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
+_USABLE_SHARE = (
+    0.97  # of a disk's free bytes; the rest is for the store's own, and for the entry that deletes
+)
+_STORING_S = ORPHAN_S / 2
+_PARCEL_S = 15.0
+_NEWS_S = 0.25
+_SETTLING_S = 5.0  # after its start, a broker may not have met all hosts and peers
+
+Gone = Callable[[], bool]
+"""Whether a request's caller has hung up."""
+
+
+class Resolution(Protocol):
+    """The work on one `Order`, which goes on away from the broker's event loop."""
+
+    def next(self) -> Future[Piece]: ...
+
+    def close(self) -> None:
+        """Ends the work, if there is any left."""
+
+
+class _Work(NamedTuple):
+    """A batch that is being resolved."""
+
+    order: Order
+    resolution: Resolution
+    deadline_s: float
+
+
+class _Outcome(NamedTuple):
+    """A batch that has been resolved."""
+
+    runs: list[Resolved]
+    tables: list[Resolved]
+    notes: list[str]
+
+
+class Submissions:
+    """Checks batches of scenarios, and stores those that are submitted."""
+
+    def __init__(self, cluster: Cluster, random: Random, resolve: Callable[[Order], Resolution]) -> None:
+        self._cluster = cluster
+        self._random = random
+        self._start = resolve
+        self._settled_s = cluster.tasks.now_s + _SETTLING_S
+        self._in_hand: dict[type, Counter[str]] = {Check: Counter(), Submit: Counter()}  # by company
+        self._room = Signal(cluster.tasks)
+
+    async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
+        with ExitStack() as turn:
+            work = await self._begin(turn, customer, "", request, gone)
+            runs, tables, said = await self._resolve(work, None, gone)
+            await self._place("", [*runs, *tables])
+        jobs = [run.job for run in runs] if request.jobs else []
+        return Checked(said, sum(run.result_bytes for run in runs), jobs)
+
+    async def prepare(self, who: Identity, request: Submit, gone: Gone) -> Proposal:
+        if not 0 < len(request.key) <= _MAX_KEY_LENGTH:
+            raise Refused(f"a submission's key has 1 to {_MAX_KEY_LENGTH} characters")
+        if abs(request.priority) > MAX_PRIORITY:
+            raise Refused(f"the priority must lie between -{MAX_PRIORITY} and {MAX_PRIORITY}")
+        batch_id = batches.batch_id(self._random.getrandbits(64))
+        with ExitStack() as turn:
+            work = await self._begin(turn, who.company, batch_id, request, gone)
+            first = await self._next(work, gone)
+            assert isinstance(first, Digest)
+            batch = self._cluster.directory.batch_of_key(who.company, request.key)
+            if batch is None:
+                return Proposal(await self._store_batch(who, request, work, first.digest, gone))
+        whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
+        if batch.digest != first.digest and not batch.secret:  # those releases hashed scenarios otherwise
+            raise Refused(
+                f"this key was used before the upgrade to 0.5.0, for {whose}, whose scenarios cannot be "
+                f"compared with these; see convoy status {batch.id}. A new key would submit another batch"
+            )
+        if batch.digest != first.digest:
+            raise Refused(f"this key was used for other scenarios, in {whose}; choose a new key")
+        if (batch.priority, batch.scouts) != (request.priority, request.scouts):
+            options = f"priority {batch.priority}, {'with' if batch.scouts else 'no'} scouts"
+            raise Refused(f"this key was used with other options ({options}), in {whose}; choose a new key")
+        if not batch.packed:
+            raise Refused(f"this key was used for {whose}, which is deleted; choose a new key")
+        return Proposal(None)
+
+    def accepted(self, customer: str, key: str) -> Submitted:
+        """The reply, once the request has been granted."""
+        batch = self._cluster.directory.batch_of_key(customer, key)
+        if batch is None:  # its logs were swept while this broker was held up, or another took its room
+            raise Overtaken
+        if not batch.packed:
+            return Submitted(batch.id, [], [f"batch {batch.id} was accepted, and has been deleted since"])
+        details = batch.details
+        runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=False)]
+        return Submitted(batch.id, runs, details.notes)
+
+    async def _store_batch(
+        self, who: Identity, request: Submit, work: _Work, digest: bytes, gone: Gone
+    ) -> Batch:
+        cluster, customer = self._cluster, who.company
+        batch_id, submitted_at = work.order.batch, work.order.submitted_at
+        if cluster.directory.fate(batch_id) != "undecided":
+            raise Unavailable("the batch's random id was taken")
+        dealer = Dealer(cluster.masters.hosts, cluster.tasks.now_s)
+        runs, tables, said = await self._resolve(work, dealer, gone)
+        await self._deal(dealer, runs)
+        logs = [*runs, *tables]
+        slots, disk_use = await self._place(batch_id, logs)
+        new = [
+            NewRun(batches.run_id(batch_id, index), slot.members, run.job)
+            for index, (run, slot) in enumerate(zip(logs, slots, strict=True))
+        ]
+        if not await self._store_all(new):
+            await cluster.directory_log.propose(Abandoned(batch_id))
+            raise Unavailable("the brokers could not store the batch in time; nothing was accepted")
+        packed = batches.pack(Details(tuple(slots), said))
+        log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
+        return Batch(
+            batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
+            who.name, request.scouts, len(tables), disk_use, secrets.token_bytes(16),
+        )  # fmt: skip
+
+    # Resolving
+
+    async def _begin(
+        self, turn: ExitStack, customer: str, batch: str, request: Check | Submit, gone: Gone
+    ) -> _Work:
+        """Waits for a turn. Checks have their own, so that no viewer holds up a submission.
+
+        It is no async generator, as asyncio would finalize that, and these coroutines are not asyncio's.
+        """
+        in_hand = self._in_hand[type(request)]
+        while in_hand.total() >= _AT_ONCE or in_hand[customer] >= _AT_ONCE_FOR_ONE:
+            await self._room.wait(_NEWS_S)
+            _require_caller(gone)
+        in_hand[customer] += 1
+        turn.callback(self._room.fire)
+        turn.callback(in_hand.subtract, [customer])
+        order = await self._order(customer, batch, request)
+        resolution = self._start(order)
+        turn.callback(resolution.close)
+        return _Work(order, resolution, self._cluster.tasks.now_s + _RESOLVING_S)
+
+    async def _order(self, customer: str, batch: str, request: Check | Submit) -> Order:
+        cluster, models = self._cluster, dict[str, Raw]()
+        visible = cluster.catalogue.visible(customer)
+
+        def encode(model: str) -> None:
+            models[model] = Raw(msgspec.msgpack.encode(list(map(Raw, visible[model]))))
+
+        await cluster.tasks.sliced(list(visible), _SLICE_MODELS, encode)
+        offers = reversed(cluster.masters.hosts.offers())  # so that current versions count
+        costs_s = {offered.interface.model: offered.step_cost_s for offered in offers}
+        priority, packs_jobs = (0, request.jobs) if isinstance(request, Check) else (request.priority, False)
+        return Order(
+            request.scenarios, models, costs_s, customer, batch, cluster.unix_s(), priority, request.scouts,
+            packs_jobs,
+        )  # fmt: skip
+
+    async def _next(self, work: _Work, gone: Gone) -> Piece:
+        tasks, piece = self._cluster.tasks, None
+        _require_caller(gone)
+        coming = work.resolution.next()
+        while tasks.now_s < work.deadline_s and not (piece := await tasks.within(coming, _NEWS_S)):
+            _require_caller(gone)
+        if piece is None:
+            raise Refused(f"the batch was not resolved within {_RESOLVING_S:.0f} s; submit it in parts")
+        if isinstance(piece, Stopped):
+            raise (Refused if piece.refused else Unavailable)(piece.reason)
+        return piece
+
+    async def _resolve(self, work: _Work, dealer: Dealer | None, gone: Gone) -> _Outcome:
+        runs, tables, order = list[Resolved](), list[Resolved](), work.order
+        while not isinstance(piece := await self._next(work, gone), Finished):
+            if isinstance(piece, Tables):
+                tables += piece.tables
+            elif isinstance(piece, Runs):
+                for run, origin, sketch in piece.runs:
+                    with at(origin):
+                        await self._require_fit(sketch)
+                    if dealer:
+                        dealer.add(Job("", order.batch, order.customer, sketch, 0.0, scouts=order.scouts))
+                    runs.append(run)
+        return _Outcome(runs, tables, [*self._warnings(piece.models), *piece.notes])
+
+    async def _deal(self, dealer: Dealer, runs: list[Resolved]) -> None:
+        tasks = self._cluster.tasks
+        await tasks.sliced(dealer.kinds(), _SLICE_KINDS, dealer.deal)
+
+        def note_hosts(part: range) -> None:
+            for index in part:
+                fields = msgspec.msgpack.decode(runs[index].job, type=dict[str, Raw])
+                job = msgspec.msgpack.encode({**fields, "first_hosts": dealer.first_hosts[index]})
+                if len(job) <= MAX_RECORD_BYTES:
+                    runs[index].job, runs[index].job_bytes = job, len(job)
+
+        await tasks.sliced(parts([run.job_bytes for run in runs], _SLICE_RUNS, _SLICE_BYTES), 1, note_hosts)
+
+    async def _require_fit(self, plan: Plan) -> None:
+        if reason := await self._cluster.tasks.paced(
+            self._cluster.masters.hosts.never_fits(plan), _SLICE_UNITS
+        ):
+            if self._cluster.tasks.now_s < self._settled_s:
+                raise Unavailable("it has only just started, and has not met all hosts")
+            raise Refused(f"this run could never start: {reason}")
+
+    def _warnings(self, models: list[str]) -> list[str]:
+        cluster, said = self._cluster, []
+        absent = sorted(model for model in models if not cluster.catalogue.hosts_offering(model))
+        if absent and not cluster.masters.hosts.awaited:
+            said.append(f"no connected host offers {', '.join(absent)}; runs will wait until one does")
+        if (machines := len(set(cluster.machines().values()))) < 3:
+            said.append(
+                f"the brokers are on only {machines} of the 3 machines that it takes to survive losing one"
+            )
+        return said
+
+    # Placing and storing
+
+    async def _place(self, batch: str, runs: list[Resolved]) -> tuple[list[Slot], DiskUse]:
+        cluster = self._cluster
+        machines = cluster.machines()
+        if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
+            await cluster.peers.changed.until(lambda: machines.keys() <= cluster.peers.beats.keys(), 1.0)
+        await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
+        beats = {name: beat for name, beat in cluster.peers.beats.items() if name in machines}
+        counts = (beat.counted_batches for beat in cluster.peers.ready().values())
+        counted = min([len(cluster.directory.batches), *counts])
+        free_bytes: dict[str, int] = {}
+        promised_bytes: Counter[str] = Counter()
+        for name, beat in beats.items():
+            if beat.state != "disk failed":  # it is placed on last, and counted as down
+                # Brokers on one machine are taken to share a disk.
+                free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
+                promised_bytes[machines[name]] += beat.promised_bytes
+        room_bytes = {
+            machine: int(free * _USABLE_SHARE) - promised_bytes[machine]
+            for machine, free in free_bytes.items()
+        }
+        masters = {name: beat.masters for name, beat in cluster.peers.willing().items() if name in machines}
+        placer = Placer(machines, cluster.replicas, masters, cluster.peers.fit_to_lead(), room_bytes)
+        slots: list[Slot] = []
+
+        def place(run: Resolved) -> None:
+            size_bytes = run.result_bytes + run.job_bytes
+            members = placer.place(batches.run_id(batch, len(slots)), size_bytes)
+            units = Raw(run.units)
+            slots.append(
+                Slot(run.name, run.steps, size_bytes, members, units, run.has_rules, run.memory_bytes)
+            )
+
+        await cluster.tasks.sliced(runs, 200, place)
+        return slots, DiskUse(counted, *placer.use_bytes())
+
+    def _all_promises_known(self) -> bool:
+        count = len(self._cluster.directory.batches)
+        return all(beat.counted_batches >= count for beat in self._cluster.peers.ready().values())
+
+    async def _store_all(self, runs: list[NewRun]) -> bool:
+        tasks = self._cluster.tasks
+        deadline_s = tasks.now_s + _STORING_S
+        ranges = parts([len(run.job or b"") for run in runs], _PARCEL_RUNS, _PARCEL_BYTES)
+        parcels = [runs[part.start : part.stop] for part in reversed(ranges)]
+
+        async def carry() -> bool:
+            while parcels:
+                if not await self._store(parcels.pop(), min(deadline_s, tasks.now_s + _PARCEL_S)):
+                    parcels.clear()
+                    return False
+            return True
+
+        carriers = [tasks.spawn(carry()) for _ in range(min(_PARCELS_AT_ONCE, len(parcels)))]
+        return all([await carrier for carrier in carriers])
+
+    async def _store(self, runs: list[NewRun], deadline_s: float) -> bool:
+        """Send each job to its intended master; if that fails, to all members, as any may have taken over."""
+        tasks, peers = self._cluster.tasks, self._cluster.peers
+        lacking, first_try = {run.id: run for run in runs}, True
+        while lacking and tasks.now_s < deadline_s:
+            questions: dict[str, Store] = {}
+            for run in lacking.values():
+                for member in run.members:
+                    leads = member == run.members[0] or not first_try
+                    share = run if leads else NewRun(run.id, run.members, None)
+                    questions.setdefault(member, Store([])).runs.append(share)
+            answers = [
+                (tasks.spawn(peers.ask(member, question, list[str], 2 * STORE_S)), question)
+                for member, question in questions.items()
+            ]
+            for answer, question in answers:
+                if any(run.job and run.id in lacking for run in question.runs):
+                    for run_id in await answer or ():
+                        lacking.pop(run_id, None)
+            if lacking:
+                first_try = False
+                await tasks.sleep(0.05)
+        return not lacking
+
+
+def _require_caller(gone: Gone) -> None:
+    if gone():
+        raise Unavailable("its caller has gone")

@@ -1,0 +1,1 @@
+"""Background work: balancing, re-replication, removal and retention."""

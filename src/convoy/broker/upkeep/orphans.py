@@ -1,0 +1,65 @@
+"""Logs and hosts' copies whose batches the directory has deleted, or never had."""
+
+from functools import cache
+
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.batches import split
+from convoy.broker.directory.entries import Abandoned
+from convoy.broker.runs.local_runs import Held
+from convoy.log.model import DIRECTORY
+from convoy.wire.formats.records import Kind
+
+ORPHAN_S = 120.0  # well beyond the time that a submission may take from its first log to its commit
+_MOST_FORGOTTEN = 100
+_LOOKUPS_A_SLICE = 2000
+
+
+class Sweeper:
+    """Call `sweep` now and then."""
+
+    def __init__(self, cluster: Cluster, held: Held) -> None:
+        self._held = held
+        self._logs = cluster.logs
+        self._directory = cluster.directory
+        self._directory_log = cluster.directory_log
+        self._tasks = cluster.tasks
+        self._undecided_since_s: dict[str, float] = {}  # by batch
+        self._forgotten: set[str] = set()  # batches that hosts run, and the directory does not know
+
+    def is_over(self, run: str) -> bool:
+        """Of a run that a host has a copy of. If the directory has lost its batch, `sweep` ends that."""
+        fate, batch = self._directory.fate(run), split(run)[0]
+        if batch and fate == "undecided" and self._logs.overrides and len(self._forgotten) < _MOST_FORGOTTEN:
+            self._forgotten.add(batch)
+        return self._logs.ended(run) or fate == "gone"
+
+    async def sweep(self) -> None:
+        """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
+        self._logs.fold_deletions(cache(lambda batch: self._directory.fate(batch) == "gone"))
+        undecided: dict[str, float] = {}
+        begun: dict[str, str] = {}  # a run of each such batch that has saved more than its job
+
+        def judge(run: str) -> None:
+            fate = self._directory.fate(run)
+            if fate == "gone":
+                self._held.discard([run])
+            elif fate == "undecided" and run != DIRECTORY:
+                batch = split(run)[0]
+                undecided[batch] = self._undecided_since_s.get(batch, self._tasks.now_s)
+                if self._logs.ended(run) or self._logs.last_mark(run, Kind.ROWS) >= 0:
+                    begun[batch] = run
+
+        await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
+        if begun and not self._logs.overrides:
+            # A run begins only once the directory has saved its batch.
+            await self._directory_log.catch_up()
+            for run in begun.values():
+                if self._directory.fate(run) == "undecided":
+                    self._logs.note_loss(f"run {run} was accepted, and the directory has lost it")
+        self._undecided_since_s = undecided
+        for batch, since_s in undecided.items():
+            if self._tasks.now_s - since_s > ORPHAN_S:
+                await self._directory_log.propose(Abandoned(batch))
+        forgotten, self._forgotten = self._forgotten, set()
+        for batch in sorted(forgotten - self._directory.batches.keys()):
+            await self._directory_log.propose(Abandoned(batch))

@@ -1,0 +1,129 @@
+"""Tells hosts which builds unfinished runs pin. Each broker speaks for the logs that it holds."""
+
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec import Struct
+
+from convoy.broker.cluster.context import Cluster
+from convoy.errors import Unavailable
+from convoy.log.model import DIRECTORY
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.hosting import Message, Pin, Pins
+
+PERIOD_S = 1.0
+_LOOKUPS_A_SLICE = 2000
+_READS_A_SLICE = 32
+_LONGEST_REST_S = 30.0
+
+SupplierPins = frozenset[tuple[str, Pin]]  # each after its supplier
+
+
+class _Unit(Struct):
+    """This and the next four are as much as is read of a Job."""
+
+    model: str
+    sha256: str
+
+
+class _Spec(Struct):
+    units: list[_Unit]
+
+
+class _Group(Struct):
+    supplier: str
+    spec: _Spec
+
+
+class _Plan(Struct):
+    groups: list[_Group]
+
+
+class _Job(Struct):
+    customer: str
+    plan: _Plan
+
+
+_decode = msgspec.msgpack.Decoder(_Job).decode
+
+
+class Pinning:
+    """Call `survey` every PERIOD_S."""
+
+    def __init__(
+        self, cluster: Cluster, hosts: Mapping[str, str], send: Callable[[str, Message], None]
+    ) -> None:
+        """`hosts` has the supplier of each host that has a link, at any time."""
+        self._cluster = cluster
+        self._hosts = hosts
+        self._send = send
+        self._of_run: dict[str, SupplierPins] = {}
+        self._by_supplier: dict[str, list[Pin]] = {}
+        self._complete = False
+        self._told: dict[str, Pins] = {}
+
+    def greet(self, host: str) -> None:
+        self._told.pop(host, None)
+        self._tell(host)
+
+    def _tell(self, host: str) -> None:
+        supplier, revocations = self._hosts[host], self._cluster.directory.register.revocations
+        revoked = [each for each in revocations if each.company == supplier]
+        message = Pins(self._by_supplier.get(supplier, []), self._complete, revoked)
+        if message != self._told.get(host):
+            self._told[host] = message
+            self._send(host, message)
+
+    async def survey(self) -> None:
+        logs, directory, tasks = self._cluster.logs, self._cluster.directory, self._cluster.tasks
+        names, unread = logs.names(), []
+        found: dict[str, SupplierPins] = {}
+        shared = {pins: pins for pins in self._of_run.values()}  # a night's runs nearly all pin the same
+        complete = logs.caught_up() and not logs.losses
+
+        def look(run: str) -> None:
+            if run == DIRECTORY or logs.ended(run):
+                return
+            if run in self._of_run:
+                found[run] = self._of_run[run]
+            else:
+                unread.append(run)
+
+        def read(run: str) -> None:
+            nonlocal complete
+            if not logs.holds(run) or directory.fate(run) == "gone":
+                return
+            # Until its batch is committed, a log may be a run's or a table's.
+            if directory.fate(run) == "undecided":
+                complete = False
+            elif not directory.is_table(run):
+                if (pins := self._read(run)) is None:
+                    complete = False
+                else:
+                    found[run] = shared.setdefault(pins, pins)
+
+        await tasks.sliced(names, _LOOKUPS_A_SLICE, look)
+        await tasks.sliced(unread, _READS_A_SLICE, read)
+        self._of_run, self._by_supplier, self._complete = found, {}, complete
+        for supplier, pin in sorted(frozenset().union(*set(found.values()))):
+            self._by_supplier.setdefault(supplier, []).append(pin)
+        self._told = {host: told for host, told in self._told.items() if host in self._hosts}
+        for host in sorted(self._hosts):
+            self._tell(host)
+        if rest_s := len(names) // _LOOKUPS_A_SLICE * PERIOD_S:  # ended logs cost a look-up each
+            await tasks.sleep(min(rest_s, _LONGEST_REST_S))
+
+    def _read(self, run: str) -> SupplierPins | None:
+        """None while its job has not arrived here, or is being repaired."""
+        try:
+            record = self._cluster.logs.last(run, Kind.JOB)
+        except Unavailable:
+            return None
+        if record is None:
+            return None
+        job = _decode(record.data)
+        return frozenset(
+            (group.supplier, Pin(unit.model, unit.sha256, job.customer))
+            for group in job.plan.groups
+            for unit in group.spec.units
+        )

@@ -1,0 +1,65 @@
+"""Finds or builds a model's library, and inspects it without loading it. Problems raise ValueError."""
+
+import os
+from pathlib import Path
+
+from convoy.fmi.package import elf, library_copies, sources
+from convoy.fmi.package.description import Description
+from convoy.fmi.package.model import Binary
+
+_MACHINE = os.uname().machine
+_FOLDERS = [f"{_MACHINE}-linux", "linux64"]
+_ELF_MACHINES = {"x86_64": 62, "aarch64": 183}
+_DO_STEP = (b"fmi2DoStep", b"fmi3DoStep")
+
+
+def find(folder: Path, description: Description) -> Binary:
+    identifier = description.identifier
+    paths = [folder / "binaries" / name / f"{identifier}.so" for name in _FOLDERS]
+    for path in paths:
+        if path.is_file() and _runs_here(path):
+            return _inspect(folder, path)
+    if (configuration := sources.configuration(folder, description)) is not None:
+        sources.build(folder, configuration, paths[0])
+        return _inspect(folder, paths[0])
+    for path in paths:
+        if misnamed := sorted(other.name for other in path.parent.glob("*.so") if _runs_here(other)):
+            raise ValueError(
+                f"its description asks for {path.name}, but binaries/{path.parent.name} has only "
+                f"{', '.join(misnamed)}; export it again, and do not rename its library"
+            )
+    others = sorted(path.name for path in folder.glob("binaries/*/") if path.is_dir())
+    raise ValueError(
+        f"it has no {identifier}.so for {_MACHINE} Linux (it has: {', '.join(others) or 'no binaries'}); "
+        "export it for this platform, or with its C sources"
+    )
+
+
+def _runs_here(path: Path) -> bool:
+    with path.open("rb") as file:
+        return elf.machine(file.read(20)) == _ELF_MACHINES[_MACHINE]
+
+
+def _inspect(folder: Path, path: Path) -> Binary:
+    try:
+        symbols = list(elf.symbols(path.read_bytes()))
+    except ValueError as error:
+        raise ValueError(f"its library {path.name} is damaged; export or copy it again") from error
+    do_steps = [each.name for each in symbols if each.is_defined and each.name.endswith(_DO_STEP)]
+    return Binary(
+        path=str(path.relative_to(folder)),
+        prefix=min(do_steps, key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
+        has_unique_symbols=any(each.is_unique for each in symbols),
+        allocators=tuple(
+            str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)
+        ),
+    )
+
+
+def _has_allocator(file: Path) -> bool:
+    if not (library_copies.is_own_library(file) and _runs_here(file)):
+        return False
+    content = file.read_bytes()
+    if not any(each.name == b"malloc" for each in elf.definitions(content)):
+        return False
+    return ".so" in file.name or not elf.is_program(content)  # in a program, libc itself uses that `malloc`

@@ -1,0 +1,115 @@
+"""An unpacked FMU, as a worker needs it. It never leaves its owner's host."""
+
+import math
+from typing import NamedTuple
+
+from msgspec import Struct, field
+
+from convoy.scenario.model.interface import Timing, Variable
+
+Stamp = tuple[tuple[int, int, int], int] | None  # of a file that is there: inode, size and time; checksum
+
+HIDDEN = "addresses that cannot be seen"  # whatever undumpable programs bind. One run at a time has them all.
+
+
+class Binary(Struct, frozen=True, omit_defaults=True):
+    """A model's library, and what it would share with the other units of a process."""
+
+    path: str  # within the model's folder
+    prefix: str = ""  # of its functions' names, which a library built from sources may have
+    has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
+    allocators: tuple[str, ...] = ()  # those of its libraries that define malloc
+
+
+class Pace(NamedTuple):
+    """How an instance is stepped, in its model's unit of time."""
+
+    step: float
+    internal_step: float  # 0 unless it is fixed
+    varies: bool
+    start: float = 0.0
+    stop: float = math.nan  # unless it is told one
+    tolerance: float = 0.0  # unless it is told one
+    last_step: int = 0  # it may ask to end after this one; 0 if unknown
+    ended_cell: int = -1  # of the reading, if it may ask to end at any time
+
+
+class File(Struct, frozen=True, array_like=True):
+    """One file of an FMU, with the checksum that it must have."""
+
+    path: str  # within the model's folder
+    size_bytes: int
+    checksum: int
+
+
+class Stock(Struct, frozen=True):
+    """What each instance gets, as it was unpacked."""
+
+    archive: str = ""  # the FMU, from which a damaged file is unpacked again
+    folders: tuple[str, ...] = ()  # each after the one that holds it
+    files: tuple[File, ...] = ()  # smallest first
+
+
+class Ports(Struct, frozen=True, omit_defaults=True):
+    """What a probe has seen of the fixed ports and abstract sockets that a model binds."""
+
+    needed: tuple[str, ...] = ()  # those that one instance has at a time
+    are_optional: bool = False  # it gave the same rows when told that they were in use
+    optional: tuple[str, ...] = ()  # those that one run has at a time
+
+    def can_spare(self, address: str) -> bool:
+        """For another unit of its run."""
+        return self.are_optional or address == HIDDEN
+
+
+class Model(Struct, frozen=True, omit_defaults=True):
+    """Where an FMU's files lie, and what is needed to load it."""
+
+    name: str  # the FMU's file name without .fmu
+    folder: str
+    sha256: str
+    fmi_version: str
+    identifier: str
+    guid: str
+    binary: Binary
+    inputs: tuple[Variable, ...]
+    outputs: tuple[Variable, ...]
+    parameters: tuple[Variable, ...]
+    references: dict[str, int]  # each of those variables' value reference
+    stock: Stock = Stock()
+    structural: tuple[str, ...] = ()  # the parameters that are set in configuration mode
+    guarded_text: tuple[str, ...] = ()  # the String inputs that may not name a path
+    shared_paths: tuple[str, ...] = ()  # outside their own folders, where its instances may write
+    host_libraries: dict[str, Stamp] = {}  # by path, as they were when its platform was found
+    default_step_s: float = 0.01
+    timing: Timing = field(default_factory=Timing)
+    time_unit_s: float = 1.0  # of the times in its calls
+    varies_steps: bool = False  # it can take a step in parts
+    can_serialize: bool = False  # as declared; see qualify
+    needs_tool: bool = False
+    own_process: str | None = None  # why no other unit may be in the process of one of its units
+    ports: Ports | None = None  # until it is probed
+    uses_events: bool = False
+    discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
+    version: str = ""
+    description: str = ""
+    tool: str = ""  # the exporter
+
+    @property
+    def major_version(self) -> int:
+        return int(self.fmi_version[0])
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return self.ports.needed if self.ports else ()
+
+    @property
+    def optional_addresses(self) -> tuple[str, ...]:
+        return self.ports.optional if self.ports else ()
+
+    def pace(self, step_s: float) -> Pace:
+        return Pace(self.own_time(step_s), self.own_time(self.timing.internal_step_s), self.varies_steps)
+
+    def own_time(self, time_s: float) -> float:
+        """Rounded to 15 digits, so that 0.7 s is 700 ms and not 699.9999999999999."""
+        return time_s if self.time_unit_s == 1 else float(f"{time_s / self.time_unit_s:.15g}")

@@ -1,0 +1,1 @@
+"""Describes a new model, and tests it in fresh processes."""

@@ -1,0 +1,185 @@
+"""Unpacks an FMU and describes it. No model code runs here."""
+
+import hashlib
+import math
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.fmi.package import archive, binary, checksums, variables
+from convoy.fmi.package.description import Declared, Description
+from convoy.fmi.package.model import Model
+from convoy.fmi.sandbox import sharing
+from convoy.fmi.sandbox.python_models import is_python_model
+from convoy.scenario.model import measures
+from convoy.scenario.model.interface import BaseUnit, Timing, Variable
+
+_PUBLIC = ("input", "output", "parameter", "structuralParameter")
+_SECOND = tuple(int(dimension == "s") for dimension in measures.DIMENSIONS)
+
+
+def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
+    """Unpacks into `folder`, which must be absent or empty, and is left so if the FMU is refused.
+
+    Each String or Binary value gets room for `text_bytes` in a row.
+    """
+    folder = folder.absolute()
+    folder.mkdir(parents=True, exist_ok=True)
+    if any(folder.iterdir()):
+        raise Refused(f"{folder}: cannot unpack {fmu.name} here, as the folder is not empty")
+    try:
+        with fmu.open("rb") as file:
+            sha256 = hashlib.file_digest(file, "sha256").hexdigest()
+            archive.extract(file, folder)
+        model = _describe(fmu.stem, sha256, folder, text_bytes)
+        model = replace(model, stock=checksums.take_stock(folder, fmu))
+        return replace(model, own_process=sharing.obstacle(model))
+    except (ValueError, OSError) as error:
+        shutil.rmtree(folder)
+        problem = f"cannot unpack it: {error.strerror or error}" if isinstance(error, OSError) else error
+        raise Refused(f"{fmu}: {problem}") from error
+
+
+def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
+    description = Description(folder / "modelDescription.xml")
+    root = description.root
+    has_clocks = _check_clocks(description)
+    public = _public(description)
+    _refuse_addresses(public)
+    roles: dict[str, list[Variable]] = {"input": [], "output": [], "parameter": []}
+    references: dict[str, int] = {}
+    alias_groups = _alias_groups(public)
+    for source in public:
+        # A fault in an inner variable is no reason to refuse a model.
+        with suppress(ValueError) if source.causality == "local" else source.blamed():
+            if source.name in references:
+                raise ValueError("another variable has the same name")
+            variable = variables.convert(source, description, text_bytes)
+            references[source.name] = source.reference
+            if source.causality == "output":
+                roles["output"].append(replace(variable, display_units=()))
+            if source.causality != "output" or source.has_settable_start:
+                variable = replace(variable, alias_group=alias_groups.get(source.name, 0))
+                roles["input" if source.causality == "input" else "parameter"].append(variable)
+    changing = [source.name for source in public if source.causality == "input" and not source.is_continuous]
+    tunable = [variable.name for variable in roles["parameter"] if variable.tunable]
+    unit_s = _time_unit_s(description)
+    default_step_s = max(description.time("DefaultExperiment", "stepSize"), 0.0) * unit_s
+    varies_steps = description.can("canHandleVariableCommunicationStepSize")
+    timing = Timing(
+        start_s=description.time("DefaultExperiment", "startTime") * unit_s,
+        internal_step_s=max(description.time("CoSimulation", "fixedInternalStepSize"), 0.0) * unit_s,
+        suggested_step_s=0.0 if varies_steps else default_step_s,
+    )
+    uses_events = has_clocks and description.can("hasEventMode")
+    in_python = is_python_model(folder / "resources")  # the tool that PythonFMU declares is the interpreter
+    return Model(
+        name=name,
+        folder=str(folder),
+        sha256=sha256,
+        fmi_version=description.fmi_version,
+        identifier=description.identifier,
+        guid=root.get("instantiationToken", root.get("guid", "")),
+        binary=binary.find(folder, description),
+        inputs=tuple(roles["input"]),
+        outputs=tuple(roles["output"]),
+        parameters=tuple(roles["parameter"]),
+        references=references,
+        structural=tuple(source.name for source in public if source.causality == "structuralParameter"),
+        default_step_s=max(default_step_s, timing.internal_step_s) or 0.01,
+        timing=timing,
+        time_unit_s=unit_s,
+        varies_steps=varies_steps,
+        can_serialize=description.can("canGetAndSetFMUState") and description.can("canSerializeFMUState"),
+        needs_tool=description.can("needsExecutionTool") and not in_python,
+        uses_events=uses_events,
+        discrete=(*tunable, *(changing if uses_events else ())),
+        version=root.get("version", ""),
+        description=root.get("description", ""),
+        tool=root.get("generationTool", ""),
+    )
+
+
+def _alias_groups(public: list[Declared]) -> dict[str, int]:
+    """A number for each name of a variable that can be set under several.
+
+    In FMI 2.0 each type has references of its own, and an enumeration is an Integer.
+    """
+    names: dict[tuple[str, int], list[str]] = {}
+    for source in public:
+        if source.causality != "output" or source.has_settable_start:
+            with suppress(ValueError):  # it is named when the variable is converted
+                kind = "Int32" if source.type == "Enumeration" else source.type
+                names.setdefault((kind, source.reference), []).append(source.name)
+    groups = (group for group in names.values() if len(group) > 1)
+    return {name: number for number, group in enumerate(groups, 1) for name in group}
+
+
+def _check_clocks(description: Description) -> bool:
+    """Whether it has any."""
+    clocks = [source for source in description.variables if source.type == "Clock"]
+    for clock in clocks:
+        if clock.causality == "input" and clock.get("intervalVariability") != "triggered":
+            raise ValueError(
+                f'its input clock "{clock.name}" must be ticked by the importer, which Convoy does not do; '
+                "export it with its clocks inside"
+            )
+    return bool(clocks)
+
+
+def _refuse_addresses(public: list[Declared]) -> None:
+    """Whoever set such a variable could read the worker's memory, and with it the model."""
+    for source in public:
+        if any(
+            each.get("role", "").startswith("base.")
+            for each in source.element.iter("{*}osmp-binary-variable")
+        ):
+            raise ValueError(
+                f'"{source.name}" is a memory address (OSI sensor model packaging), which means nothing to '
+                "another process; export it for FMI 3.0, with Binary variables"
+            )
+
+
+def _time_unit_s(description: Description) -> float:
+    """Every time in a call, and in the description, is in the unit of the independent variable."""
+    time = next((source for source in description.variables if source.causality == "independent"), None)
+    if not time or not (unit := time.get("unit")):
+        return 1.0
+    with time.blamed():
+        base = description.base_unit(unit)
+    try:  # exporters leave BaseUnit empty for a name they do not know
+        base = measures.defined(
+            Variable("", unit=unit, base_unit=base if base and any(base.exponents) else None)
+        )
+    except Refused:
+        base = None
+    if not base or base != BaseUnit(_SECOND, base.factor) or not 0 < base.factor < math.inf:
+        raise ValueError(
+            f'it advances over "{time.name}" in "{unit}", which is not known to be a unit of time; '
+            "export it over time, in seconds"
+        )
+    return base.factor
+
+
+def _public(description: Description) -> list[Declared]:
+    """Clocked variables are off limits between steps. A size is set under one name, which its arrays know."""
+    public = [
+        source
+        for source in description.variables
+        if (source.causality in _PUBLIC or (source.causality == "local" and source.has_settable_start))
+        and source.type != "Clock"
+        and not source.get("clocks")
+    ]
+    holders = set()
+    for source in public:
+        with suppress(ValueError):  # it is named when the variable is converted
+            holders |= {size.element for size in description.sizes(source) if isinstance(size, Declared)}
+    return [
+        source
+        for source in public
+        if source.element not in holders
+        or (source.causality == "structuralParameter" and source.alias is None)
+    ]

@@ -1,0 +1,249 @@
+"""Finds out, in fresh processes, whether a model repeats itself and continues exactly from a saved state.
+
+A state restored in the process that saved it, or in a fork, still finds its stale pointers and globals in
+place. So every restore here happens in a process that was started anew.
+"""
+
+import math
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from convoy.fmi.package.model import Model, Ports
+from convoy.fmi.probe import clock_seeds
+from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
+from convoy.fmi.probe.trial_processes import Processes
+from convoy.fmi.sandbox.addresses import HIDDEN
+from convoy.fmi.sandbox.host_libraries import Conduct
+from convoy.scenario.model.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
+
+NOT_DECLARED = "it does not declare that it can serialise its state"
+_FEWEST_PROBED_STEPS = 20
+_FOLLOWED_STEPS = (100, 500)
+
+
+class Probe(Struct, frozen=True):
+    """A quick look. `restores` is a precondition for snapshots, and no proof that they are exact."""
+
+    repeatable: bool  # False only if two runs were seen to differ
+    step_cost_s: float
+    memory_bytes: int  # of one instance
+    restores: bool
+    problem: str | None = None  # why it did not run with its default parameters; it may with others
+    restore_problem: str | None = None
+    scouts_problem: str | None = None  # why it can have none
+    start: ProbedStart = ""
+    conduct: Conduct | None = None  # only what any probe on a like host would find
+    ports: Ports = Ports()
+
+
+class Restore(Struct, frozen=True):
+    """How a restore from one step went."""
+
+    step: int
+    state_bytes: int
+    problem: str | None  # None if every later row had the same bits
+
+
+class Evidence(Struct, frozen=True):
+    """What `convoy qualify` shows a model's owner."""
+
+    probe: Probe
+    steps: int
+    step_s: float
+    inputs_varied: bool
+    restores: tuple[Restore, ...]
+    scouts_off: str | None
+    growth: tuple[tuple[int, float], ...] = ()  # within so many steps, how far a last bit moved an output
+    needs_stop_time: bool = False
+    needs_inputs_first: bool = False
+
+
+def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Probe:
+    """A model that fails, crashes or hangs is reported in the result.
+
+    `timeout_s` is for one call of the model, as in a run. No more than `seats` instances live at once.
+    """
+    lives = 4 if model.can_serialize else 2
+    with _trials(model, model.default_step_s, timeout_s, min(lives, seats or lives) - 1) as trials:
+        saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
+        first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
+        if not first.rows:
+            return replace(_verdict(first, first, first.problem), ports=trials.ports(first))
+        plain = Pass(max(first.rows), scouts=True)
+        saved = saving[0].saved if saving else {}
+        second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
+        restores = [
+            Restore(*state, _difference(first, one))
+            for state, one in zip(saved.items(), restored, strict=True)
+        ]
+        problem = _restore_problem(first, saving[0], restores) if saving else NOT_DECLARED
+        # A model may end by itself within the probe's steps, and yet live for many of a run's shorter ones.
+        cut_short = first.problem if len(first.rows) < _FEWEST_PROBED_STEPS else None
+        if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
+            second.scouts_off = trials.run(plain)[0].scouts_off
+        start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
+        verdict = replace(_verdict(first, second, problem or cut_short), ports=trials.ports(first))
+        # A passing trouble may have been what changed its inputs or its start.
+        usual = start == "plain" and trials.varies == bool(model.inputs)
+        if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
+            outputs = (
+                first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
+            )
+            verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
+        return replace(verdict, start=start)
+
+
+def evidence(
+    model: Model, steps: int = 5000, step_s: float | None = None, budget_s: float = 5, timeout_s: float = 300
+) -> Evidence:
+    """Up to `steps` steps, or as many as fit in `budget_s`, with restores from five of them."""
+    step_s = step_s or model.default_step_s
+    with _trials(model, step_s, timeout_s, 9 if model.can_serialize else 3) as trials:
+        trials.sweeps = any(map(has_range, model.inputs))
+        (first,) = trials.baseline(Pass(steps, budget_s=budget_s))
+        steps = max(first.rows, default=0)
+        (second,) = trials.run_later(Pass(steps, scouts=True))
+        restores: list[Restore] = []
+        restore_problem: str | None = first.problem if model.can_serialize else NOT_DECLARED
+        if model.can_serialize and steps:
+            (saving,) = trials.run(Pass(steps, save_at=(0, 1, 20, 50, 85)))
+            restores = trials.restores(first, saving)
+            restore_problem = _restore_problem(first, saving, restores)
+        verdict = _verdict(first, second, restore_problem)
+        scouts_off = second.problem or second.scouts_off
+        growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
+        needs = bool(trials.stop_step), trials.late
+        return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
+
+
+def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Probe:
+    repeatable = all(first.rows.get(step, row) == row for step, row in second.rows.items())
+    costs_s = [outcome.step_cost_s for outcome in (first, second) if outcome.step_cost_s]
+    return Probe(
+        repeatable=repeatable,
+        step_cost_s=min(costs_s, default=0.0),
+        memory_bytes=first.memory_bytes,
+        restores=repeatable and restore_problem is None,
+        problem=first.problem or second.problem,
+        restore_problem=restore_problem if repeatable else "it does not repeat itself",
+        scouts_problem=second.scouts_off,
+    )
+
+
+def _difference(expected: Outcome, found: Outcome) -> str | None:
+    for step, row in found.rows.items():
+        if expected.rows.get(step) != row:
+            return f"its outputs differ at step {step}"
+    return found.problem
+
+
+def _restore_problem(first: Outcome, saving: Outcome, restores: list[Restore]) -> str | None:
+    if problem := _difference(first, saving):
+        return f"while its state was being saved, {problem}"
+    failed = (f"after a restore from step {one.step}, {one.problem}" for one in restores if one.problem)
+    return next(failed, None)
+
+
+class _Trials:
+    """Runs one model's trials, each in a new process."""
+
+    def __init__(self, model: Model, step_s: float, processes: Processes) -> None:
+        self._model = model
+        self._step_s = step_s
+        self._processes = processes
+        self.varies = bool(model.inputs)
+        self.sweeps = self.late = False
+        self.stop_step = 0
+
+    def baseline(self, *passes: Pass) -> list[Outcome]:
+        """With the first initialisation that the model passes, as a run would find it."""
+        sweeps, varies, stop_step = self.sweeps, self.varies, passes[0].steps or 0
+        plain = self._tolerated(passes)
+        if plain[0].rows or self._processes.hung:
+            return plain
+        for self.stop_step, self.late in [(stop_step, False), *[(0, True), (stop_step, True)] * varies]:
+            self.sweeps, self.varies = sweeps, varies
+            if (outcomes := self._tolerated(passes))[0].rows:
+                return outcomes
+        self.stop_step, self.late = 0, False
+        return plain
+
+    def ports(self, first: Outcome) -> Ports:
+        """It needs the addresses that it asks for each time, unless it can do without them."""
+        processes = self._processes
+        found = tuple(sorted(each for each, count in processes.bound.items() if count > 1 and each != HIDDEN))
+        hidden = (HIDDEN,) * (HIDDEN in processes.bound)
+        if found and first.rows and not first.served:
+            asked = [processes.bound[each] for each in found]
+            (refused,) = self.run(Pass(max(first.rows), refused=found))
+            if refused.rows == first.rows and asked == [processes.bound[each] for each in found]:
+                return Ports(optional=hidden)  # two trials had picked them by chance
+            # A program of its own may be a solver that it asks only later, or past the point where it failed.
+            may_use = first.has_programs or first.problem or not processes.dialled.isdisjoint(found)
+            if refused.rows == first.rows and (processes.moved or not may_use):
+                return Ports(are_optional=True, optional=found + hidden)
+        return Ports(needed=found, optional=hidden)
+
+    def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
+        """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""
+        if not (self.varies and any(each.type == "Float64" for each in self._model.inputs)):
+            return ()
+        lead = min(steps // 6, 100)
+        steps = min(steps, lead + _FOLLOWED_STEPS[-1])
+        (plain,) = self.run(Pass(steps, nudged_from=steps + 1))
+        (nudged,) = self.run(Pass(steps, nudged_from=lead + 1))  # one nudge alone is often lost in rounding
+        sizes = [max(map(abs, column)) for column in zip(*plain.values, strict=True)]
+        shares = [
+            max(
+                (abs(a - b) / size for a, b, size in zip(*rows, sizes, strict=True) if 0 < size < math.inf),
+                default=0.0,
+            )
+            for rows in zip(plain.values, nudged.values, strict=False)
+        ][lead:]
+        spans = sorted({min(span, len(shares)) for span in _FOLLOWED_STEPS})
+        return tuple((span, max(shares[:span])) for span in spans if span and any(sizes))
+
+    def _tolerated(self, passes: Sequence[Pass]) -> list[Outcome]:
+        """With inputs that move as far as the model can take."""
+        outcomes = self.run(*passes)
+        if outcomes[0].problem and self.sweeps:
+            self.sweeps = False
+            outcomes = self.run(*passes)
+        if outcomes[0].problem and self.varies and not self._processes.hung:
+            self.varies = False
+            return self.run(*passes)
+        return outcomes
+
+    def restores(self, first: Outcome, saving: Outcome) -> list[Restore]:
+        return [
+            Restore(
+                step, size, _difference(first, *self.run(Pass(max(first.rows, default=0), restore_from=step)))
+            )
+            for step, size in saving.saved.items()
+        ]
+
+    def run_later(self, *passes: Pass) -> list[Outcome]:
+        """In another second than all trials so far, so that a model which is seeded by the clock differs."""
+        clock_seeds.await_next_second()
+        return self.run(*passes)
+
+    def run(self, *passes: Pass) -> list[Outcome]:
+        """The passes, one after another, each in a new process."""
+        model = replace(self._model, ports=Ports())
+        task = Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
+        return self._processes.run(task, passes)
+
+
+@contextmanager
+def _trials(model: Model, step_s: float, timeout_s: float, spares: int) -> Iterator[_Trials]:
+    beside = Path(model.folder).parent  # reflinks to its files cannot cross to another file system
+    with (
+        tempfile.TemporaryDirectory(prefix="convoy-trial-", dir=beside, ignore_cleanup_errors=True) as folder,
+        closing(Processes(Path(folder), timeout_s, spares)) as processes,
+    ):
+        yield _Trials(model, step_s, processes)

@@ -1,0 +1,1 @@
+"""Steps a group of units, with its scouts and saved states."""

@@ -1,0 +1,179 @@
+"""Builds a native loop from a group's spec. A spec that does not fit its models raises ValueError."""
+
+import os
+from collections.abc import Collection, Iterable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from convoy.fmi._native import Loop
+from convoy.fmi.package import cell_layout
+from convoy.fmi.package.cell_layout import Placed
+from convoy.fmi.package.model import Model, Pace
+from convoy.fmi.run import ranges
+from convoy.fmi.run.deferred_init import Member
+from convoy.fmi.run.progress import noting_full_disk
+from convoy.fmi.sandbox import python_models
+from convoy.fmi.sandbox.isolate import quarters
+from convoy.scenario.model import sized_variables
+from convoy.scenario.model.interface import CELL_BYTES, Variable
+from convoy.scenario.model.plan import GroupSpec, UnitSpec
+from convoy.scenario.semantics.initialisation import Care
+
+
+def assemble(
+    spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care, first_index: int
+) -> tuple[Loop, list[Member]]:
+    """The group's loop, with every unit in initialisation mode."""
+    if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
+        raise ValueError("its units do not match the models given")
+    pairs = [
+        (u, sized_variables.fitted(m, u.parameters, u.may_end, u.text_cells))
+        for u, m in zip(spec.units, models, strict=True)
+    ]
+    kept, output_cells = _place_each(_named(m.outputs, u.outputs, "output") for u, m in pairs)
+    if output_cells != spec.output_cells:
+        raise ValueError(f"its outputs take {output_cells} cells, not {spec.output_cells}")
+    others, reading_cells = _place_each((_not_kept(u, m) for u, m in pairs), output_cells)
+    inputs, staged_cells = _place_each(_connected(u, m) for u, m in pairs)
+    members = [Member(*pair, *placed) for pair, *placed in zip(pairs, inputs, kept, others, strict=True)]
+
+    loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index)
+    for member in members:
+        _add_feeds(loop, member.unit, member.model, member.fed())
+    for index, member in enumerate(members):
+        unit, model = member.unit, member.model
+        pace = _pace(member, spec.step_s, care, index in care.told_stop)
+        with noting_full_disk(progress_fd):
+            _instantiate(loop, unit, model, work_dir, pace)
+        _set_parameters(loop, index, unit, model)
+        _add_inputs(loop, index, model, member.inputs)
+        for batch in _output_batches(model, member.kept, member.others):
+            loop.add_batch(index, batch, True, False, False)
+    _add_ranges(loop, members)
+    loop.initialise()
+    for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
+        _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
+    return loop, members
+
+
+def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
+    unit, model = member.unit, member.model
+    pace, start = model.pace(step_s), model.own_time(unit.start_s)
+    # A model must refuse to pass its stop time, and the last step's sum may be rounded up.
+    stop = max(start + care.last_step * pace.step, start + (care.last_step - 1) * pace.step + pace.step)
+    return pace._replace(
+        start=start,
+        stop=stop if told_stop else pace.stop,
+        tolerance=unit.tolerance or 0.0,
+        last_step=care.last_step,
+        ended_cell=next((cell for each, cell in member.kept if each is sized_variables.ENDED), -1),
+    )
+
+
+def _named(variables: Iterable[Variable], names: Collection[str], role: str) -> list[Variable]:
+    by_name = {variable.name: variable for variable in variables} if names else {}
+    for name in names:
+        if name not in by_name:
+            raise ValueError(f'a model has no {role} "{name}"')
+    return [by_name[name] for name in names]
+
+
+def _not_kept(unit: UnitSpec, model: Model) -> list[Variable]:
+    kept = set(unit.outputs)
+    return [variable for variable in model.outputs if variable.name not in kept]
+
+
+def _connected(unit: UnitSpec, model: Model) -> list[Variable]:
+    whole = [feed.variable for feed in unit.feeds if not feed.index]
+    in_parts = dict.fromkeys(feed.variable for feed in unit.feeds if feed.index)
+    inputs = _named(sized_variables.inlets(model), [*whole, *in_parts], "input")
+    seen: dict[tuple[str, int], str] = {}
+    for variable in inputs:
+        key = cell_layout.call_type(model, variable), model.references[variable.name]
+        if key in seen:
+            raise ValueError(f'{unit.name}: "{seen[key]}" and "{variable.name}" are one input, wired twice')
+        seen[key] = variable.name
+    return inputs
+
+
+def _place_each(units: Iterable[list[Variable]], cell: int = 0) -> tuple[list[list[Placed]], int]:
+    placements = []
+    for variables in units:
+        placed, cell = cell_layout.place(variables, cell)
+        placements.append(placed)
+    return placements, cell
+
+
+def _add_inputs(loop: Loop, index: int, model: Model, inputs: list[Placed]) -> None:
+    guarded, discrete = set(model.guarded_text), set(model.discrete)
+    kinds: dict[tuple[bool, bool], list[Placed]] = {}
+    for variable, cell in inputs:
+        kinds.setdefault((variable.name in guarded, variable.name in discrete), []).append((variable, cell))
+    for kind in sorted(kinds):
+        for batch in cell_layout.batches(model, kinds[kind]):
+            loop.add_batch(index, batch, False, *kind)
+
+
+def _add_ranges(loop: Loop, members: list[Member]) -> None:
+    fed = [(index, m.model, variable) for index, m in enumerate(members) for variable, _ in m.fed()]
+    for feed, (index, model, variable) in enumerate(fed):
+        if ranges.is_limited(variable):
+            kind = cell_layout.TYPES.index(cell_layout.call_type(model, variable))
+            loop.add_range(index, feed, kind, variable.name, ranges.spans(model, variable))
+
+
+def _output_batches(model: Model, kept: list[Placed], others: list[Placed]) -> list[cell_layout.Batch]:
+    """Texts that are not kept are read apart, because only those may be too long for their cells."""
+    texts = [placed for placed in others if placed[0].type in cell_layout.TEXT_TYPES]
+    numbers = [placed for placed in others if placed[0].type not in cell_layout.TEXT_TYPES]
+    fetched = [placed for placed in kept + numbers if placed[0] is not sized_variables.ENDED]
+    return cell_layout.batches(model, fetched) + cell_layout.batches(model, texts)
+
+
+def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -> None:
+    for feed, (variable, cell) in zip(unit.feeds, inputs, strict=True):
+        kind = cell_layout.TYPES.index(cell_layout.call_type(model, variable))
+        factor, offset = feed.conversion or (1.0, 0.0)
+        pairs = b"".join((number % 2**64).to_bytes(8, "little") for pair in feed.map for number in pair)
+        loop.add_feed(
+            feed.inside, feed.cell, cell, variable.cells, feed.delay_steps, feed.sample_steps,
+            kind, bool(feed.conversion or feed.resolution), factor, offset, feed.resolution or 0.0, pairs,
+        )  # fmt: skip
+
+
+def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace) -> None:
+    own = quarters(model, work_dir)
+    folder = own.resources
+    resources: str | None = folder.as_uri()
+    if model.major_version == 3:
+        resources = f"{folder}/" if folder.is_dir() else None
+    python_models.prepare(folder)
+    loop.add_unit(
+        os.fsencode(own.folder), os.fsencode(own.library),
+        model.binary.prefix, model.major_version, unit.instance_name,
+        model.guid, resources, model.uses_events, pace,
+    )  # fmt: skip
+
+
+def _set_parameters(loop: Loop, index: int, unit: UnitSpec, model: Model) -> None:
+    inputs = {variable.name for variable in model.inputs}
+    given = _named(model.parameters, [name for name in unit.parameters if name not in inputs], "parameter")
+    if structural := [variable for variable in given if variable.name in model.structural]:
+        loop.configure(index, True)
+        _assign(loop, index, unit, model, structural)
+        loop.configure(index, False)
+    _assign(loop, index, unit, model, [each for each in given if each.name not in model.structural])
+    if model.major_version == 2:
+        # The standard allows parameters on either side of SetupExperiment, but 20-sim's resets them.
+        loop.set_up(index)
+        _assign(loop, index, unit, model, given, repeats=True)
+
+
+def _assign(
+    loop: Loop, index: int, unit: UnitSpec, model: Model, variables: list[Variable], repeats: bool = False
+) -> None:
+    for variable in variables:
+        row = cell_layout.encode(model, variable, unit.parameters[variable.name])
+        for batch in cell_layout.batches(model, [(replace(variable, cells=len(row) // CELL_BYTES), 0)]):
+            loop.assign(index, batch, row, repeats)

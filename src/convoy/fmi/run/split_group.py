@@ -1,0 +1,188 @@
+"""A group whose units are not all in one process. Their signals pass through this one, on the host."""
+
+import math
+import struct
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.fmi.package.model import Model
+from convoy.fmi.run import state
+from convoy.fmi.run.group import Group, ModelError, Rows
+from convoy.fmi.run.scout_process import Window
+from convoy.fmi.run.scouts import Answer
+from convoy.fmi.run.unit_process import Household, Remote
+from convoy.scenario.model import elements, sized_variables
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
+from convoy.scenario.semantics.initialisation import Care, Gaps
+
+_STEP = struct.Struct("<q")
+
+
+class _Tap(NamedTuple):
+    """Where one of a unit's feeds finds its cells, and where they lie in the unit's own input row."""
+
+    feed: Feed
+    first_byte: int
+    end_byte: int
+    own_cell: int
+
+
+class _Player(NamedTuple):
+    """One unit, in a group of its own."""
+
+    group: Group | Remote
+    taps: list[_Tap]
+    first_cell: int  # of its outputs, in the output row
+
+
+def _solo(unit: UnitSpec, model: Model, step_s: float) -> tuple[GroupSpec, list[_Tap]]:
+    """All its feeds come from outside, already delayed and sampled. It still converts them itself."""
+    model = sized_variables.fitted(model, unit.parameters, unit.may_end)
+    inputs, kept = {variable.name: variable for variable in sized_variables.inlets(model)}, set(unit.outputs)
+    feeds, taps, input_cells = [], [], 0
+    for feed in unit.feeds:
+        cells = elements.part(inputs[feed.variable], feed.index).variable.cells
+        feeds.append(replace(feed, cell=input_cells, inside=False, delay_steps=1, sample_steps=1))
+        if cells:
+            taps.append(_Tap(feed, feed.cell * CELL_BYTES, (feed.cell + cells) * CELL_BYTES, input_cells))
+        input_cells += cells
+    output_cells = sum(variable.cells for variable in model.outputs if variable.name in kept)
+    return GroupSpec(step_s, (replace(unit, feeds=tuple(feeds)),), input_cells, output_cells), taps
+
+
+class Ensemble:
+    """It has the methods of a Group, and gives the same rows."""
+
+    scouts_off = "its models need a process each, and a scout is a copy of one"
+    awaited_scout = untroubled_scout = None
+
+    def __init__(
+        self,
+        spec: GroupSpec,
+        models: Sequence[Model],
+        work_dir: Path,
+        progress_fd: int,
+        care: Care,
+        household: Household,
+    ) -> None:
+        self.failure: ModelError | None = None
+        self.step = 0
+        self._spec = spec
+        self._folder = work_dir
+        self._players: list[_Player] = []
+        cell = 0
+        for index, (unit, model) in enumerate(zip(spec.units, models, strict=True)):
+            solo, taps = _solo(unit, model, spec.step_s)
+            own = replace(
+                care, told_stop=(0,) * (index in care.told_stop), asleep=(0,) * (index in care.asleep)
+            )
+            group = household.alone(solo, [model], work_dir, progress_fd, own, index)
+            self._players.append(_Player(group, taps, cell))
+            cell += solo.output_cells
+        inside = (feed for unit in spec.units for feed in unit.feeds if feed.inside)
+        self._depth = max((feed.delay_steps + feed.sample_steps - 1 for feed in inside), default=1)
+        self._row_bytes = spec.output_cells * CELL_BYTES
+        self._history = bytearray(self._row_bytes)  # a ring of the last rows, which grows to its depth
+
+    @property
+    def has_ended(self) -> bool:
+        return any(player.group.has_ended for player in self._players)
+
+    def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        unread: list[int] = []
+        unsound: list[int] = []
+        for index, player in enumerate(self._players):
+            cells, units = player.group.doubts()
+            unread += (player.first_cell + cell for cell in cells)
+            unsound += [index] * len(units)
+        return tuple(unread), tuple(unsound)
+
+    def read(self) -> tuple[bytes, bool]:
+        rows, changes = zip(*(player.group.read() for player in self._players), strict=True)
+        return self._remember(rows), any(changes)
+
+    def set(self, inputs: Rows, gaps: Gaps | None = None) -> None:
+        gaps = gaps or Gaps()
+        lacking = {False: {*gaps.unread}, True: {*self.doubts()[0]}}
+        for index, (group, taps, _) in enumerate(self._players):
+            unread = tuple(tap.own_cell for tap in taps if tap.feed.cell in lacking[tap.feed.inside])
+            group.set(self._gather(taps, inputs, 0), Gaps((0,) * (index in gaps.asleep), unread))
+
+    def start(self) -> bytes:
+        return self._remember([player.group.start() for player in self._players])
+
+    def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
+        size, deadline_s = self._spec.input_cells * CELL_BYTES, time.monotonic() + budget_s
+        rows: list[bytes] = []
+        while len(rows) < count and not self.failure and (not rows or time.monotonic() < deadline_s):
+            given, outputs = inputs[len(rows) * size : (len(rows) + 1) * size], []
+            for group, taps, _ in self._players:
+                outputs.append(group.advance(self._gather(taps, given, self.step + 1), 1, math.inf)[1])
+                if group.failure:
+                    self.failure = group.failure
+                    break
+            else:
+                self.step += 1
+                rows.append(self._remember(outputs))
+        return len(rows), b"".join(rows)
+
+    def begin_scouting(self, window: Window) -> None:
+        pass
+
+    def scouted(self) -> Answer:
+        return Answer()
+
+    def end_scout(self) -> None:
+        pass
+
+    def save(self, path: Path) -> int:
+        parts = [_STEP.pack(self.step) + self._history]
+        for group, *_ in self._players:
+            file = self._state_file(group)
+            try:
+                group.save(file)
+                parts.append(file.read_bytes())
+            finally:
+                file.unlink(missing_ok=True)
+        state.save_parts(self._spec, parts, path)
+        return path.stat().st_size
+
+    def restore(self, path: Path) -> None:
+        own, *parts = state.load_parts(self._spec, 1 + len(self._players), path)
+        (step,) = _STEP.unpack_from(own)
+        if len(own) != _STEP.size + min(step + 1, self._depth) * self._row_bytes:
+            raise Refused(f"{path}: the saved state is damaged")
+        for (group, *_), part in zip(self._players, parts, strict=True):
+            (file := self._state_file(group)).write_bytes(part)
+            group.restore(file)
+            file.unlink()
+        self.step, self._history = step, bytearray(own[_STEP.size :])
+
+    def close(self) -> None:
+        for player in self._players:
+            player.group.close()
+
+    def _state_file(self, group: Group | Remote) -> Path:
+        return (group.folder if isinstance(group, Remote) else self._folder) / "state"
+
+    def _remember(self, outputs: Sequence[bytes]) -> bytes:
+        at = self.step % self._depth * self._row_bytes
+        self._history[at : at + self._row_bytes] = row = b"".join(outputs)
+        return row
+
+    def _gather(self, taps: list[_Tap], inputs: Rows, step: int) -> bytes:
+        parts: list[Rows] = []
+        for feed, first, end, _ in taps:
+            if feed.inside:
+                row = max(step - feed.delay_steps, 0) // feed.sample_steps * feed.sample_steps
+                at = row % self._depth * self._row_bytes
+                parts.append(self._history[at + first : at + end])
+            else:
+                parts.append(inputs[first:end])
+        return b"".join(parts)

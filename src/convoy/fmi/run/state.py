@@ -1,0 +1,99 @@
+"""A group's state in a file: a header, then the loop's parts and each unit's, with sizes and checksums."""
+
+import importlib
+import os
+import struct
+import sys
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from convoy.errors import ConvoyError, Refused
+from convoy.fmi._native import Loop
+from convoy.scenario.model.plan import GroupSpec
+
+_MAGIC = b"convoy-state-2\0\0"
+_MAGIC_OF_PARTS = b"convoy-parts-1\0\0"
+_PART = struct.Struct("<QI4x")  # size, CRC-32
+
+_RandomState = tuple[int, tuple[int, ...], float | None]
+_Generators = list[tuple[bytes, _RandomState | None]]  # each unit's drand48, and its Python `random`
+
+
+class Unsaved(ConvoyError):
+    """A unit did not give its state. The message may quote its log, so it is for the model's owner alone."""
+
+
+def save(loop: Loop, spec: GroupSpec, in_python: bool, path: Path) -> None:
+    """A unit that runs `in_python` is alone in its process, so the `random` module is its own."""
+    random = sys.modules.get("random") if in_python else None
+    generators = [(loop.get_random48(at), random and random.getstate()) for at in range(len(spec.units))]
+    with path.open("wb") as file:
+        file.write(_MAGIC)
+        _write(file, _identity(spec))
+        _write(file, loop.get_state())
+        for index, unit in enumerate(spec.units):
+            try:
+                _write(file, loop.serialize(index))
+            except ValueError as error:
+                raise Unsaved(f"{unit.name} gave no state at step {loop.step}: {error}") from None
+        _write(file, msgspec.msgpack.encode(generators))
+
+
+def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
+    """Checks the whole file before any model sees a byte of it."""
+    with path.open("rb") as file:
+        _read_header(file, path, spec, _MAGIC)
+        own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
+        generators = msgspec.msgpack.decode(_read(file, path), type=_Generators)
+    if len(own) != len(loop.get_state()):
+        raise Refused(f"{path}: this state was saved by a release that kept less of it")
+    for index, state in enumerate(units):
+        loop.deserialize(index, state)
+    loop.set_state(own)
+    for index, (random48, random) in enumerate(generators):
+        loop.set_random48(index, random48)
+        if random:
+            importlib.import_module("random").setstate(random)
+
+
+def save_parts(spec: GroupSpec, parts: Sequence[bytes], path: Path) -> None:
+    """For a group whose units each save their own state."""
+    with path.open("wb") as file:
+        file.write(_MAGIC_OF_PARTS)
+        for part in _identity(spec), *parts:
+            _write(file, part)
+
+
+def load_parts(spec: GroupSpec, count: int, path: Path) -> list[bytes]:
+    with path.open("rb") as file:
+        _read_header(file, path, spec, _MAGIC_OF_PARTS)
+        return [_read(file, path) for _ in range(count)]
+
+
+def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, magic: bytes) -> None:
+    if file.read(len(magic)) != magic or _read(file, path) != _identity(spec):
+        raise Refused(f"{path}: this is not a saved state of this group")
+
+
+def _identity(spec: GroupSpec) -> bytes:
+    return msgspec.msgpack.encode(spec, order="deterministic")
+
+
+def _write(file: BinaryIO, part: bytes) -> None:
+    file.write(_PART.pack(len(part), zlib.crc32(part)))
+    file.write(part)
+
+
+def _read(file: BinaryIO, path: Path) -> bytes:
+    header = file.read(_PART.size)
+    if len(header) == _PART.size:
+        size, checksum = _PART.unpack(header)
+        if size <= os.fstat(file.fileno()).st_size - file.tell():
+            part = file.read(size)
+            if zlib.crc32(part) == checksum:
+                return part
+    raise Refused(f"{path}: the saved state is damaged")

@@ -1,0 +1,1 @@
+"""Keeps instances apart from each other and from their host."""

@@ -1,0 +1,117 @@
+"""Ends the programs that a model has started, once the process that ran the model is gone.
+
+They are known by a mark that every child inherits, even one that leaves its process group, clears its
+environment or loses its parent: the soft limit on file locks, which Linux has not enforced since 2.4.25.
+The mark's high bits name a *family*, such as all the workers of one agent, and the rest is a member's pid.
+"""
+
+import os
+import resource
+import signal
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import xxhash
+
+from convoy.fmi.sandbox.namespaces import call
+
+_RLIMIT_LOCKS, _SET_CHILD_SUBREAPER = 10, 36
+_PID_BITS, _FAMILY_BITS = 22, 40
+
+
+def family_of(folder: Path) -> int:
+    """Of the processes that work in this folder, now or in an earlier life of their parent."""
+    above = folder.parent.stat()
+    name = b"%d %d %s" % (above.st_dev, above.st_ino, os.fsencode(folder.name))
+    return 1 << _FAMILY_BITS | xxhash.xxh3_64_intdigest(name) % (1 << _FAMILY_BITS)
+
+
+def join(family: int) -> None:
+    """Marks this process, and all that it will start."""
+    with suppress(ValueError):  # someone has set a hard limit
+        most = resource.getrlimit(_RLIMIT_LOCKS)[1]
+        resource.setrlimit(_RLIMIT_LOCKS, (family << _PID_BITS | os.getpid(), most))
+
+
+def adopt_orphans(does: bool = True) -> None:
+    """Where Yama is on, as in Ubuntu, a process can look only into its descendants. This keeps daemons so."""
+    call("prctl", _SET_CHILD_SUBREAPER, int(does), 0, 0, 0)
+
+
+def end(family: int, members: Collection[int] | None = None) -> set[int]:
+    """Kills the processes with these pids, or all the family's, and whatever they started. Gives them all."""
+    killed = {os.getpid()}
+    while found := _marked(family, members) - killed:  # one may have forked meanwhile
+        for pid in found:
+            with suppress(ProcessLookupError, PermissionError):
+                os.kill(pid, signal.SIGKILL)
+        killed |= found
+    return killed - {os.getpid()}
+
+
+def bury(family: int) -> None:
+    """Ends it, and waits for those that this process has adopted. Wait for its own child first."""
+    left = end(family)
+    while waited := set(filter(_wait_for, left)):  # each may hand its own children on
+        left -= waited
+
+
+def _wait_for(pid: int) -> bool:
+    try:
+        return bool(os.waitpid(pid, 0))
+    except ChildProcessError:
+        return False
+
+
+def are_gone(family: int, pids: Collection[int]) -> bool:
+    """A killed process keeps its files and locks for as long as it takes to give back its memory."""
+    return all(family_by_pid(pid) != family for pid in pids)
+
+
+def has_others(family: int) -> bool:
+    """Than this process."""
+    return bool(_marked(family, None) - {os.getpid()})
+
+
+def family_by_pid(pid: int) -> int | None:
+    return _mark(pid) >> _PID_BITS or None
+
+
+def are_kin(one: int, other: int) -> bool:
+    """Whether both stem from the same member of a family."""
+    return _mark(one) == _mark(other) != 0
+
+
+def member_by_pid(pid: int) -> int:
+    """The pid of the member of a family that it stems from, or 0."""
+    return _mark(pid) % (1 << _PID_BITS)
+
+
+def families() -> dict[int, int]:
+    """Of all the marked processes on this machine, by pid."""
+    return {pid: mark >> _PID_BITS for pid, mark in _marks()}
+
+
+def _mark(pid: int) -> int:
+    """0 if it has none."""
+    try:
+        mark = resource.prlimit(pid, _RLIMIT_LOCKS)[0]
+    except (ProcessLookupError, PermissionError):
+        return 0
+    return mark if mark >> _PID_BITS >> _FAMILY_BITS == 1 else 0
+
+
+def _marks() -> Iterator[tuple[int, int]]:
+    with suppress(OSError):  # with no file to spare, its caller must still go on
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            if mark := _mark(pid):
+                yield pid, mark
+
+
+def _marked(family: int, members: Collection[int] | None) -> set[int]:
+    return {
+        pid
+        for pid, mark in _marks()
+        if mark >> _PID_BITS == family and (members is None or mark % (1 << _PID_BITS) in members)
+    }

@@ -1,0 +1,71 @@
+"""Gives each unit of a process its own files and folders, and a library whose globals are its own."""
+
+import os
+import resource
+import shutil
+import tempfile
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from convoy.fmi import _native
+from convoy.fmi.package import library_copies
+from convoy.fmi.package.model import Model
+from convoy.fmi.sandbox import instance_files
+
+HOME_TEMPLATE = "CONVOY_MODEL_HOME"  # names a folder of which each unit's home is a copy
+
+_SHARED_FOLDERS = ("PWD", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME")
+_NAMED_FOLDERS = {"home": ("HOME",), "tmp": ("TMPDIR", "TMP", "TEMP")}
+_loaded: set[str] = set()
+_newest: dict[str, int] = {}  # a descriptor for each of those folders, of the unit that was made last
+
+
+class Quarters(NamedTuple):
+    """Where one unit's own files lie."""
+
+    folder: Path  # holds work/, home/, tmp/ and fmu/
+    resources: Path
+    library: Path
+
+
+def dedicate_process() -> None:
+    """From now on the working folder, HOME and TMPDIR are those of the unit that ran last.
+
+    Every process that runs models calls this first.
+    """
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each unit
+    for name in _SHARED_FOLDERS:
+        os.environ.pop(name, None)
+    # A Python model reads Python's copy of the environment, which does not follow the units. It is alone in
+    # its process, so these paths lead to its folders. They are short, as those of socket files must be.
+    for folder, names in _NAMED_FOLDERS.items():
+        _newest[folder] = os.open(".", os.O_PATH)
+        os.environ.update(dict.fromkeys(names, f"/proc/{os.getpid()}/fd/{_newest[folder]}"))
+    tempfile.tempdir = None
+    os.environ.setdefault(
+        "TZ", ":/etc/localtime"
+    )  # or localtime() looks at that file each time, as no scout may
+    time.tzset()
+    _native.follow_units()
+
+
+def quarters(model: Model, work_dir: Path) -> Quarters:
+    """All that one more unit needs on the disk, in a new folder. Raises pristine.Damaged and OSError."""
+    folder = work_dir.absolute() / f"unit-{os.urandom(4).hex()}"
+    for each in (folder, folder / "work", folder / "home", folder / "tmp"):
+        each.mkdir(0o700)
+    for name, fd in _newest.items():
+        os.dup2(opened := os.open(folder / name, os.O_PATH), fd, inheritable=False)
+        os.close(opened)
+    if template := os.environ.get(HOME_TEMPLATE):
+        shutil.copytree(template, folder / "home", dirs_exist_ok=True)
+    root = folder / "fmu"
+    instance_files.lay_out(model, root)
+    for path in model.binary.allocators:
+        library_copies.drop_allocator(root / path)
+    if model.binary.has_unique_symbols and _loaded:
+        library_copies.set_apart(root / model.binary.path)
+    _loaded.add(model.folder)
+    return Quarters(folder, root / "resources", root / model.binary.path)

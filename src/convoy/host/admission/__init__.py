@@ -1,0 +1,1 @@
+"""Grants cores, memory and seats, and sheds load."""

@@ -1,0 +1,1 @@
+"""The agent's interface to its machine, and its messages to workers."""

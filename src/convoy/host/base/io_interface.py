@@ -1,0 +1,83 @@
+"""What the agent's logic needs of the machine. The service provides it, and so does the simulator."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
+
+from convoy.fmi.run.progress import Progress
+from convoy.host.base.worker_messages import FromWorker, ToWorker
+from convoy.wire.messages.hosting import Message
+
+Transferred = Callable[[int | None], None]
+"""Takes how much of a snapshot a copy with the same origin must fetch, or None if the vault lacks it."""
+
+DISK_FULL = 256  # in place of an exit code: the worker found no room for its files
+
+
+class WorkerEvents(Protocol):
+    """What the agent is told about a worker."""
+
+    def answered(self, messages: list[FromWorker]) -> None: ...
+
+    def ended(self, exit_code: int | None) -> None:
+        """A negative code is a signal. None: its nursery died, or could not fork it."""
+
+
+class Worker(Protocol):
+    """What the agent can do with a worker."""
+
+    def send(self, message: ToWorker) -> None: ...
+
+    def listen(self, listening: bool) -> None:
+        """While the agent does not listen, the worker's answers wait in its pipe, and then so does it."""
+
+    def progress(self) -> Progress: ...
+
+    def runnable_cpu_s(self) -> float | None:
+        """The CPU time that it has had, if it has a core or waits for one."""
+
+    def is_held_up(self) -> bool:
+        """Whether it waits for one of the kernel's locks, or for a disk."""
+
+    def is_stopped(self) -> bool: ...
+
+    def output(self) -> Callable[[], str]:
+        """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""
+
+    def stop(self, gone: Callable[[], None]) -> None:
+        """End it. No more events come, but `gone` is called once its models have ended: perhaps at once."""
+
+
+class Shell(Protocol):
+    """The clock, links, workers, files and vault."""
+
+    def now_s(self) -> float: ...
+
+    def send(self, broker: str, message: Message) -> None: ...
+
+    def start_worker(self, events: WorkerEvents) -> Worker: ...
+
+    def record(self, event: str, **fields: object) -> str:
+        """Write to the audit log, and give the entry's reference."""
+
+    def new_file(self) -> Path:
+        """A name for a snapshot on its way to or from the vault."""
+
+    def discard(self, file: Path) -> None:
+        """Deletes it, and stops a fetch to it."""
+
+    def fetch(
+        self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None, done: Transferred
+    ) -> None: ...
+
+    def find(self, run: str, group: int, at_most_step: int, done: Callable[[int | None], None]) -> None:
+        """Gives the step of the newest snapshot: 0 if there is none, and None if the vault is down."""
+
+    def store(
+        self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
+    ) -> None: ...
+
+    def transfer_s(self, size_bytes: int) -> float:
+        """How long fetching this much from the vault would take."""
+
+    def forget(self, run: str, group: int) -> None: ...

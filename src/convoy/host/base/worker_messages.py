@@ -1,0 +1,111 @@
+"""What an agent and a worker say to each other, besides the messages that the agent passes on."""
+
+import struct
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from convoy.fmi.package.model import Model
+from convoy.scenario.model.plan import GroupSpec
+from convoy.wire.messages.hosting import Message
+from convoy.wire.messages.stepping import (
+    Attach,
+    Attached,
+    Exchange,
+    Failed,
+    Guess,
+    Inputs,
+    Outputs,
+    Reading,
+    Scouted,
+    Start,
+)
+
+OUTPUT = "output.log"  # in a worker's folder: all that its models print
+TRANSIT = "transit"  # beside the folder of all workers: snapshots on their way to or from the vault
+CLASHED = 257  # in place of an exit code: the worker was killed, as another instance had its port
+
+_LENGTH = struct.Struct("<I")
+encode = msgspec.msgpack.Encoder().encode
+M = TypeVar("M")
+
+
+class Create(Message):
+    """A worker's first message."""
+
+    start: Start
+    spec: GroupSpec
+    models: list[Model]
+    restores: bool  # its turn begins only after a Restore
+    run: str = ""
+
+
+class Restore(Message):
+    """Go on from this snapshot."""
+
+    path: str | None  # None: there is no snapshot, so it stays at step 0
+
+
+class Initialised(Message):
+    """The group has left initialisation mode."""
+
+    cpu_s: float  # that loading and initialising took
+
+
+class Save(Message):
+    """Write a snapshot to this file."""
+
+    path: str
+
+
+class Saved(Message):
+    """The answer to `Save`."""
+
+    step: int | None  # None if the file could not be written
+    size_bytes: int
+    took_s: float
+    problem: str = ""  # why it could not
+
+
+class Broke(Message):
+    """A failure, with the words that stay on this host."""
+
+    failed: Failed
+    detail: str
+
+
+ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save
+FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke
+
+
+def frame(message: Message) -> bytes:
+    data = encode(message)
+    return _LENGTH.pack(len(data)) + data
+
+
+class Reader(Generic[M]):
+    """Cuts a stream of frames into messages."""
+
+    def __init__(self, decoder: msgspec.msgpack.Decoder[Any]) -> None:
+        self._decode = decoder.decode
+        self._held = bytearray()
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the next byte begins a frame."""
+        return not self._held
+
+    def feed(self, data: bytes) -> list[M]:
+        if not self._held and len(data) == _LENGTH.size + int.from_bytes(data[: _LENGTH.size], "little"):
+            return [self._decode(data[_LENGTH.size :])]  # as most reads are
+        held, messages, at = self._held, [], 0
+        held += data
+        with memoryview(held) as view:
+            while (start := at + _LENGTH.size) <= len(held):
+                end = start + _LENGTH.unpack_from(held, at)[0]
+                if end > len(held):
+                    break
+                messages.append(self._decode(view[start:end]))
+                at = end
+        del held[:at]
+        return messages

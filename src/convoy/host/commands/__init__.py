@@ -1,0 +1,1 @@
+"""What `convoy host check`, `qualify` and `join` do."""

@@ -1,0 +1,279 @@
+"""`convoy host check`: what is wrong with a host's network, vault, audit log, models or policy."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+import tempfile
+import time
+from collections.abc import AsyncIterator, Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+from msgspec import structs
+
+from convoy.errors import ConvoyError, Unavailable
+from convoy.fmi.package.model import Model
+from convoy.fmi.package.platform import platform_id
+from convoy.fmi.sandbox import calls, confinement
+from convoy.host import policy_watcher
+from convoy.host.models.library import Library
+from convoy.host.models.unpacked import Shelf
+from convoy.host.owner import access_log, status_file
+from convoy.host.owner.config import HostConfig, chosen
+from convoy.host.snapshots.open_vault import Storage
+from convoy.scenario.model.patterns import fits
+from convoy.text import listed, quoted, suggestion
+from convoy.vault.store import VaultDown
+from convoy.wire.link.channel import Link
+from convoy.wire.link.dialer import dial
+from convoy.wire.link.route import Route, describe_proxy
+from convoy.wire.messages.access_policy import Shared, Terms
+from convoy.wire.messages.hosting import Elsewhere, Offered
+from convoy.wire.messages.stepping import ToHost
+from convoy.wire.trust.identity import Credentials
+
+_SETTLE_S = 8.0
+_GREETING_S = 2.0
+
+
+class Finding(NamedTuple):
+    """One line of the check's report."""
+
+    verdict: Literal["ok", "note", "problem"]
+    subject: str
+    text: str
+
+
+class _Listener:
+    """Takes a broker's first message, which has the terms of the supplier's other hosts."""
+
+    def __init__(self, shared: list[Shared]) -> None:
+        self.done = asyncio.Event()
+        self._shared = shared
+
+    def connected(self, link: Link) -> None:
+        pass
+
+    def received(self, link: Link, message: Any) -> None:
+        if isinstance(message, Elsewhere):
+            self._shared += [*message.shared, *message.unsaved]
+        self.done.set()
+
+    def disconnected(self, link: Link) -> None:
+        self.done.set()
+
+
+async def findings(config: HostConfig) -> AsyncIterator[Finding]:
+    """Safe while the agent runs: it disturbs neither its connections nor its data."""
+    status_file.require_the_agents_user(config)
+    shared: list[Shared] = []
+    parts = partial(network, shared=shared), vault, audit_log, instances, partial(models, shared=shared)
+    for examine in parts:
+        for finding in await examine(config):
+            yield finding
+
+
+async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
+    """Adds to `shared` what the brokers say of the other hosts' terms."""
+    route = Route(config.proxy, config.ca_file)
+    try:
+        credentials = config.load_credentials()
+        proxies = {route.proxy_for(address) for address in config.brokers.values()}
+    except ConvoyError as error:
+        return [Finding("problem", "network", str(error))]
+    found = [Finding("ok", "credentials", str(credentials.identity))]
+    ways = (
+        f"through {describe_proxy(proxy)}" if proxy else "none: connections are direct" for proxy in proxies
+    )
+    found += [Finding("ok", "proxy", way) for way in sorted(ways)]
+    try:
+        # A second connection under this host's name would take the place of the agent's.
+        agent = await _agents_report(config)
+    except Unavailable:
+        return found + await asyncio.gather(
+            *(_broker(*each, credentials, route, shared) for each in config.brokers.items())
+        )
+    shared += agent.shared
+    if agent.file_problem:
+        found.append(Finding("note", "host.toml", agent.file_problem))
+    for name, problem in agent.brokers.items():
+        found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
+    return found
+
+
+async def _agents_report(config: HostConfig) -> status_file.Report:
+    """An agent that has just started may not have reported its connections yet."""
+    deadline_s = time.monotonic() + _SETTLE_S
+    while any((agent := status_file.read(config)).brokers.values()) and time.monotonic() < deadline_s:
+        await asyncio.sleep(0.2)
+    return agent
+
+
+async def _broker(
+    name: str, address: str, credentials: Credentials, route: Route, shared: list[Shared]
+) -> Finding:
+    started_s, listener = time.monotonic(), _Listener(shared)
+    try:
+        link = await dial(name, address, credentials, listener, ToHost, route)
+    except ConvoyError as error:
+        return Finding("problem", name, str(error))
+    taken_ms = (time.monotonic() - started_s) * 1e3
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(listener.done.wait(), _GREETING_S)
+    link.close()
+    return Finding("ok", name, f"accepted this host at {address} in {taken_ms:.0f} ms")
+
+
+async def vault(config: HostConfig) -> list[Finding]:
+    storage = Storage(config).vault
+    key, data = f"checks/{secrets.token_hex(8)}", secrets.token_bytes(1024)
+    try:
+        await storage.put(key, data)
+        intact = await storage.get(key) == data
+        entry = next((each for each in await storage.list("checks") if each.key == key), None)
+        await storage.delete([key])
+    except VaultDown as error:
+        advice = (
+            "check the bucket, [s3] and vault_proxy" if config.vault_is_s3 else "check its mount and rights"
+        )
+        return [
+            Finding("problem", "vault", f"{config.vault}: {error}; {advice}. Units will recover by replay")
+        ]
+    if not (intact and entry):
+        return [Finding("problem", "vault", f"{config.vault} does not give back what was just written to it")]
+    share_mbit_s = config.link_mbit_s * config.upload_share
+    text = f"{config.vault} works; all hosts' uploads together keep within {share_mbit_s:g} Mbit/s"
+    found = [Finding("ok", "vault", text)]
+    if Path(config.vault).is_relative_to(config.data):
+        text = "only this host can see it; a shared folder or S3 would let others use its snapshots"
+        found.append(Finding("note", "vault", text))
+    if abs(offset_s := entry.modified_s - time.time()) > 300:
+        found.append(Finding("note", "vault", f"its clock is {offset_s:+.0f} s from this host's"))
+    return found
+
+
+async def audit_log(config: HostConfig) -> list[Finding]:
+    folder = access_log.folder(config)
+    nearest = next(path for path in (folder, *folder.parents) if os.path.exists(path))
+    if nearest.is_dir() and os.access(nearest, os.W_OK | os.X_OK):
+        return [Finding("ok", "audit log", f"{folder} can be written")]
+    text = f"{folder} cannot be written; check its mount and rights. Until then this host starts no unit"
+    return [Finding("problem", "audit log", text)]
+
+
+async def instances(config: HostConfig) -> list[Finding]:
+    found = [Finding("ok", "instances", "each has its own /tmp, and writes only there and to shared_paths")]
+    if shortfall := confinement.shortfall():
+        advice = "Allow user namespaces, on Linux 5.12 or later; see docs/fmus.md"
+        found = [Finding("note", "instances", f"{shortfall}. {advice}")]
+    if shortfall := calls.shortfall():
+        found.append(Finding("note", "instances", f"{shortfall}; see docs/fmus.md"))
+    shared = {path for each in (config.defaults, *config.policy.values()) for path in each.shared_paths or ()}
+    return found + [
+        Finding("problem", "shared_paths", f"{path} does not exist; make it, as no instance can")
+        for path in sorted(shared)
+        if not os.path.exists(path)
+    ]
+
+
+async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Finding]:
+    advice = "No unit starts on it: the agent unpacks it again. If this recurs, check the disk"
+    found = [
+        Finding("problem", name, f"{path} is damaged. {advice}")
+        for name, path in Shelf(config.data.absolute() / "models", platform_id()).damage()
+    ]
+    with tempfile.TemporaryDirectory(prefix="convoy-check-") as scratch:
+        config = structs.replace(config, data=Path(scratch), models_in_vault=False)
+        config.elsewhere = policy_watcher.by_model(shared)
+        library = Library(config, lambda: None)
+        await library.refresh()
+        if config.close_misspelt(library.held() or set()):
+            library.apply_policy()
+        library.close()
+    found += [Finding("problem", name, problem) for name, problem in sorted(library.problems.items())]
+    for offer in library.offers():
+        found += _model(config, library, offer)
+        found += _policy(config, library, offer, shared)
+    if not found:
+        found.append(Finding("problem", "models", f"{config.models} holds no .fmu file"))
+    return found
+
+
+def _effect(terms: Terms, model: Model) -> object:
+    """Terms that are spelt differently may come to the same for a model."""
+    settable = (*model.inputs, *model.parameters)
+    return (
+        (terms.customers, terms.seats, terms.instances, terms.scouts),
+        [each.name for each in terms.published(model.parameters)],
+        [fits(each.name, terms.outputs) for each in model.outputs],
+        [fits(each.name, terms.paths) for each in settable if each.type == "String"],
+        [fits(each.name, terms.binaries) for each in settable if each.type == "Binary"],
+    )
+
+
+def _policy(
+    config: HostConfig, library: Library, offer: Offered, shared: Sequence[Shared]
+) -> Iterator[Finding]:
+    name = offer.interface.name
+    model = library.prepared(name, offer.interface.sha256).model
+    own = _effect(config.terms_of(name), model)
+    shared = [each for each in shared if each.model == name and _effect(each.terms, model) != own]
+    if config.policy_of(name).customers is None:
+        yield Finding("problem", name, 'nobody may use it; under [defaults], add customers = ["COMPANY"]')
+    for text in policy_watcher.disagreements(config, name, shared):
+        advice = "Give all hosts the same policy, or have the operator revoke one that is retired"
+        yield Finding("problem", name, f"{text}. The stricter holds on every host. {advice}")
+
+
+def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Finding]:
+    interface = offer.interface
+    name = interface.name
+    prepared = library.prepared(name, interface.sha256)
+    model = prepared.model
+    if prepared.problem:
+        yield Finding("problem", name, f"it is on offer, but with its default parameters {prepared.problem}")
+    if not interface.repeatable:
+        yield Finding(
+            "problem", name, "it gives different results from the same inputs, so no run may use it"
+        )
+        return
+    customers = "every customer" if interface.customers is None else listed(interface.customers) or "nobody"
+    yield Finding(
+        "ok",
+        name,
+        f"FMI {interface.fmi_version}, {offer.step_cost_s * 1e6:.1f} µs a step, open to {customers}; "
+        f"publishes {len(interface.inputs)} inputs, "
+        f"{len(interface.outputs)} of {len(model.outputs)} outputs and "
+        f"{len(interface.parameters)} of {len(model.parameters)} parameters; "
+        f"recovers {'from snapshots' if interface.exact_state else 'by replay'}; "
+        f"scouts {'on' if interface.scouts else 'off'}",
+    )
+    if chosen(config.exact_state, name) and not interface.exact_state:
+        yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
+    if chosen(config.scouts, name) and prepared.scouts_problem:
+        yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")
+    if model.own_process:
+        yield Finding("ok", name, f"each of its units gets a process of its own, as {model.own_process}")
+    if bound := model.addresses or model.optional_addresses:
+        takes = "runs one instance of it" if model.addresses else "gives it to one run"
+        text = f"this machine {takes} at a time, as it binds {listed(bound)}"
+        yield Finding("note", name, f"{text}. To run more, have it bind port 0, or a socket file in /tmp")
+    rules = config.rules_of(name)
+    settable = (*interface.inputs, *interface.parameters)
+    if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:
+        yield Finding("note", name, f"customers cannot set {listed(closed)} until `binaries` lists them")
+    own = config.policy.get(name)
+    for key, variables in (
+        ("parameters", model.parameters),
+        ("outputs", model.outputs),
+        ("paths", (*model.parameters, *model.inputs)),
+        ("binaries", (*model.parameters, *model.inputs)),
+    ):
+        known = [variable.name for variable in variables]
+        for pattern in getattr(own, key, None) or ():
+            if not any(fits(each, [pattern]) for each in known):
+                yield Finding(
+                    "problem", name, f"{key}: nothing fits {quoted(pattern)}{suggestion(pattern, known)}"
+                )

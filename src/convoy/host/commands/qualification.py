@@ -1,0 +1,75 @@
+"""`convoy qualify`: the evidence about a model, in words that its owner can decide on."""
+
+import json
+import math
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import Evidence, evidence
+
+_LONG_RUN_STEPS = 150_000
+_NOISY = 1e-12  # some thousands of last bits
+
+
+def gather(
+    fmu: Path, steps: int, step_s: float | None, budget_s: float, shared_paths: tuple[str, ...]
+) -> Evidence:
+    if step_s is not None and not (math.isfinite(step_s) and step_s > 0):
+        raise Refused(f"--step must be a number of seconds above 0, not {step_s}")
+    with tempfile.TemporaryDirectory(prefix="convoy-qualify-") as folder:
+        model = replace(unpack(fmu, Path(folder, "model")), shared_paths=shared_paths)
+        return evidence(model, steps, step_s, budget_s)
+
+
+def explain(name: str, found: Evidence) -> Iterator[str]:
+    probe = found.probe
+    inputs = "moving inputs" if found.inputs_varied else "its inputs at their start values"
+    yield f"{name}: {found.steps:,} steps of {found.step_s:g} s, with default parameters and {inputs}"
+    if probe.problem:
+        yield f"It did not run to the end: {probe.problem}"
+        return
+    yield f"  cost      {probe.step_cost_s * 1e6:,.1f} µs a step, {probe.memory_bytes / 1e6:,.1f} MB"
+    if not probe.repeatable:
+        yield "  repeats   NO: two processes gave different bits from the same inputs"
+        yield ""
+        yield "Runs with it are refused. Look for a clock, a random seed, threads or uninitialised memory."
+        return
+    yield "  repeats   yes: two processes gave the same bits"
+    yield f"  scouts    {f'no: {found.scouts_off}' if found.scouts_off else 'possible'}"
+    yield from _last_bit(found)
+    if found.needs_stop_time:
+        yield "  starts    only if it is told a stop time, which runs find out by themselves"
+    if found.needs_inputs_first:
+        yield "  starts    only if its inputs are set before it is read, which runs find out by themselves"
+    for restore in found.restores:
+        outcome = f"NO: {restore.problem}" if restore.problem else "the same bits in a new process"
+        yield f"  restores  from step {restore.step:,} ({restore.state_bytes:,} bytes): {outcome}"
+    yield ""
+    replay = f"about {probe.step_cost_s * _LONG_RUN_STEPS:,.1f} s of CPU at step {_LONG_RUN_STEPS:,}"
+    if not probe.restores:
+        yield f"Leave it out of exact_state: {probe.restore_problem}."
+        yield f"It recovers by replay from step 0, which is just as exact and takes {replay}."
+        return
+    yield "No test reaches every mode of a model. If you know that its saved state leaves nothing out,"
+    yield "add it to this line of host.toml, above the first [table]:"
+    yield ""
+    yield f"  exact_state = [{json.dumps(name, ensure_ascii=False)}]"
+    yield ""
+    yield f"Without that it recovers by replay from step 0: {replay}."
+
+
+def _last_bit(found: Evidence) -> Iterator[str]:
+    if not found.growth:
+        return
+    moved = ", ".join(f"{share:.0e} within {steps} steps" for steps, share in found.growth)
+    if (worst := found.growth[-1][1]) < _NOISY:
+        yield f"  last bit  stays small: outputs moved by {moved if worst else 'nothing'}"
+        return
+    yield f"  last bit  GROWS: outputs moved by {moved}, of their size"
+    yield "            Scouts gain little in its loops. Export it with a fixed-step solver, or ask customers"
+    yield "            to declare a resolution for its inputs; see docs/supplier.md."

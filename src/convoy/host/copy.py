@@ -1,0 +1,345 @@
+"""One copy on a host, from Start until it is released or lost."""
+
+import signal
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal, Protocol
+
+from msgspec.structs import replace
+
+from convoy.fmi.package.model import Model
+from convoy.host.admission.shedding import Burden
+from convoy.host.base.io_interface import DISK_FULL, Shell
+from convoy.host.base.worker_messages import (
+    CLASHED,
+    Broke,
+    Create,
+    FromWorker,
+    Initialised,
+    Restore,
+    Saved,
+    ToWorker,
+)
+from convoy.host.load.copy_cost import Gauge
+from convoy.host.load.host_load import ANSWER_CPU_S, Meter
+from convoy.host.load.shared_replay_cost import Crowd
+from convoy.host.models.library import Library
+from convoy.host.owner.config import HostConfig
+from convoy.host.snapshots.late_restore import SecondChance
+from convoy.host.snapshots.schedule import Snapshotting
+from convoy.host.workers.init_transcript import Transcript
+from convoy.host.workers.pending_replies import Dues
+from convoy.host.workers.stuck_worker import Standstill
+from convoy.scenario.model.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
+from convoy.scenario.model.plan import GroupSpec
+from convoy.wire.messages.hosting import Message
+from convoy.wire.messages.stepping import (
+    Attach,
+    Attached,
+    Exchange,
+    Guess,
+    Inputs,
+    Lost,
+    Outlook,
+    Outputs,
+    Reading,
+    Reserve,
+    Resume,
+    Resumed,
+    Scouted,
+    Start,
+    fingerprint,
+)
+
+_LEAST_WINDOW_STEPS = 4
+_OUTLOOK_S = 5.0
+_HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
+_SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
+_IDLE_S = 10.0
+_FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
+
+
+class Landlord(Protocol):
+    """What a tenant needs of its agent."""
+
+    config: HostConfig
+    library: Library
+    meter: Meter
+    shell: Shell
+    unlike_scouts: set[str]
+    disk_hangs: bool
+
+    def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
+
+    def note_lost_scouts(self, builds: set[str]) -> None: ...
+
+    def note_killed(self, lost: Reserve) -> None: ...
+
+    def evict(self, tenant: "Tenant") -> None: ...
+
+
+class Tenant:
+    """Passes one copy's messages between its master and its worker, and watches the worker."""
+
+    def __init__(
+        self, agent: Landlord, place: Reserve, models: list[Model], start: Start, master: str
+    ) -> None:
+        self._agent = agent
+        self._shell = shell = agent.shell
+        self.place = place
+        self.master: str | None = master
+        self.was_cut_off = False  # from its master, which may have given it up for lost
+        self.epoch = place.epoch
+        config = agent.config
+        self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec)
+        self._worker = shell.start_worker(self)
+        self._dues = Dues(agent.meter)
+        self.standstill = Standstill(self._worker)
+        self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
+        self._held: list[ToWorker] | None = None  # while its snapshot is fetched
+        self._restoring = self.has_snapshots and start.snapshot_step > 0
+        self._start = start
+        self._waits_for_link = False
+        self._second_chance: SecondChance | None = None
+        self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
+        self._answered_s = shell.now_s()
+        self._guessed_s = 0.0  # when the latest guess came
+        self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
+        self._outlook_s = shell.now_s()  # when its master last heard its cost
+        self.burden = Burden(Gauge(start.cores, place.cores), start.beginning is None, place.second)
+        self._reference: str | None = None
+        self._builds = {unit.sha256 for unit in place.spec.units}
+        self._transcript = None if start.beginning else Transcript(start.care, self._tell)
+        self.follow_policy()
+        create = Create(start, place.spec, models, self._restoring, place.run)
+        if self._restoring:
+            self._held = []
+            self._worker.send(create)
+            self.snapshotting.fetch(start.snapshot_step, self._restore)
+        else:
+            self._ask(create)
+
+    def follow_policy(self) -> None:
+        self._may_scout = all(self._agent.config.may_scout(unit.model) for unit in self.place.spec.units)
+
+    def is_idle(self, now_s: float) -> bool:
+        """Whether it has long had nothing to do, as when its run is stalled."""
+        return not self._dues.owed and self._held is None and now_s - self._answered_s >= _IDLE_S
+
+    def wait_for_link(self, waiting: bool) -> None:
+        """Its master's link is full, or has room again. The wait is neither a hang nor a lack of CPU."""
+        if waiting != self._waits_for_link:
+            self._waits_for_link = waiting
+            self._worker.listen(not waiting)
+            self._dues.excuse(self._shell.now_s())
+
+    def _ask(self, message: ToWorker) -> None:
+        self._dues.note_sent(message, self._shell.now_s())
+        self._worker.send(message)
+
+    def _restore(self, snapshot: Path | None) -> None:
+        if not snapshot and self._start.second_chance:
+            self._second_chance = SecondChance(self.place, self._start.snapshot_step, self._shell)
+        held, self._held = self._held or [], None
+        for message in Restore(str(snapshot) if snapshot else None), *held:
+            self._ask(message)
+
+    def _tell(self, message: Message) -> None:
+        if self.master:
+            self._shell.send(self.master, message)
+
+    def record(self, event: str, **fields: object) -> str:
+        units = self.place.spec.units
+        names, models = [unit.name for unit in units], [unit.model for unit in units]
+        who = {"customer": self.place.customer, "run": self.place.run}
+        if event != "started":
+            fields["cpu_s"] = round(self._initialising_s + self._step_cpu_s + self._scout_cpu_s, 6)
+            fields["scout_cpu_s"] = round(self._scout_cpu_s, 6)
+        hashes = [unit.sha256 for unit in units]
+        return self._shell.record(event, **who, units=names, models=models, sha256=hashes, **fields)
+
+    def receive(self, message: Inputs | Guess | Exchange | Attach | Resume) -> None:
+        if isinstance(message, Exchange | Resume):
+            self._initialise(message)
+            return
+        if type(message) is Attach:
+            self.wait_for_link(False)  # it may have waited for an earlier master's
+        if type(message) is Inputs:
+            if message.saved_step >= 0:  # so is the exchange, and no master will ask for it again
+                self._transcript = None
+            elif self._transcript:
+                self._transcript.is_complete = True
+            self.snapshotting.note_saved(message.saved_step)
+            if not message.count:
+                return
+            if message.first_step == 1 and not self.burden.second:
+                self.snapshotting.keep_origin()
+        elif type(message) is Guess and message.count:
+            self._guessed_s = self._shell.now_s()
+            message.share = self._agent.meter.scout_share
+            if off := self._why_no_scout(message):
+                self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off, number=message.number))
+                return
+        elif type(message) is Guess:
+            self._worker.send(message)  # it has no answer
+            return
+        elif type(message) is Attach:
+            self.burden.second = message.second
+        if self._held is None:
+            self._ask(message)
+        else:
+            self._held.append(message)
+
+    def _initialise(self, message: Exchange | Resume) -> None:
+        transcript = self._transcript
+        made = transcript and (self.place.spec, transcript.care)
+        if transcript and isinstance(message, Resume) and (message.spec, message.care) == made:
+            self._tell(Resumed(message.copy, message.turn))
+            transcript.resume()
+        elif transcript and isinstance(message, Exchange) and transcript.allows(message):
+            if not transcript.expected and message.steps:
+                self.snapshotting.keep_origin(lambda: self._ask(message))
+            elif not transcript.expected:
+                self._ask(message)
+            transcript.note_question(message)
+        else:
+            self._tell(Lost(self.place.copy))
+            self._agent.evict(self)
+
+    def _why_no_scout(self, guess: Guess) -> str | None:
+        if not self._may_scout:
+            return "not switched on"
+        if not self._agent.unlike_scouts.isdisjoint(self._builds):
+            return SCOUT_DIFFERS
+        count = guess.count - guess.exact_count
+        if guess.share < 1 and guess.share * count < min(count / 2, _LEAST_WINDOW_STEPS):
+            return "the CPU that it allows scouts is used up"
+        return None
+
+    def answered(self, messages: list[FromWorker]) -> None:
+        meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
+        self._answered_s = now_s
+        for message in messages:
+            if type(message) is Outputs:
+                meter.step_cpu_s += message.cpu_s
+                self._step_cpu_s += message.cpu_s
+                cpu_s += message.cpu_s
+                replay = message.first_step <= self._start.held_step
+                self.burden.gauge.note_block(message.count if message.cpu_s else 0, message.cpu_s, replay)
+                if message.brief:
+                    message.rows = fingerprint(message.rows)
+                if message.cpu_s:
+                    self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
+            elif type(message) is Scouted:
+                message.held_s = now_s - self._guessed_s
+                self.burden.has_scouted = True
+                # Nothing shows which of several builds it was.
+                if message.off and message.off.startswith(USES_THE_SYSTEM) and len(self._builds) == 1:
+                    self._agent.note_lost_scouts(self._builds)
+                meter.scout_cpu_s += message.cpu_s
+                self._scout_cpu_s += message.cpu_s
+                cpu_s += message.cpu_s
+            elif type(message) is Saved:
+                self.snapshotting.note_written(message)
+                continue
+            elif type(message) is Initialised:
+                self._initialising_s = message.cpu_s
+                continue
+            elif type(message) is Attached and self._restoring:
+                self._restoring = False
+                self.snapshotting.note_restored()
+            elif type(message) is Broke:
+                step, detail = message.failed.step, message.detail
+                self._reference = self._reference or self._record_failure(step, detail)
+                failed = replace(message.failed, reference=self._reference)
+                if self._transcript and self._transcript.owes_answer:
+                    self._transcript.note_answer(failed)
+                else:
+                    self._tell(failed)
+                continue
+            elif type(message) is Reading and self._transcript:
+                self._transcript.note_answer(message)
+                continue
+            self._tell(message)
+        self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
+        self._dues.note_answers(messages, cpu_s, now_s)
+
+    def _record_failure(self, step: int, detail: str) -> str:
+        return self.record("failed", step=step, detail=detail, log=self._worker.output())
+
+    def ended(self, exit_code: int | None) -> None:
+        if exit_code is None:
+            self._lose("unknown", "the workers' parent process died, or could not start another")
+        elif exit_code == DISK_FULL:
+            self._lose("disk_full", "the disk had no room for the worker's files")
+        elif exit_code == CLASHED:  # no fault of its model
+            self._lose("unknown", "the worker was ended, as another instance has a fixed port that it uses")
+        elif exit_code < 0:
+            cause: Literal["killed", "crashed"] = "killed" if exit_code in _FROM_OUTSIDE else "crashed"
+            self._lose(cause, f"the worker ended on signal {-exit_code} ({signal.strsignal(-exit_code)})")
+        else:
+            self._lose("crashed", f"the worker exited with status {exit_code}")
+
+    def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung", "disk_full"], detail: str) -> None:
+        unit, step, calls = self._worker.progress()
+        if not calls and cause == "crashed":
+            cause = "unknown"  # it had not even loaded a model
+        lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
+        if self.snapshotting.writing and cause in ("crashed", "hung"):
+            lost.cause = "saving"
+        if cause == "killed":
+            self._agent.note_killed(self.place)
+        self._tell(lost)
+        self._agent.evict(self)
+
+    def tick(self, elapsed_s: float, crowd: Crowd) -> None:
+        unit, step, calls = self._worker.progress()
+        if self._gives_up(elapsed_s, unit, calls):
+            return
+        if self._second_chance and self._second_chance.is_due(step, self._initialising_s):
+            self._tell(Lost(self.place.copy))
+            self._agent.evict(self)
+        elif step > 0:
+            self.burden.move_s = round(self._initialising_s + self.snapshotting.cost.from_step_0_s, 2)
+            if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
+                self.tell_outlook(crowd)
+
+    def tell_outlook(self, crowd: Crowd, move_to: str | None = None) -> None:
+        self._outlook_s, burden, cost = self._shell.now_s(), self.burden, self.snapshotting.cost
+        recovery_s = round(self._initialising_s + cost.recovery_s, 2)
+        crowded_s = round(crowd.shared_s(cost.replay_s) - cost.replay_s, 2)
+        self._tell(
+            Outlook(self.place.copy, recovery_s, burden.gauge.cores, crowded_s, move_to, burden.move_s)
+        )
+
+    def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
+        """Loses a worker that has been too long in one call of a model, or silent between calls."""
+        still, self._calls = calls == self._calls, calls
+        due = still and (unit >= 0 or self._dues.owed)
+        cpu_s = self._worker.runnable_cpu_s() if due else None
+        self.standstill.tick(
+            elapsed_s, due and cpu_s is None and not self._waits_for_link, self._agent.disk_hangs
+        )
+        if due:  # a busy host is no hang
+            if cpu_s is not None:
+                elapsed_s, self._stuck_cpu_s = min(elapsed_s, max(cpu_s - self._stuck_cpu_s, 0.0)), cpu_s
+            elif self._worker.is_held_up():
+                elapsed_s /= _HELD_UP_PATIENCE
+        self._stuck_s = self._stuck_s + elapsed_s if still and unit >= 0 else 0.0
+        idle = still and unit < 0 and not self._waits_for_link
+        units, library = self.place.spec.units, self._agent.library
+        patience_s = _SILENT_S
+        if self.standstill.why == "stopped":
+            patience_s = max(library.hang_timeout_s(each.model) for each in units)
+        if self._dues.silent_s(elapsed_s, idle) >= patience_s:
+            cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
+            self._lose(cause, f"the worker did not answer within {patience_s:.0f} s")
+        elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):
+            self._lose("hung", f"a call did not return within {self._stuck_s:.0f} s")
+        else:
+            return False
+        return True
+
+    def close(self, gone: Callable[[], None]) -> None:
+        self._worker.stop(gone)
+        self.snapshotting.close()

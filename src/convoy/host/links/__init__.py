@@ -1,0 +1,1 @@
+"""Which brokers a host dials, and the receipts that it keeps for them."""

@@ -1,0 +1,1 @@
+"""Measures what copies cost, now and in a recovery."""

@@ -1,0 +1,517 @@
+"""The models that a host offers: a folder of FMUs that the owner may change at any time."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from itertools import chain
+from pathlib import Path
+
+from msgspec import structs
+
+from convoy.errors import Refused
+from convoy.fmi.package.model import Model
+from convoy.fmi.package.platform import platform_id
+from convoy.host.models import unpacked
+from convoy.host.models.former import FormerBuilds
+from convoy.host.models.model_folder import TWINS, Files, is_alike, is_in, scan
+from convoy.host.models.offer_limit import Selection
+from convoy.host.models.offering import offer_of
+from convoy.host.models.pins import Key, Pinned
+from convoy.host.models.preparer_pool import Workshop
+from convoy.host.models.recheck import Scrub
+from convoy.host.models.schedule import Rota
+from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
+from convoy.host.models.vault_sync import Depot, Stock
+from convoy.host.models.version import Version, lasting
+from convoy.host.owner import policy
+from convoy.host.owner.config import HostConfig, Rules, least
+from convoy.scenario.model import limits, platforms
+from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.model.sized_variables import inlets
+from convoy.text import printable, quoted, suggestion
+from convoy.vault.access import in_thread
+from convoy.wire.link.background import Background
+from convoy.wire.messages.access_policy import EVERYONE, Statement, Terms
+from convoy.wire.messages.hosting import Offered
+
+logger = logging.getLogger(__name__)
+
+HANG_TIMEOUT_S = 60.0
+TEXT_BYTES = 256
+FOLDER = "models/"  # stands for all of them in `problems`
+_LONGEST_RETRY_S = 600  # a licence server may have come right
+_LONGEST_PASSING_RETRY_S = 10  # after a fault of the disk, or a shortage
+_LONGEST_PINNED_RETRY_S = 60
+# From a version's withdrawal to its deletion, as a run may have been accepted just then. A count of
+# refreshes, unlike a clock, stands still while the host is paused or a broker is silent.
+_PARTING_REFRESHES = 300
+
+
+class Library:
+    """Use it on one event loop, and call `refresh` every few seconds."""
+
+    def __init__(self, config: HostConfig, on_change: Callable[[], None]) -> None:
+        self.problems: dict[str, str] = {}  # by model: why its file is not on offer
+        # Held while a model is prepared. It allows one instance at a time.
+        self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
+        self.unready: list[str] = []  # the models in the folder that are not prepared as they are there
+        self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
+        self._config = config
+        self._on_change = on_change
+        self._shelf = Shelf(config.data.absolute() / "models", platform_id())
+        self._index = self._shelf.folder / "index"
+        self.pinned = Pinned()
+        self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
+        self.reopened = False  # it took up models that an earlier life had prepared
+        self._depot = Depot(config, self.pinned, self._adopt)
+        self._workshop = Workshop()
+        self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
+        self._untidy = False
+        self._versions: dict[Key, Version] = {}  # all that are on the shelf
+        self.former = FormerBuilds(self._shelf.folder)
+        self.revision = 0  # of this host's latest statement
+        self._indexed: list[Version] = []  # as the disk has them
+        self._prepared: dict[Key, Prepared] = {}
+        self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
+        self._failed: set[Key] = set()  # replaced versions that could not be, through no passing fault
+        self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
+        self._withdrawn: Counter[Key] = Counter()  # with the refreshes since, that found it unneeded
+        self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
+        self._offers: dict[Key, Offered] = {}  # those of them that an offer can hold
+        self._selection = Selection()
+        self._text_bytes_of: dict[str, int] = {}  # by model: what its current version was prepared with
+        self._offers_stale = False
+        self._in_use: frozenset[str] = frozenset()
+        self._seen: Files | None = None
+        self._lock = asyncio.Lock()
+        self._tasks = Background()
+        self._rota = Rota()
+        self._scrub = Scrub(self._shelf, self._prepared)
+
+    def offers(self) -> list[Offered]:
+        """Current versions first."""
+        return sorted(self._offers.values(), key=lambda offer: (not offer.current, offer.interface.name))
+
+    def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
+        """For a unit of a spec that `refusal` has just let through."""
+        prepared = self._prepared[name, sha256]
+        model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
+        rules = self._rules(name, [sha256], customer)
+        texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
+        return structs.replace(model, guarded_text=texts, shared_paths=self._shared_paths(name))
+
+    def prepared(self, name: str, sha256: str) -> Prepared:
+        return self._prepared[name, sha256]
+
+    def host_seats(self, name: str) -> int | None:
+        """The owner's limit, or 1 if any build of the model has a fixed port."""
+        builds = chain(self._prepared.items(), self._last_prepared.items())
+        has_port = any(key[0] == name and each.model.addresses for key, each in builds)
+        return least(self._config.rules_of(name).host_seats, 1 if has_port else None)
+
+    def addresses(self, spec: GroupSpec) -> set[str]:
+        """The fixed ones that the probes of its models have bound."""
+        keys = {(unit.model, unit.sha256) for unit in spec.units}
+        known = (self._prepared.get(key) or self._last_prepared.get(key) for key in keys)
+        return {
+            at for each in known if each for at in (*each.model.addresses, *each.model.optional_addresses)
+        }
+
+    def hang_timeout_s(self, name: str) -> float:
+        return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
+
+    def _rules(self, name: str, sha256s: Collection[str], customer: str | None) -> Rules:
+        """The policy, and what each of these versions keeps of an earlier one."""
+        rules = self._config.rules_of(name)
+        versions = [self._versions[name, sha256] for sha256 in sha256s]
+        kept = [terms for each in versions for terms in each.limits(rules, customer, self._stated(each))]
+        for model in (self._known(name, sha256).model for sha256 in sha256s):
+            if model.addresses or model.optional_addresses:  # any limit tells masters that runs may queue
+                most = 1 if model.addresses else limits.UNITS
+                rules = structs.replace(rules, host_seats=least(rules.host_seats, most))
+        return structs.replace(rules, terms=(*rules.terms, *kept))
+
+    def _known(self, name: str, sha256: str) -> Prepared:
+        return self._prepared.get((name, sha256)) or self._last_prepared[name, sha256]
+
+    def _stated(self, version: Version) -> frozenset[Terms]:
+        own = self.former.terms.get(version.label) if version.borrowers is not None else None
+        return self._config.elsewhere.get(version.label, frozenset()) | ({own} if own else set())
+
+    def recall(self, stated: Statement) -> None:
+        """Takes what the brokers have of this host's earlier word."""
+        versions = self._versions.values()
+        files = {each.label for each in versions if is_in(self._seen or {}, each)}
+        self._offers_stale |= self.former.recall(stated, versions, files)
+
+    def held(self) -> set[str] | None:
+        """The models in the folder or still on offer. None until the folder has been read."""
+        return (
+            None
+            if self._seen is None
+            else {*self._seen, *(name for name, _ in self._versions.keys() - self._withdrawn.keys())}
+        )
+
+    def apply_policy(self) -> None:
+        """After a change of policy. The caller tells the brokers.
+
+        What it closes is closed at once. What it opens waits for a look at the folder, a moment later.
+        """
+        self._make_offers()
+        self._tasks.start(self._look_again())
+
+    def _make_offers(self) -> None:
+        before = self._selection.left_out
+        self._offers = self._selection.make(self._wanted, self._offer)
+        for name, problem in before.items() - self._selection.left_out.items():
+            if self.problems.get(name) == problem:
+                del self.problems[name]
+        for name, problem in self._selection.left_out.items():
+            self._report(name, problem)
+
+    async def _look_again(self) -> None:
+        with contextlib.suppress(OSError):  # the next refresh reports it
+            async with self._lock:
+                if self._seen is not None:
+                    await self._look()
+                    await self._publish()
+
+    def keep(self, sha256s: Iterable[str]) -> None:
+        """Says which versions are in use, all of them. They stay on offer."""
+        self._in_use = frozenset(sha256s)
+
+    def awaits_pin(self, customer: str, spec: GroupSpec) -> bool:
+        """Whether a refusal may pass, once a broker has said that the run pins a replaced build."""
+        versions = (self._versions.get((unit.model, unit.sha256)) for unit in spec.units)
+        return any(version and version.could_be_lent_to(customer) for version in versions)
+
+    def refusal(
+        self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None,
+        has_started: bool = False,
+    ) -> str | None:  # fmt: skip
+        """Why this host will not run the group, in words that the customer may see.
+
+        The counters hold this host's instances by model: all of them, and this customer's. What is
+        refused with an empty counter does not pass by waiting. A group that `has_started` may go on while
+        its models are off offer to be probed again.
+        """
+        if not 1 <= len(spec.units) <= limits.UNITS:
+            return f"a group must have 1 to {limits.UNITS:,} units"
+        interfaces = []
+        for unit in spec.units:
+            offer = self._offers.get(key := (unit.model, unit.sha256))
+            if has_started and key in self._last_prepared and key not in self._prepared:
+                offer = self._offer(*key, current=False)
+            allowed = offer.interface.customers if offer else ()
+            if offer is None or (allowed is not None and customer not in allowed):
+                return (
+                    f"this host does not offer you version {quoted(unit.sha256[:12])} of {quoted(unit.model)}"
+                )
+            if not platforms.agree(unit.platform, offer.interface.platform):
+                return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
+            if customer in self._versions[unit.model, unit.sha256].admitted:
+                offer = self._offer(unit.model, unit.sha256, offer.current, customer)
+            interfaces.append(offer.interface)
+        builds: dict[str, set[str]] = {}
+        for unit in spec.units:
+            builds.setdefault(unit.model, set()).add(unit.sha256)
+        policies = {name: self._rules(name, sha256s, customer) for name, sha256s in builds.items()}
+        try:
+            policy.check(spec, interfaces, policies)
+        except Refused as error:
+            return str(error)
+        return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
+
+    @property
+    def is_preparing(self) -> bool:
+        return bool(self._preparing)
+
+    async def refresh(self, patience_s: float | None = None) -> None:
+        """Brings the offers up to date with the folder.
+
+        Work with the vault goes on in the background, and so does preparing what takes over `patience_s`.
+        """
+        try:
+            async with self._lock:
+                await self._follow_folder()
+        except OSError as error:
+            self._report(FOLDER, f"the models cannot be read or kept: {error}")
+            return
+        self.problems.pop(FOLDER, None)
+        if self._preparing:
+            await asyncio.wait([task for _, task in self._preparing.values()], timeout=patience_s)
+        self._scrub.start_if_due(self._tasks)
+        if self._config.models_in_vault:
+            self._depot.tend(self._stock(), self._lacking())
+
+    def close(self) -> None:
+        for _, task in self._preparing.values():
+            task.cancel()
+        self._tasks.cancel()
+        self._depot.close()
+        self._workshop.close()
+
+    async def _look(self) -> Files:
+        """Reads the folder. Versions whose files are still there take on the policy from before that.
+
+        So an owner who replaces a file and then opens its model never opens the old build.
+        """
+        versions = *self._versions.values(), *(version for version, _ in self._preparing.values())
+        current = [version for version in versions if version.stamp]
+        terms = [(lasting(self._config.rules_of(each.name)), self._stated(each)) for each in current]
+        files = await in_thread(lambda: scan(self._config.models))
+        for version, before in zip(current, terms, strict=True):
+            if is_in(files, version) and (version.terms, version.outlived) != before:
+                version.terms, version.outlived = before
+                version.revision = max(version.revision, self.revision)
+                version.borrowers, self._offers_stale = None, True
+        return files
+
+    async def _follow_folder(self) -> None:
+        if self._seen is None:
+            await self._reopen()
+        files = await self._look()
+        before = files if self._seen is None else self._seen
+        self._seen = files
+        await self._withdraw_spoilt()
+        # A misspelt policy leaves its model to [defaults].
+        missing = self._config.named_models() - files.keys()
+        for name in self.problems.keys() - files.keys() - missing - {FOLDER}:
+            del self.problems[name]
+        for name in missing:
+            self._report(
+                name, f"the host's file names it, but there is no such FMU{suggestion(name, sorted(files))}"
+            )
+        for key, version in self._versions.items():
+            if version.name not in files or not (key in self._prepared or is_in(files, version)):
+                version.stamp = None
+        self._take_up([name for name in files if before.get(name) == files[name]], files)
+        self._retain(files)
+        await self._publish()
+
+    def _take_up(self, names: list[str], files: Files) -> None:
+        """Prepares these files if they are new. Those left out may be on their way in."""
+        known = {version.name: key for key, version in self._versions.items() if is_in(files, version)}
+        # A replaced version keeps its table from passing for misspelt, though its file may have a new name.
+        held = {name for name, _ in self._versions}
+        renamed = (
+            self._config.misspelt_for(files.keys()) - self._config.misspelt_for(held | files.keys()) - held
+        )
+        for name in names:
+            path, stamp = files[name]
+            if name in known and self._is_prepared_as_told(known[name]):
+                continue
+            if stamp == TWINS:
+                self._report(name, "it has two files, such as .fmu and .FMU; remove one")
+            elif self.policy_is_unread and name not in known:
+                self._report(name, "its file waits until the error in the host's file is mended")
+            elif name in renamed:
+                self._report(
+                    name, "it waits for a [policy] of its own, as one of a like name has lost its file"
+                )
+            elif self._rota.is_due((name, stamp)):
+                terms = lasting(self._config.rules_of(name))
+                self._prepare(Version(name, "", stamp, terms, revision=self.revision), path)
+
+    def _is_prepared_as_told(self, key: Key) -> bool:
+        name, prepared = key[0], self._prepared.get(key)
+        told = self._text_bytes(name), self._shared_paths(name)
+        return prepared is not None and (self._text_bytes_of[name], prepared.model.shared_paths) == told
+
+    def _is_needed(self, key: Key) -> bool:
+        return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
+
+    def _retain(self, files: Files) -> None:
+        """Keeps replaced versions ready, until every broker says that no run pins them."""
+        now_s = time.monotonic()
+        for key, version in list(self._versions.items()):
+            if not is_in(files, version):
+                self._offers_stale |= version.lend_to(self.pinned.customers.get(key, ()))
+            if self._is_needed(key) or key not in self._needed_s:
+                self._needed_s[key] = now_s
+                self._withdrawn.pop(key, None)
+            elif self.pinned.is_complete and now_s - self._needed_s[key] > self._config.keep_replaced_s:
+                self._withdrawn[key] += 1
+            if self._withdrawn[key] > _PARTING_REFRESHES:
+                del self._versions[key], self._needed_s[key], self._withdrawn[key]
+                self._prepared.pop(key, None)
+                self._last_prepared.pop(key, None)
+                self._untidy = True
+                continue
+            is_lacking = not (version.stamp or key in self._prepared or key in self._withdrawn)
+            if is_lacking and self._rota.is_due((key, key in self.pinned.customers)):
+                self._prepare(version, self._shelf.fmu(version.sha256))
+
+    async def _withdraw_spoilt(self) -> None:
+        """Such a version is prepared again: from the owner's file, the shelf's or the vault's."""
+        for (name, sha256), flaw in (await self._scrub.flaws()).items():
+            logger.error("%s: %s, so it is prepared again", printable(name), flaw)
+            self._last_prepared[name, sha256] = self._prepared.pop((name, sha256))
+            self._offers.pop((name, sha256), None)
+            self._wanted.pop((name, sha256), None)
+            self._offers_stale = True
+
+    async def _reopen(self) -> None:
+        """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
+        self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        files = await in_thread(lambda: scan(self._config.models))
+        self.former.load()
+        for version in unpacked.read_surely(self._index, list[Version]) or []:
+            key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
+            # An earlier release stored no terms. The present ones may be meant for a successor only.
+            if version.terms is None and version.borrowers is None:
+                own, *_ = version.terms = lasting(self._config.rules_of(version.name))
+                if not is_in(files, version):
+                    version.terms, version.borrowers = (structs.replace(own, customers=(EVERYONE,)),), ()
+            self._versions[key] = version
+            prepared = self._shelf.load(version.sha256, text_bytes)
+            if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
+                self._prepared[key], self._text_bytes_of[version.name] = prepared, text_bytes
+                self.reopened = True
+            else:
+                self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
+
+    def _prepare(self, version: Version, fmu: Path) -> None:
+        """Call it with the lock held. The version is offered once it is ready, and holds up no other."""
+        if not (version.name + fmu.name).isprintable():
+            self._report(version.name, "its name is not printable UTF-8 text; rename the file")
+        elif (version.name, fmu) not in self._preparing:
+            self._preparing[version.name, fmu] = version, asyncio.create_task(self._take_in(version, fmu))
+
+    async def _take_in(self, version: Version, fmu: Path) -> None:
+        name, text_bytes, where = version.name, self._text_bytes(version.name), self._shelf
+        rules = self._config.rules_of(name)
+        bounds = self.hang_timeout_s(name), 1 if rules.seats or rules.host_seats else None  # see `seat`
+        order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
+        order.shared_paths, order.setting = self._shared_paths(name), where.setting
+        order.stamp = version.stamp
+        try:
+            async with self.seat(name):
+                answer = await self._workshop.prepare(order)
+            load = partial(where.load, answer.sha256, text_bytes)
+            prepared = None if answer.problem else await in_thread(load)
+            async with self._lock:
+                if version.stamp and answer.stamp:
+                    version.stamp = answer.stamp
+                file = (await self._look()).get(name) if version.stamp else None
+                if version.stamp and not (file and is_alike(file[1], version.stamp)):
+                    self._untidy = True  # its owner has taken it back
+                    return
+                if prepared:
+                    self._add(structs.replace(version, sha256=answer.sha256), prepared, text_bytes)
+                else:
+                    self._note_failure(version, answer)
+                await self._publish(finished=version)
+        except OSError as error:  # the next refresh tries again
+            self._report(name, f"it cannot be prepared just now: {error}")
+        finally:
+            del self._preparing[name, fmu]
+
+    def _note_failure(self, version: Version, answer: Answer) -> None:
+        """No failure is final: a helper may have been killed, or a licence refused."""
+        name, key = version.name, (version.name, version.sha256)
+        problem = answer.problem or "its record cannot be read, or is for another platform"
+        longest_s = _LONGEST_PASSING_RETRY_S if answer.is_passing or not answer.problem else _LONGEST_RETRY_S
+        if version.stamp:
+            self._rota.failed((name, version.stamp), longest_s)
+            self._report(name, problem)
+        else:
+            pinned = key in self.pinned.customers
+            self._failed |= set() if answer.is_passing else {key}
+            self._rota.failed((key, pinned), min(longest_s, _LONGEST_PINNED_RETRY_S) if pinned else longest_s)
+            logger.warning("%s: the replaced version %s: %s", printable(name), version.sha256[:12], problem)
+
+    def _add(self, version: Version, prepared: Prepared, text_bytes: int) -> None:
+        key = version.name, version.sha256
+        if not version.stamp:
+            self._versions.setdefault(key, version)
+            self._prepared.setdefault(key, prepared)
+            self._text_bytes_of.setdefault(version.name, text_bytes)
+            return
+        self.problems.pop(version.name, None)
+        self._text_bytes_of[version.name] = text_bytes
+        self._offers_stale = True
+        for other in self._versions.values():
+            if other.name == version.name:
+                other.stamp = None
+        self._versions[key], self._prepared[key] = version, prepared
+        self._withdrawn.pop(key, None)
+        self._tasks.start(self._look_again())  # the policy may have opened it while it was being prepared
+
+    def _report(self, name: str, problem: str) -> None:
+        if self.problems.get(name) != problem:
+            logger.error("%s: %s", printable(name), problem)
+        self.problems[name] = problem
+
+    def _text_bytes(self, name: str) -> int:
+        return self._config.policy_of(name).text_bytes or TEXT_BYTES
+
+    def _shared_paths(self, name: str) -> tuple[str, ...]:
+        return self._config.policy_of(name).shared_paths or ()
+
+    async def _publish(self, finished: Version | None = None) -> None:
+        """Call it with the lock held. `finished` is no longer being prepared."""
+        wanted = {
+            key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
+        }
+        self.former.follow(self._versions.values())
+        files = self._seen or {}
+        ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
+        fetched = self._missing() if self._config.models_in_vault else set()
+        before = self.unready, self.coming
+        self.unready = sorted(files.keys() - ready)
+        unprepared = self._versions.keys() - self._prepared.keys() - self._withdrawn.keys()
+        self._failed &= unprepared
+        self.coming = sorted(fetched | (unprepared - (self._failed - self.pinned.customers.keys())))
+        if self._offers_stale or wanted != self._wanted or before != (self.unready, self.coming):
+            self._offers_stale, self._untidy, self._wanted = False, True, wanted
+            self._make_offers()
+            self._on_change()
+        known = [structs.replace(version) for version in self._versions.values()]
+        await self.former.store()
+        if known != self._indexed:
+            await in_thread(partial(unpacked.write, self._index, known))
+            self._indexed = known
+        if self._untidy and all(version is finished for version, _ in self._preparing.values()):
+            kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.customers)}
+            self._untidy = not await in_thread(partial(self._shelf.tidy, kept, self.pinned.is_complete))
+
+    def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
+        rules = self._rules(name, [sha256], customer)
+        return offer_of(self._config, name, self._known(name, sha256), rules, current)
+
+    def _stock(self) -> list[Stock]:
+        return [
+            Stock(
+                key,
+                self._shelf.fmu(key[1]),
+                self._versions[key].terms,
+                offer.current,
+                offer.interface.customers != (),
+            )
+            for key, offer in self._offers.items()
+            if self._is_needed(key)
+        ]
+
+    def _missing(self) -> set[Key]:
+        """The pinned builds, of models in its own folder, that it does not have ready."""
+        keys = self.pinned.customers.keys() - self._prepared.keys()
+        return {(name, sha256) for name, sha256 in keys if name in (self._seen or {}) and name.isprintable()}
+
+    def _lacking(self) -> dict[Key, Path]:
+        """Those of them that it is not preparing, each with its model's file."""
+        begun, files = {(each.name, each.sha256) for each, _ in self._preparing.values()}, self._seen or {}
+        return {key: files[key[0]][0] for key in self._missing() - begun}
+
+    async def _adopt(self, key: Key, terms: tuple[Terms, ...] | None, fmu: Path) -> bool:
+        version = Version(*key, None, terms, borrowers=())  # a signature does not show terms to be the last
+        async with self._lock:
+            version.lend_to(self.pinned.customers.get(key, ()))
+            self._prepare(version, fmu)
+            _, task = self._preparing[version.name, fmu]
+        await task
+        return key in self._prepared

@@ -1,0 +1,41 @@
+"""What a host tells the brokers of one prepared model."""
+
+from msgspec import structs
+
+from convoy.host.models.unpacked import Prepared
+from convoy.host.owner.config import HostConfig, Rules, chosen, least
+from convoy.scenario.model.interface import PROBED_STEPS, Interface
+from convoy.wire.messages.access_policy import narrowed
+from convoy.wire.messages.hosting import Offered
+
+
+def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, current: bool) -> Offered:
+    """Raises Refused if the rules' patterns are past a limit."""
+    model = prepared.model
+    interface = Interface(
+        supplier=config.supplier,
+        name=name,
+        sha256=model.sha256,
+        platform=prepared.footing.stem,
+        fmi_version=model.fmi_version,
+        inputs=tuple(model.inputs),
+        outputs=tuple(model.outputs),
+        parameters=tuple(model.parameters),
+        version=model.version,
+        description=model.description,
+        timing=model.timing,
+        scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
+        scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
+        exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
+        repeatable=prepared.repeatable,
+        own_process=bool(model.own_process),
+        one_a_host=bool(model.addresses),
+    )
+    interface = narrowed(interface, rules.terms)
+    platform = prepared.footing.platform(each.name for each in interface.outputs)
+    interface = structs.replace(interface, platform=platform)
+    shared_seats = least(rules.seats, rules.instances)
+    seats = least(shared_seats, rules.host_seats)
+    costs = prepared.step_cost_s, prepared.memory_bytes
+    stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
+    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, probed_stop_s=stop_s)

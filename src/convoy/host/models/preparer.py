@@ -1,0 +1,103 @@
+"""The process that hashes, unpacks and probes FMUs, so that the agent never loads one, nor FMPy.
+
+It reads one Order a line, and writes one Answer a line.
+"""
+
+import errno
+import fcntl
+import hashlib
+import os
+import shutil
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from convoy.errors import ConvoyError
+from convoy.fmi.package.model import Model
+from convoy.fmi.package.platform import platform_id
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
+from convoy.fmi.sandbox import host_libraries
+from convoy.host.models.model_folder import is_alike, stamp_of
+from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
+
+_NICENESS = 10
+_OF_THE_MACHINE = (
+    errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN,
+    errno.EAGAIN, errno.ENOMEM, errno.EMFILE, errno.ENFILE,
+)  # fmt: skip
+
+
+def prepare(order: Order) -> Answer:
+    shelf = Shelf(Path(order.shelf), platform_id())
+    shelf.installed_ns = order.installed_ns  # the agent's, should Convoy be upgraded under it
+    with ExitStack() as stack:
+        scratch = stack.enter_context(tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder))
+        # What is hashed and unpacked is a copy, which nobody can change in between.
+        copy = Path(scratch) / Path(order.fmu).name
+        before = stamp_of(order.fmu)
+        shutil.copyfile(order.fmu, copy)
+        if order.stamp and not all(is_alike(order.stamp, each) for each in (before, stamp_of(order.fmu))):
+            return Answer(problem="its file has changed again", is_passing=True)
+        with copy.open("rb") as file:
+            sha256 = hashlib.file_digest(file, "sha256").hexdigest()
+            os.fsync(file.fileno())  # it may replace the only other copy
+        if order.sha256 not in ("", sha256):
+            return Answer(problem="this copy of it is damaged")
+        (shelf.folder / sha256).mkdir(exist_ok=True)
+        lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
+        fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
+        if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
+            if prepared.model.shared_paths != order.shared_paths or not prepared.footing.holds(order.setting):
+                # Its files stay, as runs may be using them.
+                shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
+            return Answer(sha256, stamp=before)
+        folder = shelf.unpacked(sha256, order.text_bytes)
+        shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
+        shutil.rmtree(folder, ignore_errors=True)
+        try:
+            prepared = _probed(unpack(copy, folder, order.text_bytes), order, shelf)
+        except ConvoyError as error:
+            problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
+            return Answer(problem=problem, is_passing=_may_pass(error))
+        copy.replace(shelf.fmu(sha256))
+        stock = replace(prepared.model.stock, archive=str(shelf.fmu(sha256)))
+        shelf.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
+    return Answer(sha256, stamp=before)
+
+
+def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
+    model = replace(model, shared_paths=order.shared_paths)
+    found = probe(model, order.hang_timeout_s, order.seats)
+    stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
+    facts = asdict(found)
+    del facts["conduct"]
+    model = replace(model, ports=facts.pop("ports"))
+    return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
+
+
+def _may_pass(error: BaseException | None) -> bool:
+    while error and not (isinstance(error, OSError) and error.errno in _OF_THE_MACHINE):
+        error = error.__cause__
+    return error is not None
+
+
+def main() -> None:
+    os.nice(_NICENESS)
+    answers = os.fdopen(os.dup(1), "wb", buffering=0)
+    os.dup2(2, 1)  # whatever a compiler or a model prints is not an answer
+    for line in sys.stdin.buffer:
+        order = msgspec.json.decode(line, type=Order)
+        try:
+            answer = prepare(order)
+        except OSError as error:
+            answer = Answer(problem=f"it cannot be read or unpacked: {error}", is_passing=_may_pass(error))
+        answers.write(msgspec.json.encode(answer) + b"\n")
+
+
+if __name__ == "__main__":
+    main()

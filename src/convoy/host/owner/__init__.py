@@ -1,0 +1,1 @@
+"""What the owner writes and reads: host.toml, the policy and the access log."""

@@ -1,0 +1,278 @@
+"""host.toml: what a supplier tells its host agent. docs/supplier.md describes every key."""
+
+import difflib
+import ipaddress
+import os
+import re
+from collections.abc import Set
+from functools import cached_property
+from ipaddress import IPv4Network, IPv6Network
+from pathlib import Path
+from typing import Annotated
+
+import psutil
+from msgspec import Meta, Struct, field, structs
+
+from convoy.errors import Refused
+from convoy.scenario.model import toml_file
+from convoy.scenario.model.patterns import fits
+from convoy.scenario.model.sized_variables import MOST_TEXT_BYTES
+from convoy.text import quoted
+from convoy.wire.link.route import split_address
+from convoy.wire.messages.access_policy import Names, Terms
+from convoy.wire.trust.identity import Credentials, Identity, check_name
+
+Positive = Annotated[float, Meta(gt=0, le=1e12)]
+Cores = Annotated[float, Meta(ge=0.001, le=1e12)]
+Count = Annotated[int, Meta(ge=0, le=1 << 32)]
+Choice = bool | Names  # all models, none, or those named
+
+_HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
+_CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
+
+
+class Policy(Struct, frozen=True):
+    """What customers may do with a model. A key left out of [policy.MODEL] is taken from [defaults]."""
+
+    customers: Names | None = None  # None: nobody; "*" stands for every customer
+    parameters: Names | None = None  # None: those with no dot in their names, binaries apart
+    outputs: Names | None = None  # None: all
+    # `paths` and `binaries` let customers hand a model a file's name or raw bytes, a gain that was not
+    # measured. Off, as either can make it read the host's files. Name the variables that need them, for
+    # models and customers that you trust so far. See journal/model-library.md and journal/boundaries.md.
+    paths: Names | None = None  # String parameters and inputs whose values may name any file
+    binaries: Names | None = None  # Binary parameters and inputs that may be set at all
+    seats: Count | None = None  # instances at once on all the supplier's hosts
+    instances: Count | None = None  # of them, for any one customer
+    host_seats: Count | None = None  # instances at once on this host
+    hang_timeout_s: Positive | None = None
+    text_bytes: Annotated[int, Meta(ge=1, le=MOST_TEXT_BYTES)] | None = None  # of a String or Binary signal
+    # Lets a model run that must write outside its own folders; no gain in speed was measured. Off, as what
+    # one instance leaves there can change another's rows. Set it for a licence manager's folder. See
+    # journal/own-files.md.
+    shared_paths: tuple[str, ...] | None = None  # folders outside their own that instances write, and share
+
+    def __post_init__(self) -> None:
+        for path in self.shared_paths or ():
+            if not path.startswith("/") or "\0" in path or os.path.realpath(path) == "/":
+                raise ValueError(f'shared_paths: {quoted(path)} is not a full path such as "/srv/licences"')
+
+
+class Rules(Struct, frozen=True):
+    """What holds for a model on this host: the terms of all the supplier's hosts at once."""
+
+    terms: tuple[Terms, ...]
+    host_seats: int | None = None
+
+    @property
+    def seats(self) -> int | None:
+        return least(*(each.seats for each in self.terms))
+
+    @property
+    def instances(self) -> int | None:
+        return least(*(each.instances for each in self.terms))
+
+    def opens_path(self, variable: str) -> bool:
+        return all(fits(variable, each.paths) for each in self.terms)
+
+    def opens_binary(self, variable: str) -> bool:
+        return all(fits(variable, each.binaries) for each in self.terms)
+
+
+def least(*limits: int | None) -> int | None:
+    return min((limit for limit in limits if limit is not None), default=None)
+
+
+class S3(Struct, frozen=True):
+    """The [s3] table."""
+
+    endpoint: str | None = None
+    region: str = "us-east-1"
+    access_key_id: str | None = None
+    secret_access_key: str | None = None
+    # Spares the owner a stored key, a gain that was not measured. Off, so that a host never asks a metadata
+    # service or uses a role that nobody chose. Turn it on where the machine's role is meant for the vault.
+    # journal/policy-across-hosts.md has the like case of AWS variables.
+    instance_credentials: bool = False
+
+    def keys(self) -> tuple[str, ...] | None:
+        """The key's id, its secret and any session token: all from the file, or all from the environment.
+
+        None only if the owner chose the machine's own.
+        """
+        if bool(self.access_key_id) != bool(self.secret_access_key):
+            raise ValueError("s3: give both access_key_id and secret_access_key, or neither")
+        if self.access_key_id and self.secret_access_key:
+            return self.access_key_id, self.secret_access_key
+        if self.instance_credentials:
+            return None
+        key, secret = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
+        if not (key and secret):
+            raise ValueError(
+                "an S3 vault needs access_key_id and secret_access_key under [s3], or AWS_ACCESS_KEY_ID and "
+                "AWS_SECRET_ACCESS_KEY in the environment, or instance_credentials = true"
+            )
+        token = os.environ.get("AWS_SESSION_TOKEN")
+        return (key, secret, token) if token else (key, secret)
+
+
+class HostConfig(Struct, kw_only=True, dict=True):
+    """The whole file."""
+
+    name: str
+    supplier: str
+    data: Path
+    credentials: Path
+    models: Path
+    brokers: dict[str, str]  # name: "host:port"
+    broker_networks: Names = ()  # where else brokers that it learns of may be: networks, addresses or names
+    proxy: str | None = None
+    ca_file: Path | None = None
+
+    cores: Cores = field(default_factory=lambda: float(len(os.sched_getaffinity(0))))
+    memory_bytes: Annotated[int, Meta(gt=0)] = field(
+        default_factory=lambda: psutil.virtual_memory().total * 4 // 5
+    )
+    # Lets unlike CPUs count as one platform, and so take over each other's runs; its cost in speed was not
+    # measured. Off, as masking FMA and AVX2 changed the bits of 7 of 31 real FMUs. Set it on the newer
+    # machines of a mixed pool. See journal/restoring-real-fmus.md.
+    mask_cpu_features: Names = ()
+    # Gains 32 to 165 steps a round trip in a loop across suppliers, and 2 to 9 with adaptive solvers, where
+    # lockstep takes one. Off, as scouts cost their owner many times the model's CPU, and show it guessed
+    # inputs. Turn it on for models in such loops, if there is CPU to spare. See journal/whole-loop-newton.md.
+    scouts: Choice = False
+    scout_cores: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # None: whatever real steps leave idle
+
+    # Spares a costly model a replay from step 0 when its host dies, which takes 0.5 to 8 s at step 150,000
+    # for typical models, and minutes for those of a millisecond a step. Off, as 7 of 18 real FMUs that
+    # declare serialisation restored wrongly, 3 of them silently. Turn it on for costly models that pass
+    # `convoy qualify`. See journal/restoring-real-fmus.md and journal/computing-twice.md.
+    exact_state: Choice = False
+    recovery_target_s: Positive = 5.0
+    vault: str = ""  # a folder or s3://BUCKET/PREFIX; by default a folder in `data`
+    vault_proxy: str | None = None  # None: `proxy`
+    s3: S3 = S3()
+    link_mbit_s: Annotated[float, Meta(ge=1, le=1e12)] = 1000.0
+    upload_share: Annotated[float, Meta(ge=0.01, le=1)] = 0.1
+
+    keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
+    models_in_vault: bool = True
+    audit: Path | None = None  # by default a folder in `data`
+    # Helps to debug a model's crash, a gain that was not measured. Off, as a dump holds models and states,
+    # and a crash reporter may upload it. Turn it on only while you debug. See journal/boundaries.md.
+    core_dumps: bool = False
+    defaults: Policy = Policy()
+    policy: dict[str, Policy] = {}
+
+    def __post_init__(self) -> None:
+        if not self.brokers:
+            raise ValueError('brokers: name at least one, as in broker-1 = "broker.example.com:443"')
+        try:
+            check_name(self.name, "name")
+            check_name(self.supplier, "supplier")
+            for name, address in self.brokers.items():
+                check_name(name, "the broker")
+                split_address(address)
+        except Refused as error:
+            raise ValueError(str(error)) from None
+        self.allowed_brokers()
+        for feature in self.mask_cpu_features:
+            if not _CPU_FEATURE.fullmatch(feature):
+                raise ValueError(f'mask_cpu_features: {quoted(feature)} is not a name such as "FMA"')
+        self.vault = self.vault or str(self.data.absolute() / "vault")
+        if "://" in self.vault and not re.match(r"s3://[^/]", self.vault):
+            raise ValueError(f'vault: must be a folder or "s3://BUCKET/PREFIX", not {quoted(self.vault)}')
+        if self.s3.endpoint and not re.match(r"https?://[^/\s]+", self.s3.endpoint):
+            raise ValueError(f's3.endpoint: must be like "https://HOST:PORT", not {quoted(self.s3.endpoint)}')
+        if self.vault_is_s3:
+            self.s3.keys()
+
+    @property
+    def vault_is_s3(self) -> bool:
+        return self.vault.startswith("s3://")
+
+    def allowed_brokers(self) -> tuple[list[str], list[IPv4Network | IPv6Network]]:
+        """The names and the networks in `broker_networks`."""
+        names, networks = [], []
+        for entry in self.broker_networks:
+            if _HOST_PATTERN.fullmatch(entry.lower()):
+                names.append(entry.lower())
+                continue
+            try:
+                networks.append(ipaddress.ip_network(entry))
+            except ValueError:
+                like = '"10.8.0.0/16", "10.8.0.5" or "*.example.com"'
+                raise ValueError(f"broker_networks: {quoted(entry)} is not like {like}") from None
+        return names, networks
+
+    def named_models(self) -> set[str]:
+        """Those that the file mentions."""
+        lists = (
+            names for names in (self.policy, self.scouts, self.exact_state) if not isinstance(names, bool)
+        )
+        return {name for names in lists for name in names}
+
+    def load_credentials(self) -> Credentials:
+        held = Credentials.load(self.credentials)
+        wanted = Identity("host", self.supplier, self.name)
+        if held.identity != wanted:
+            raise Refused(f"{self.credentials}: holds the credentials of {held.identity}, not of {wanted}")
+        return held
+
+    def policy_of(self, model: str) -> Policy:
+        """As this host's file has it."""
+        own = structs.asdict(self.policy.get(model, Policy()))
+        return structs.replace(
+            self.defaults, **{key: value for key, value in own.items() if value is not None}
+        )
+
+    def misspelt_for(self, models: Set[str]) -> set[str]:
+        """The models that have no [policy] of their own, though one for no model seems to be meant for them.
+
+        Names that differ in their digits are taken for different models.
+        """
+        bare = {model.casefold(): model for model in models - self.policy.keys()}
+        meant: set[str] = set()
+        for table in self.policy.keys() - models:
+            name = table.casefold().removesuffix(".fmu").rpartition("/")[2]
+            alike = [each for each in bare if re.findall(r"\d+", each) == re.findall(r"\d+", name)]
+            meant.update(bare[each] for each in difflib.get_close_matches(name, alike, n=1, cutoff=0.8))
+        return meant
+
+    def close_misspelt(self, models: Set[str]) -> bool:
+        """Closes those of `misspelt_for`. True if there were any."""
+        closed = dict.fromkeys(self.misspelt_for(models), Policy(customers=()))
+        self.policy = self.policy | closed
+        return bool(closed)
+
+    def terms_of(self, model: str) -> Terms:
+        """The part of this host's policy that binds the supplier's other hosts too."""
+        own = self.policy_of(model)
+        stated = {key: getattr(own, key, None) for key in Terms.__struct_fields__}
+        stated["scouts"] = chosen(self.scouts, model)
+        tidy = {k: tuple(sorted(set(v))) if isinstance(v, tuple) else v for k, v in stated.items()}
+        return Terms(**{key: value for key, value in tidy.items() if value is not None})  # type: ignore[arg-type]
+
+    @cached_property
+    def elsewhere(self) -> dict[str, frozenset[Terms]]:
+        """By model, the terms of the supplier's other hosts. It is no key of the file: brokers tell it."""
+        return {}
+
+    def rules_of(self, model: str) -> Rules:
+        return Rules((self.terms_of(model), *self.elsewhere.get(model, ())), self.policy_of(model).host_seats)
+
+    def may_scout(self, model: str) -> bool:
+        return chosen(self.scouts, model) and all(each.scouts for each in self.elsewhere.get(model, ()))
+
+
+def chosen(choice: Choice, model: str) -> bool:
+    return choice if isinstance(choice, bool) else model in choice
+
+
+def load(path: Path) -> HostConfig:
+    """Reads and checks the file. Its paths come back absolute."""
+    path = path.absolute()
+    config = toml_file.read(path, HostConfig)
+    if not config.vault_is_s3:
+        config.vault = str(toml_file.beside(path, config.vault))
+    return config

@@ -1,0 +1,84 @@
+"""How the commands on a host and its running agent talk: through files, as the agent listens on nothing."""
+
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import psutil
+from msgspec import Struct, field
+
+from convoy.errors import Refused, Unavailable
+from convoy.host.owner.config import HostConfig
+from convoy.wire.messages.access_policy import Shared
+
+STALE_S = 30.0
+
+
+class Report(Struct, kw_only=True):
+    """DATA/status.json. The agent writes it again every few seconds."""
+
+    pid: int
+    units: int
+    draining: bool
+    busy_cores: float = 0.0
+    step_cpu_s: float = 0.0  # since the agent started
+    scout_cpu_s: float = 0.0
+    brokers: dict[str, str | None] = {}  # None if connected, else why not
+    models: list[str] = []
+    problems: dict[str, str] = {}  # by model
+    audit_problem: str | None = None  # it drains meanwhile
+    file_problem: str | None = None  # why a change to host.toml is not in force
+    shared: list[Shared] = []  # the terms of the supplier's other hosts
+    written_at: float = field(default_factory=time.time)
+
+
+def status_file(config: HostConfig) -> Path:
+    return config.data / "status.json"
+
+
+def drain_file(config: HostConfig) -> Path:
+    """While it exists, the agent takes no new units and hands over those that it has."""
+    return config.data / "drain"
+
+
+def require_the_agents_user(config: HostConfig) -> None:
+    """Another has other rights, and what it made in the vault or as `data` could be closed to the agent."""
+    sign = next(filter(os.path.exists, (status_file(config), config.credentials)), None)
+    if sign and (user := sign.stat().st_uid) not in (0, os.geteuid()):
+        raise Refused(f"run this as the agent's user, who owns {sign}: begin it with sudo -u '#{user}'")
+
+
+def set_draining(config: HostConfig, draining: bool) -> None:
+    if draining and not os.path.exists(config.data):
+        require_the_agents_user(config)
+    try:
+        if draining:
+            config.data.mkdir(parents=True, exist_ok=True)
+            drain_file(config).touch()
+        else:
+            drain_file(config).unlink(missing_ok=True)
+    except OSError as error:
+        raise Refused(f"{error.filename}: {error.strerror}; run this as the agent's user") from None
+
+
+def write(config: HostConfig, report: Report) -> None:
+    draft = config.data / "status.draft"
+    draft.write_bytes(msgspec.json.encode(report))
+    draft.replace(status_file(config))
+
+
+def read(config: HostConfig) -> Report:
+    """Raises Unavailable unless the agent is running."""
+    try:
+        report = msgspec.json.decode(status_file(config).read_bytes(), type=Report)
+    except (FileNotFoundError, msgspec.DecodeError):
+        report = None
+    except OSError as error:
+        raise Unavailable(f"{error.filename}: cannot be read: {error.strerror}") from None
+    if report is None or not psutil.pid_exists(report.pid):
+        raise Unavailable(f"the agent of {config.name} is not running; start it with `convoy host`")
+    silent_s = time.time() - report.written_at
+    if silent_s > STALE_S:
+        raise Unavailable(f"the agent of {config.name} has reported nothing for {silent_s:.0f} s")
+    return report

@@ -1,0 +1,1 @@
+"""When snapshots are taken, and where they are kept."""

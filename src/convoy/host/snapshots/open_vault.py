@@ -1,0 +1,55 @@
+"""Opens the vault that a host's configuration names, and sizes its use to the supplier's link."""
+
+import asyncio
+import math
+from pathlib import Path
+
+from convoy.host.owner.config import HostConfig
+from convoy.vault.access import Vault
+from convoy.vault.proof import Signer
+from convoy.vault.series import Series, Version
+from convoy.vault.share import Share
+from convoy.vault.store import DirectoryStore, Store
+
+_PATIENCE_S = 3.0
+_PAYLOAD_SHARE = 0.95  # the rest is packet headers
+_TYPICAL_CHUNK_BYTES = 160_000
+_LONGEST_ROUND_TRIP_S = 0.15  # that the downloads in flight must cover
+
+
+def open_store(config: HostConfig) -> Store:
+    """Each supplier has a folder of its own, should several be given the same vault."""
+    if not config.vault_is_s3:
+        return DirectoryStore(Path(config.vault) / config.supplier)
+    from convoy.vault.s3 import S3Store
+
+    bucket, _, prefix = config.vault.removeprefix("s3://").partition("/")
+    return S3Store(
+        bucket,
+        f"{prefix}/{config.supplier}".replace("//", "/").strip("/"),
+        endpoint=config.s3.endpoint,
+        region=config.s3.region,
+        keys=config.s3.keys(),
+        proxy=config.proxy if config.vault_proxy is None else config.vault_proxy,
+        ca_file=config.ca_file,
+    )
+
+
+class Storage:
+    """A host's open vault."""
+
+    def __init__(self, config: HostConfig) -> None:
+        self.link_bytes_s = config.link_mbit_s * 1e6 / 8
+        self._upload_bytes_s = self.link_bytes_s * config.upload_share * _PAYLOAD_SHARE
+        in_flight = math.ceil(self.link_bytes_s * _LONGEST_ROUND_TRIP_S / _TYPICAL_CHUNK_BYTES)
+        self._at_once = min(max(in_flight, 8), 32)
+        self.downloads = asyncio.Semaphore(self._at_once)
+        queued_s = self._at_once * _TYPICAL_CHUNK_BYTES / self.link_bytes_s
+        self.signer = Signer(config.load_credentials)
+        self.vault = Vault(lambda: open_store(config), _PATIENCE_S + queued_s)
+
+    def share(self, weight: int) -> Share:
+        return Share(self.vault, self._upload_bytes_s, weight)
+
+    async def read(self, series: Series, version: Version, to: Path, origin: Path | None = None) -> bool:
+        return await series.read(version, to, self.downloads, self._at_once, origin)

@@ -1,0 +1,1 @@
+"""The processes that step models, and the agent's end of them."""

@@ -1,0 +1,258 @@
+"""A worker's logic: initialise one group, step it through the blocks that arrive, and keep unsaved rows."""
+
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from itertools import zip_longest
+from pathlib import Path
+
+from convoy.errors import Refused
+from convoy.fmi.run.group import Clash, Group, ModelError
+from convoy.fmi.run.split_group import Ensemble
+from convoy.fmi.run.state import Unsaved
+from convoy.host.base.worker_messages import (
+    Broke,
+    Create,
+    FromWorker,
+    Initialised,
+    Restore,
+    Save,
+    Saved,
+    ToWorker,
+)
+from convoy.host.workers.scout_rounds import Rounds, Routine
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire._native import Rows
+from convoy.wire.formats.row_deltas import pack_rows, unpack_rows
+from convoy.wire.messages.stepping import (
+    Attach,
+    Attached,
+    Exchange,
+    Failed,
+    Guess,
+    Inputs,
+    Outputs,
+    Reading,
+    digest,
+)
+
+_SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
+_RESEND_BYTES = 256 << 10
+_RESEND_GROWTH = 3
+
+
+class Stepper:
+    """Answers the agent's messages for one copy."""
+
+    def __init__(
+        self,
+        create: Create,
+        make: Callable[[], Group | Ensemble],
+        send: Callable[[FromWorker], None],
+        cpu_s: Callable[[], float],
+        caught_up: Callable[[], None] = lambda: None,
+        children_cpu_s: Callable[[], float] = lambda: 0.0,
+    ) -> None:
+        """`caught_up` is called once: when no run waits for its replay any longer, and before any scout."""
+        self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
+        self._send = send
+        self._cpu_s, self._children_cpu_s = cpu_s, children_cpu_s
+        self._queue: deque[Inputs | Guess] = deque()
+        self._rounds: Rounds | None = None  # once it has had a guess
+        self._restored_step = 0
+        self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
+        self._broke: Broke | None = None
+        self._step_cost_s = 0.0
+        self.close: Callable[[], None] = lambda: None
+        self._caught_up: Callable[[], None] | None = caught_up
+        self._held_step = 0 if create.start.moving else create.start.held_step
+        self._keep_from(1)
+        self._note_progress()
+        self._in_setup = True
+        with self._loading():
+            self.group, self._in_setup = make(), False
+            self.close = self.group.close
+            self._initialise(create)
+
+    @contextmanager
+    def _loading(self) -> Iterator[None]:
+        try:
+            yield
+        except ModelError as error:
+            self._fail(error, b"")
+        except Clash as clash:
+            self._fail(ModelError(clash.unit, 0, clash.kind, str(clash)), b"")
+        except Refused as error:
+            self._fail(ModelError(self._spec.units[0].name, 0, "load", str(error)), b"")
+
+    def _keep_from(self, step: int) -> None:
+        self._inputs = Rows(self._spec.input_cells, step)
+        self._outputs = Rows(self._spec.output_cells, step)
+
+    def _note_progress(self) -> None:
+        if self._caught_up and self._outputs.end > self._held_step:
+            self._caught_up()
+            self._caught_up = None
+
+    def _initialise(self, create: Create) -> None:
+        group, beginning = self.group, create.start.beginning
+        reading = group.read()
+        if beginning is None:
+            self._send(Reading(self._copy, *reading, *group.doubts()))
+            return
+        for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
+            group.set(inputs, gaps)
+            group.read()
+        if self._start() != beginning.row:
+            raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
+        if not create.restores:
+            self._begin_turn(self._turn, 0)
+
+    def _start(self) -> bytes:
+        row = self.group.start()
+        self._send(Initialised(self._cpu_s() - self._created_s))
+        return row
+
+    def _restore(self, path: str | None) -> None:
+        if self._broke:
+            self._send(self._broke)
+            return
+        with self._loading():
+            if path:
+                self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
+                self.group.restore(Path(path))
+                self._restored_step = self.group.step
+                self._keep_from(self.group.step + 1)
+            self._begin_turn(self._turn, self.group.step)
+
+    def _fail(self, error: ModelError, inputs: bytes) -> None:
+        unit = [unit.name for unit in self._spec.units].index(error.unit)
+        consumed = digest(error.step, inputs)
+        failed = Failed(self._copy, unit, error.step, error.kind, "", consumed, self._restored_step > 0)
+        failed.in_setup = self._in_setup
+        self._broke = Broke(failed, error.detail)
+        self._queue.clear()
+        self._send(self._broke)
+
+    def receive(self, message: ToWorker) -> None:
+        match message:
+            case Attach():
+                self._begin_turn(message.turn, message.held_step)
+            case Inputs() | Guess():
+                if message.turn == self._turn and not self._broke:
+                    self._queue.append(message)
+            case Exchange() if not self._broke:
+                self._exchange(message)
+            case Restore():
+                self._restore(message.path)
+            case Save():
+                self._save(Path(message.path))
+
+    def _exchange(self, exchange: Exchange) -> None:
+        try:
+            if exchange.inputs is None:
+                self._send(Reading(self._copy, self._start(), False))
+            elif exchange.steps:
+                self._advance(Inputs(self._copy, self._turn, 1, 1, pack_rows(1, exchange.inputs), -1, False))
+                if not self._broke:
+                    self._send(Reading(self._copy, b"", False))
+            else:
+                self.group.set(exchange.inputs, exchange.gaps)
+                self._send(Reading(self._copy, *self.group.read(), *self.group.doubts()))
+        except ModelError as error:
+            self._fail(error, b"")
+
+    def _begin_turn(self, turn: int, held_step: int) -> None:
+        """Send every kept row again. No block mixes rows that the master holds with rows that it lacks."""
+        self._turn = turn
+        self._queue.clear()
+        first, end = self._outputs.first, self._outputs.end
+        window_steps = self._rounds.windows.window_steps if self._rounds else 0
+        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps))
+        most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
+        while first < end:
+            # A block is checked only whole, so small ones first let saving go on while other groups catch up.
+            graded = held_step + 1 - first if first <= held_step else _RESEND_GROWTH * (first - held_step) - 2
+            count = min(end - first, most, graded)
+            consumed = digest(first, self._inputs.get(first, count))
+            rows = pack_rows(count, self._outputs.get(first, count))
+            self._send(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False))
+            first += count
+        if self._broke:
+            self._send(self._broke)
+
+    def _save(self, path: Path) -> None:
+        """Copies of this process are asked for the states, so a failure costs only the snapshot."""
+        began_s, step, size_bytes, problem = self._cpu_s() + self._children_cpu_s(), None, 0, ""
+        if not (self._broke or self.group.has_ended):
+            try:
+                size_bytes, step = self.group.save(path), self.group.step
+            except (Unsaved, OSError) as error:
+                problem = str(error)
+        self._send(Saved(step, size_bytes, self._cpu_s() + self._children_cpu_s() - began_s, problem))
+
+    @property
+    def idle(self) -> bool:
+        return not self._queue
+
+    @property
+    def awaited_scout(self) -> tuple[int, float] | None:
+        """Even while idle, call `work` once this descriptor is readable, or at this time."""
+        return self.group.awaited_scout if self._rounds and self._rounds.windows.guess else None
+
+    @property
+    def routine(self) -> Routine | None:
+        """If there is one, rounds need not pass through here until any other message comes."""
+        if not self._rounds or self._queue or self._broke or not (scout := self.group.untroubled_scout):
+            return None
+        windows, begin = self._rounds.windows, self.group.begin_scouting
+        return Routine(windows, scout, begin, self._turn, self._outputs.end, self._step_cost_s)
+
+    def work(self) -> None:
+        """Set the scout to work if that is next, take a slice of real steps, and send its answer."""
+        self._scout_if_next()
+        if self._queue and isinstance(self._queue[0], Inputs):
+            self._advance(self._queue[0])
+            self._note_progress()
+            self._scout_if_next()
+        if self._rounds:
+            self._rounds.poll(self._turn)
+
+    def _scout_if_next(self) -> None:
+        if self._queue and isinstance(guess := self._queue[0], Guess):
+            self._queue.popleft()
+            if guess.count and guess.first_step != self._outputs.end:
+                raise ValueError(
+                    f"guesses from step {guess.first_step} came when {self._outputs.end} was due"
+                )
+            self._rounds = self._rounds or Rounds(self.group, self._spec, self._send)
+            self._rounds.poll(self._turn)
+            self._rounds.begin(guess, self._step_cost_s)
+
+    def _advance(self, block: Inputs) -> None:
+        first, row_bytes = self._outputs.end, self._spec.input_cells * CELL_BYTES
+        taken = first - block.first_step
+        if not 0 <= taken < block.count:
+            raise ValueError(f"inputs from step {block.first_step} came when step {first} was due")
+        block.rows = unpack_rows(self._spec.input_cells, block.count, block.rows)  # at its first slice
+        inputs = memoryview(block.rows)[taken * row_bytes :]
+        began_s = self._cpu_s()
+        count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
+        cpu_s = self._cpu_s() - began_s
+        if count:
+            self._step_cost_s = cpu_s / count
+            consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
+            self._inputs.keep(block.saved_step + 1)
+            self._outputs.keep(block.saved_step + 1)
+            self._inputs.put(first, count, consumed)
+            self._outputs.put(first, count, rows)
+            rows = rows if block.bulk else pack_rows(count, rows)  # the agent takes a fingerprint of those
+            self._send(
+                Outputs(
+                    self._copy, self._turn, first, count, rows, digest(first, consumed), cpu_s, block.bulk
+                )
+            )
+        if self.group.failure:
+            self._fail(self.group.failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
+        elif taken + count == block.count and self._queue:
+            self._queue.popleft()

@@ -1,0 +1,143 @@
+"""A worker process: one Stepper, and a socket to its agent. It ends when the agent closes that."""
+
+import os
+import resource
+import select
+import signal
+import socket
+import sys
+import time
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+import msgspec
+
+from convoy.fmi.package import checksums
+from convoy.fmi.probe import clock_seeds
+from convoy.fmi.run import progress
+from convoy.fmi.run.group import Group
+from convoy.fmi.run.scouts import thread_ids
+from convoy.fmi.run.split_group import Ensemble
+from convoy.fmi.run.unit_process import Household
+from convoy.fmi.sandbox import confinement, host_libraries, isolate, switchboard
+from convoy.host._native import relay
+from convoy.host.base.worker_messages import TRANSIT, Create, Reader, ToWorker, encode, frame
+from convoy.host.workers.stepper import Stepper
+from convoy.scenario.semantics.initialisation import Care
+
+_DECODER = msgspec.msgpack.Decoder(ToWorker)
+_READ_BYTES = 64 << 10
+_HOLD_S = 0.03  # real rows wait for the answer to a guess that is no older, as each packet is dear
+_TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can be forked
+_LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
+
+
+def _give_way(household: Household) -> None:
+    """A niceness can only be raised, so every worker starts as if it had to catch up."""
+    threads = (each for pid in (os.getpid(), *household.pids) for each in thread_ids(pid))
+    for thread in map(int, threads):  # on Linux, each has its own
+        with suppress(ProcessLookupError):
+            if os.getpriority(os.PRIO_PROCESS, thread) < _LIVE_NICENESS:  # the agent may be nice already
+                os.setpriority(os.PRIO_PROCESS, thread, _LIVE_NICENESS)
+
+
+@cache
+def _stop_interrupting() -> None:
+    """Or each guess would take the core from the agent in mid-pass, and each answer from the scout."""
+    with suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
+def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
+    """Trouble with its files is no fault of a model's, so the worker then ends as if it had been killed."""
+    isolate.dedicate_process()
+    try:
+        _serve(agent, progress_fd, folder)
+    except (checksums.Damaged, OSError) as error:
+        with suppress(OSError):
+            print(error, file=sys.stderr, flush=True)
+        time.sleep(_TROUBLE_PAUSE_S)
+        signal.raise_signal(signal.SIGKILL)
+
+
+def _read(agent: socket.socket, wait: bool) -> bytes | None:
+    try:
+        return agent.recv(_READ_BYTES, 0 if wait else socket.MSG_DONTWAIT)
+    except BlockingIOError:
+        return None
+
+
+def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
+    """Waits until there is something to do, and gives what the agent has sent."""
+    idle = stepper is None or stepper.idle
+    if stepper and idle and (scout := stepper.awaited_scout):
+        ready = select.poll()  # `select` takes no descriptor above 1,023
+        ready.register(agent, select.POLLIN)
+        ready.register(scout[0], select.POLLIN)
+        ready.poll(1000 * max(scout[1] - time.monotonic(), 0.0))
+        return _read(agent, wait=False)
+    return _read(agent, wait=idle)
+
+
+def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
+    models, care = message.models, (message.start.beginning or message.start).care or Care()
+    switchboard.work_for(message.run)
+    # Such a copy computes rows again, and must not draw the seed that the first one drew.
+    distinct = {model.folder: model for model in models}.values()
+    if message.start.moving and any(map(clock_seeds.are_possible, distinct)):
+        clock_seeds.await_next_second()
+    transit = [folder.parent.with_name(TRANSIT)]
+    host_libraries.Watch(models).check_before_confinement()
+    with progress.noting_full_disk(progress_fd):
+        if len(models) > 1 and any(model.own_process for model in models):
+            household.settle(folder, models, transit)
+            return Ensemble(message.spec, models, folder, progress_fd, care, household)
+        confinement.confine(folder, models, transit)
+    return Group(message.spec, models, folder, progress_fd, care)
+
+
+def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
+    reader: Reader[ToWorker] = Reader(_DECODER)
+    outbox = bytearray()
+    stepper: Stepper | None = None
+
+    def create(message: Create) -> Stepper:
+        household = Household()
+        return Stepper(
+            message,
+            lambda: _group(message, folder, progress_fd, household),
+            lambda reply: outbox.extend(frame(reply)),
+            household.cpu_s,
+            lambda: _give_way(household),
+            lambda: sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]),
+        )
+
+    def send() -> None:
+        if outbox:
+            agent.sendall(outbox)
+            outbox.clear()
+
+    with suppress(ConnectionError):
+        while True:
+            if stepper and reader.is_empty and (routine := stepper.routine):
+                _stop_interrupting()
+                if not routine.windows.guess:
+                    send()
+                data = relay(routine, agent.fileno(), outbox, _HOLD_S, _DECODER.decode, encode)
+                send()
+                data = data or _read(agent, wait=False)
+            else:
+                send()
+                data = _await(agent, stepper)
+            if data == b"":
+                break
+            for message in reader.feed(data) if data else ():
+                if stepper:
+                    stepper.receive(message)
+                elif isinstance(message, Create):
+                    stepper = create(message)
+            if stepper and (stepper.idle or not data or len(data) < _READ_BYTES):
+                stepper.work()  # or it reads the rest first, so that one answer serves it all
+    if stepper:
+        stepper.close()

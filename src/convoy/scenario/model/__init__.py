@@ -1,0 +1,1 @@
+"""The types of scenarios, interfaces and plans, and their limits."""

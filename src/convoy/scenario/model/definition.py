@@ -1,0 +1,136 @@
+"""A scenario as the engineer stated it, with every file read. It travels to the broker unresolved."""
+
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Literal
+
+from msgspec import Struct, field
+
+from convoy.errors import Refused
+from convoy.scenario.model.interface import Value
+from convoy.scenario.model.plan import ConnectorUnit, Stated
+from convoy.scenario.model.plan import Mention as Mention
+from convoy.scenario.model.rules import Check, Rules
+from convoy.text import printable
+
+CONSTANTS = "constants"
+"""The table of one row that holds a file's `[constants]`."""
+
+
+class Origin(Struct, frozen=True, array_like=True):
+    """Where the files gave a parameter its value. It says nothing about a value that code has put there."""
+
+    checksum: int  # of the value
+    swept: bool = False  # by a sweep, and not by its vehicle
+    cell: str | None = None  # a sheet's cell as typed, since only the model knows if 007 is text
+    mentions: tuple[Mention, ...] = ()  # the units in that sheet's titles, if the cell is a plain number
+
+    @classmethod
+    def of(
+        cls, value: Value, swept: bool = False, cell: str | None = None, mentions: tuple[Mention, ...] = ()
+    ) -> "Origin":
+        return cls(zlib.crc32(ascii(value).encode()), swept, cell, mentions)
+
+    def gave(self, value: Value) -> bool:
+        return self.checksum == self.of(value).checksum
+
+
+class Unit(Struct, frozen=True, omit_defaults=True):
+    """One instance of a model, with its settings."""
+
+    model: str  # SUPPLIER/MODEL
+    parameters: dict[str, Value] = {}
+    version: str | None = None  # the model's version text, or the start of its SHA-256
+    platform: str | None = None
+    origins: dict[str, Origin] = {}  # of the parameters that files have set
+    start_s: float = 0.0  # what the model's own clock shows at row 0
+    tolerance: float | None = None  # for its solver
+    may_end: bool = False  # its request to end finishes the run
+    numbered_for: str | None = None  # the build for which a plan of edition 0 held these values
+
+
+class Wire(Struct, frozen=True, omit_defaults=True):
+    """One `[[connections]]` entry."""
+
+    source: str = field(name="from")
+    target: str = field(name="to")
+    delay_steps: int = 1
+    sample_steps: int = 1
+    convert: bool = False
+    factor: float | None = None
+    offset: float | None = None
+    # Speeds up scouts: at 32 bits, from 49 to 87 steps a round for hard vehicles, and from 4.4 to 13 with
+    # CVODE, in a simulator. Off, as it changes results, by up to 2e-3 of their size with CVODE. Set it where
+    # a real bus rounds the signal, or `convoy explain` suggests it. See journal/resolutions.md.
+    resolution: float | None = None
+    map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
+    from_unit: ConnectorUnit | None = None  # what an import had to assume, without the models
+    to_unit: ConnectorUnit | None = None
+
+    @property
+    def connectors(self) -> tuple[ConnectorUnit | None, ConnectorUnit | None]:
+        return self.from_unit, self.to_unit
+
+    @property
+    def has_factor(self) -> bool:
+        """Then the engineer vouches for what its numbers mean."""
+        return self.factor is not None or self.offset is not None
+
+
+class Series(Struct, frozen=True):
+    """The connected columns of an input table."""
+
+    columns: tuple[str, ...]
+    column_units: tuple[str | None, ...]
+    times_s: bytes  # Float64
+    values: bytes  # Float64, row-major
+    interpolation: Literal["linear", "hold"] = "linear"
+    extend: bool = False  # the first and last values hold outside the table's times
+    headings: tuple[str, ...] = ()  # as the file has them; their words may hold a unit
+    mentions: tuple[tuple[Mention, ...], ...] = ()  # by column
+    lengths: tuple[int, ...] = ()  # if each column has its own times; see `plan.Table`
+    items: tuple[tuple[tuple[str, int], ...], ...] = ()  # by column; see `plan.Heading`
+
+
+class Original(Struct, frozen=True):
+    """The run whose bits a rerun must have, as it stood when that was submitted."""
+
+    run: str
+    state: str
+    last_step: int  # of its rows
+
+
+class Scenario(Struct, frozen=True, omit_defaults=True):
+    """One run's units, connections, tables and times."""
+
+    name: str
+    origin: str  # the file, and the case of a sweep, for messages
+    step_s: float
+    stop_s: float
+    units: dict[str, Unit]
+    connections: tuple[Wire, ...] = ()
+    tables: dict[str, Series] = {}
+    keep: tuple[str, ...] | None = None  # None keeps every output
+    rules: Rules | None = None
+    stops: dict[str, Check] = {}
+    resolutions: dict[str, float] = {}  # by a pattern for UNIT.INPUT
+    labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
+    seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
+    earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
+    original: Original | None = None
+    read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. No name is judged again
+
+
+@contextmanager
+def at(place: str) -> Iterator[None]:
+    """Puts the place in front of a refusal."""
+    try:
+        yield
+    except Refused as error:
+        raise placed(place, error) from None
+
+
+def placed(place: str, error: Refused) -> Refused:
+    """The same refusal with the place in front."""
+    return Refused(f"{printable(place)}: {error}")

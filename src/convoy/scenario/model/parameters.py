@@ -1,0 +1,142 @@
+"""Checking a parameter's value against its model, and giving it the model's type."""
+
+import math
+import re
+
+from convoy.errors import Refused
+from convoy.scenario.model import measures
+from convoy.scenario.model.interface import Value, Variable
+from convoy.text import quoted, suggestion
+
+_FLOAT_LIMITS = {"Float64": 1.7976931348623157e308, "Float32": 3.4028235e38}
+_INTEGER_RANGES = {
+    **{f"Int{bits}": (-(1 << bits - 1), (1 << bits - 1) - 1) for bits in (8, 16, 32, 64)},
+    **{f"UInt{bits}": (0, (1 << bits) - 1) for bits in (8, 16, 32, 64)},
+    "Enumeration": (-(1 << 63), (1 << 63) - 1),
+}
+QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
+SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  # as in "5 N m"
+
+
+def typed(value: Value, variable: Variable) -> Value:
+    """The value as the model takes it. An array becomes a flat list, row-major."""
+    if not variable.shape:
+        return scalar(_without_dash(value, variable), variable)
+    return [scalar(_without_dash(each, variable), variable) for each in _elements(value, variable.shape)]
+
+
+def _without_dash(value: Value, variable: Variable) -> Value:
+    """A sheet's unit `-` may mean a fraction, or that no unit is given. That matters only to a percentage."""
+    if not (isinstance(value, str) and (quantity := QUANTITY.fullmatch(value)) and quantity[2] == "-"):
+        return value
+    if variable.type in ("String", "Binary"):
+        return value
+    base = measures.likely(variable)
+    if base and not any(base.exponents) and base.factor != 1:
+        raise Refused(
+            f'is in {quoted(variable.unit)}, but its value is in "-"; give it in {quoted(variable.unit)}'
+        )
+    return int(quantity[1]) if quantity[1].lstrip("+-").isdigit() and len(value) < 30 else float(quantity[1])
+
+
+def require_unguarded(value: Value, variable: Variable) -> None:
+    """Refuses a typed value that a guarded variable may not be given."""
+    if variable.type == "Binary":
+        raise Refused("it is a Binary, and its owner has not listed it in `binaries`")
+    if any("/" in text or "\\" in text or text == ".." for text in (value if variable.shape else [value])):
+        raise Refused("its owner does not allow a value that could name a file: no slash, and not two dots")
+
+
+def size_bytes(value: Value) -> int:
+    """Roughly what a typed value takes to send."""
+    if isinstance(value, list):
+        return sum(map(size_bytes, value))
+    return 8 + len(value) if isinstance(value, str | bytes) else 8
+
+
+def _elements(value: Value, shape: tuple[int, ...]) -> list[Value]:
+    """The elements of a flat list, or of one that is nested like the shape."""
+    if isinstance(value, list) and len(value) == math.prod(shape) and list not in map(type, value):
+        return value
+    level = [value]
+    for length in shape:
+        if not all(isinstance(row, list) and len(row) == length for row in level):
+            raise Refused(f"must be a list of {' x '.join(map(str, shape))} values")
+        level = [element for row in level for element in row]
+    return level
+
+
+def scalar(value: Value, variable: Variable) -> Value:
+    """One value of the variable's type, within its range."""
+    if variable.type == "Boolean":
+        if isinstance(value, int | float) and value in (0, 1):
+            return bool(value)
+        raise Refused(f"must be true or false, not {quoted(value)}")
+    if variable.type == "String":
+        if isinstance(value, str) and "\0" not in value:
+            return value
+        raise Refused(f"must be text in quotes, with no NUL, not {quoted(value)}")
+    if variable.type == "Binary":
+        return _binary(value)
+    number = _real(value, variable) if variable.type in _FLOAT_LIMITS else _integer(value, variable)
+    if isinstance(value, str) and variable.type in _FLOAT_LIMITS:  # converted, and so perhaps just beyond
+        inside = max(number, -math.inf if variable.minimum is None else variable.minimum)
+        inside = min(inside, math.inf if variable.maximum is None else variable.maximum)
+        number = float(inside) if abs(inside - number) <= measures.rounding(number, variable) else number
+    if variable.minimum is not None and number < variable.minimum:
+        raise Refused(
+            f"{quoted(value)} is below the minimum, {variable.minimum} {variable.unit or ''}".strip()
+        )
+    if variable.maximum is not None and number > variable.maximum:
+        raise Refused(
+            f"{quoted(value)} is above the maximum, {variable.maximum} {variable.unit or ''}".strip()
+        )
+    return number
+
+
+def _binary(value: Value) -> bytes:
+    try:
+        return value if isinstance(value, bytes) else bytes.fromhex(value)
+    except (TypeError, ValueError):
+        raise Refused(f'must be hexadecimal text, such as "00ff", not {quoted(value)}') from None
+
+
+def _real(value: Value, variable: Variable) -> float:
+    quantity = SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
+    if quantity and (
+        QUANTITY.fullmatch(value) or quantity[2] in (variable.unit, *(u.name for u in variable.display_units))
+    ):
+        if not variable.unit:
+            raise Refused(f"the model declares no unit for it, so give a plain number, not {quoted(value)}")
+        value = _converted(float(quantity[1]), quantity[2], variable)
+    if isinstance(value, bool) or not isinstance(value, int | float):
+        raise Refused(f"must be a number, not {quoted(value)}")
+    if not abs(value) <= _FLOAT_LIMITS[variable.type]:
+        raise Refused(f"must be a finite {variable.type} number, not {quoted(value)}")
+    return float(value)
+
+
+def _converted(number: float, unit: str, variable: Variable) -> float:
+    shown = next((each for each in variable.display_units if each.name == unit != variable.unit), None)
+    if shown and shown.inverse:
+        return shown.factor / number if number else math.inf
+    change = measures.conversion(Variable("", unit=unit), variable)
+    return change[0] * number + change[1] if change else number
+
+
+def _integer(value: Value, variable: Variable) -> int:
+    if variable.items:
+        items = dict(variable.items)
+        if isinstance(value, str) and value in items:
+            return items[value]
+        if isinstance(value, bool) or value not in items.values():
+            raise Refused(f"has no item {quoted(value)}{suggestion(str(value), items)}")
+    if isinstance(value, float) and value.is_integer() and abs(value) < 1 << 53:
+        value = int(value)
+    if isinstance(value, bool) or not isinstance(value, int):
+        exact = " below 2^53" if isinstance(value, float) and value.is_integer() else ""
+        raise Refused(f"must be a whole number{exact}, not {quoted(value)}")
+    lowest, highest = _INTEGER_RANGES[variable.type]
+    if not lowest <= value <= highest:
+        raise Refused(f"{value} does not fit {variable.type}, which holds {lowest} to {highest}")
+    return value

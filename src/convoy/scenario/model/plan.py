@@ -1,0 +1,251 @@
+"""A scenario resolved against the suppliers' models: all that a run needs, fixed at submission.
+
+Plans are stored in run logs, so a field may be added, with a default, but never changed or removed.
+A GroupSpec must also keep its encoding, by which a snapshot names its group: see `fmi.run.state`.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType, field
+
+from convoy.scenario.model.interface import Value, Variable, VariableType
+from convoy.scenario.model.rules import Check, Rules
+
+STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
+
+EDITION = 1
+"""Of the rules by which plans are made. Those of releases up to 0.4 have edition 0."""
+
+
+class Feed(Struct, frozen=True, omit_defaults=True):
+    """Where a connected input finds its value.
+
+    From outside the group, `cell` is its place in the group's input row, which the master has already
+    delayed and sampled. From inside, `cell` is its place in the group's own output row, and the group
+    applies the delay and the sampling. Either way the group converts: `factor * x + offset`, then
+    rounds to `resolution`. But a value from outside that has a resolution arrives finished: see `Source`.
+    """
+
+    variable: str
+    cell: int
+    inside: bool = False
+    delay_steps: int = 1
+    sample_steps: int = 1
+    conversion: tuple[float, float] | None = None  # factor, offset
+    resolution: float | None = None  # only inside
+    map: tuple[tuple[int, int], ...] = ()  # whole numbers to replace, and by what
+    index: tuple[int, ...] = ()  # if it feeds only that part of an array; see `elements`
+
+
+class UnitSpec(Struct, frozen=True, omit_defaults=True):
+    """One FMU instance, as its owner's host is told of it."""
+
+    name: str
+    model: str  # without the supplier
+    sha256: str
+    platform: str
+    parameters: dict[str, Value]
+    feeds: tuple[Feed, ...]  # in the order of `fitting.inlets`
+    outputs: tuple[str, ...]  # those that are connected or kept, in the model's order
+    namesakes: int = 0  # the run's earlier units with the same `plain_name`
+    start_s: float = 0.0
+    tolerance: float | None = None
+    may_end: bool = False  # its outputs then end with `fitting.ENDED`
+    text_cells: int = 0  # of each String or Binary value. 0: it has none, or an earlier release planned it
+
+    @property
+    def instance_name(self) -> str:
+        """What the model is told. FMI wants it unique."""
+        return plain_name(self.name) + (f"-{self.namesakes + 1}" if self.namesakes else "")
+
+
+def plain_name(unit: str) -> str:
+    """Exporters build file names from an instance's name, and the customer chose it."""
+    return "".join(c if c.isascii() and c.isalnum() else "_" for c in unit[:64]) or "unit"
+
+
+class GroupSpec(Struct, frozen=True):
+    """All that a supplier learns of a run. The output row is its units' `outputs`, end to end."""
+
+    step_s: float
+    units: tuple[UnitSpec, ...]
+    input_cells: int
+    output_cells: int
+
+
+class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One cell of a group's input row: for step k, row max(k - delay, 0) // sample * sample of a producer.
+
+    With a resolution, the master converts and rounds it, so that a guess which rounds alike is a match.
+    """
+
+    producer: int  # a group's index; tables follow the groups
+    cell: int
+    delay_steps: int
+    sample_steps: int
+    resolution: float = 0.0  # 0 for none, and then the rest does not apply
+    factor: float = 1.0
+    offset: float = 0.0
+    narrow: bool = False  # it is a Float32
+
+
+def last_fed_step(row: int, delay_steps: int, sample_steps: int) -> int:
+    """The last step that reads nothing after this row of a producer."""
+    return row - row % sample_steps + sample_steps - 1 + delay_steps
+
+
+class Group(Struct, frozen=True):
+    """Units of one supplier that lie in the same feedback loop, or a unit that lies in none."""
+
+    supplier: str
+    stage: int  # groups of one loop share it, and no group reads from a later stage
+    spec: GroupSpec
+    sources: tuple[Source, ...]  # one for each cell of the input row
+    scouts: bool  # the owner allows scouts of every unit
+    exact_state: bool  # every unit recovers from snapshots
+    without_scouts: tuple[str, ...] = ()  # the units that make `scouts` false
+    scouts_problems: tuple[tuple[str, str], ...] = ()  # units whose probe could have none, and why
+    loners: tuple[str, ...] = ()  # the units that need a process each
+
+
+class Table(Struct, frozen=True):
+    """Inputs that the engineer gives over time. Its row k holds the values at k * step_s."""
+
+    name: str
+    columns: tuple[str, ...]
+    times_s: bytes  # Float64
+    values: bytes  # Float64, row-major
+    interpolation: Literal["linear", "hold"]
+    types: tuple[VariableType, ...] = ()  # of the columns' cells in a row; empty if all are Float64
+    # If each column has its own times: how many. Times and values then hold one column after another.
+    # Otherwise it is not encoded, since manifests name a table by the hash of its encoding.
+    lengths: tuple[int, ...] | UnsetType = UNSET
+
+
+class Column(Struct, frozen=True):
+    """An output of the result. The saved row is the groups' output rows, end to end."""
+
+    unit: str
+    variable: Variable
+    cell: int  # its place in the saved row
+
+    @property
+    def name(self) -> str:
+        return f"{self.unit}.{self.variable.name}"
+
+
+class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """A connection by name, for people. Stepping uses feeds and sources."""
+
+    source: str  # UNIT.VARIABLE or TABLE.COLUMN
+    target: str
+    delay_steps: int
+    sample_steps: int
+    conversion: tuple[float, float] | None = None  # factor, offset
+    resolution: float | None = None
+    map: tuple[tuple[int, int], ...] = ()
+
+
+class Ending(Struct, frozen=True):
+    """The run finishes once more than `allowed_steps` rows in succession lie outside these limits."""
+
+    reason: str
+    cell: int  # of the saved row
+    cells: int
+    type: VariableType
+    first_step: int  # only these rows count
+    last_step: int
+    low: int | float | None = None
+    high: int | float | None = None
+    allowed_steps: int = 0
+
+
+IN_A_COMMENT = -1
+"""The line of a `Mention` in the comment of an MDF channel."""
+IN_A_LIST = -2
+"""The line of a `Mention` that is the unit of another value of a grid's axis, or of an array."""
+IN_A_TAB = -3
+"""The line of a `Mention` in the name of a workbook's sheet."""
+
+
+class Mention(Struct, frozen=True):
+    """A unit that a sheet's title or comment names, and that may be a column's."""
+
+    unit: str
+    line: int  # 0 for the unit that a vehicle gives to a constant which its sweep replaces
+    by_name: bool = False  # the text names the column too
+
+    @property
+    def place(self) -> str:
+        """Where it stands, for messages."""
+        return {IN_A_COMMENT: "its comment", IN_A_TAB: "the sheet's name"}.get(self.line, f"line {self.line}")
+
+
+class Heading(Struct, frozen=True, omit_defaults=True):
+    """All that tells the unit of a table's column; see `table_columns`."""
+
+    text: str | None = None  # as its sheet has it
+    unit: str | None = None  # one that is set apart, as in "speed [km/h]"
+    mentions: tuple[Mention, ...] = ()
+    fed: tuple[Variable, ...] = ()  # the measures of the inputs that get it with no stated factor
+    scaled: tuple[tuple[Variable, float, float], ...] = ()  # those of the others, with factor and offset
+    items: tuple[tuple[str, int], ...] = ()  # the names that an MDF file gives to the recorded states
+
+
+class DefinedUnit(Struct, frozen=True, omit_defaults=True):
+    """A unit whose name does not say what it means: see `interface.BaseUnit`."""
+
+    name: str
+    exponents: Annotated[tuple[int, ...], Meta(min_length=8, max_length=8)]
+    factor: float = 1.0
+    offset: float = 0.0
+
+
+ConnectorUnit = str | DefinedUnit
+
+
+class Stated(Struct, frozen=True, omit_defaults=True):
+    """What people wrote, and no host needs. A rerun resolves it afresh."""
+
+    converted: tuple[str, ...] = ()  # each UNIT.INPUT whose connection says `convert = true`
+    column_units: dict[str, str] = {}  # by TABLE.COLUMN: as stated, or as a connection read it
+    quantities: dict[str, dict[str, Value]] = {}  # parameters such as "20 degC", by unit; only in edition 0
+    versions: dict[str, str] = {}  # what suppliers call their models' builds, by unit
+    remarks: tuple[str, ...] = ()  # where the run departs from what a model's description suggests
+    stops: dict[str, Check] = {}
+    labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
+    parameters: dict[str, dict[str, dict[str, Value]]] = {}  # by unit; see `assignment.Assigned.written`
+    parameter_units: dict[str, Variable] = {}  # the measure of each UNIT.PARAMETER that has one
+    parameter_items: dict[str, Value] = {}  # the item, or items, of each that is an enumeration
+    headings: dict[str, Heading] = {}  # by TABLE.COLUMN
+    maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
+    keep: tuple[str, ...] | None = None
+    mentions: dict[str, dict[str, tuple[Mention, ...]]] = {}  # by unit; see `assignment.Assigned.mentions`
+    connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
+
+
+class Plan(Struct, frozen=True):
+    """A run's groups, wiring and result columns."""
+
+    name: str
+    step_s: float
+    steps: int
+    units: tuple[str, ...]  # in the file's order
+    groups: tuple[Group, ...]  # in the order of their stages
+    tables: tuple[Table, ...]
+    columns: tuple[Column, ...]  # the kept outputs and then the kept columns of tables
+    connections: tuple[Connection, ...]
+    stated: Stated = field(default_factory=Stated)
+    rules: Rules = field(default_factory=Rules)
+    endings: tuple[Ending, ...] = ()  # the first of those that one row meets gives the reason
+    edition: int = 0
+
+    @property
+    def row_cells(self) -> int:
+        """The width of a saved row."""
+        return sum(group.spec.output_cells for group in self.groups)
+
+    def unit_specs(self) -> list[tuple[str, UnitSpec]]:
+        """Each unit's supplier and spec, in the file's order."""
+        specs = {unit.name: (group.supplier, unit) for group in self.groups for unit in group.spec.units}
+        return [specs[name] for name in self.units]

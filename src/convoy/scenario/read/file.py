@@ -1,0 +1,364 @@
+"""Reading scenario files, with the tables and sweeps that they name."""
+
+import itertools
+import struct
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits, patterns, raw_values, toml_file, validation
+from convoy.scenario.model.definition import CONSTANTS, Mention, Origin, Series, Unit, Wire, at
+from convoy.scenario.model.definition import Scenario as Scenario
+from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.scenario.read import sweep
+from convoy.scenario.read.sweep import Case, SweepEntry
+from convoy.scenario.read.tables import table_file
+from convoy.scenario.read.tables.table_file import TableEntry
+from convoy.scenario.resolve import checks, connectors, unit_words
+from convoy.text import quoted
+
+_TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
+
+_Said = tuple[str, bool]  # a unit, and whether it is surely the column's
+_TablesRead = dict[tuple[TableEntry, tuple[str, ...]], Series]
+
+
+class _UnitEntry(Struct):
+    """A [units.NAME] table."""
+
+    model: str
+    parameters: dict[str, Any] = {}
+    version: str | None = None
+    platform: str | None = None
+    start: float = 0.0
+    tolerance: float | None = None
+    may_end: bool = False
+
+
+class _VehicleFile(Struct):
+    """A file that has units of its own."""
+
+    step: float
+    stop: float
+    units: dict[str, _UnitEntry]
+    connections: tuple[Wire, ...] = ()
+    tables: dict[str, TableEntry] = {}
+    constants: dict[str, Any] = {}
+    keep: tuple[str, ...] | None = None
+    resolutions: dict[str, Any] = {}
+    sweep: SweepEntry | None = None
+    checks: dict[str, Check] = {}
+    figures: dict[str, Figure] = {}
+    stops: dict[str, Check] = {}
+
+
+class _SweepFile(Struct):
+    """A file that sweeps the scenario in another."""
+
+    base: Path
+    sweep: SweepEntry
+    step: float | None = None  # these stand in for the base's
+    stop: float | None = None
+    keep: tuple[str, ...] | None = None
+    resolutions: dict[str, Any] = {}
+    checks: dict[str, Check] = {}  # these are added to the base's
+    figures: dict[str, Figure] = {}
+    stops: dict[str, Check] = {}
+
+
+def load(path: Path) -> list[Scenario]:
+    """The file's scenario, or one for each case of its sweep."""
+    return load_all([path])
+
+
+def load_all(paths: Iterable[Path]) -> list[Scenario]:
+    """The scenarios of a batch. Those that use the same table share one copy of it."""
+    scenarios: list[Scenario] = []
+    tables_read: _TablesRead = {}
+    for path in paths:
+        scenarios += _load(path, tables_read)
+        with at(str(path)):
+            limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
+    return scenarios
+
+
+def load_rules(path: Path) -> Rules:
+    """The checks and figures of a scenario, of a sweep, or of a file that holds nothing else."""
+    document = toml_file.parse(path)
+    if "base" in document or "units" in document:
+        file, _ = _read(path, document)
+        rules = Rules(file.checks, file.figures)
+    else:
+        rules = toml_file.convert(document, Rules, path)
+    if not rules:
+        raise Refused(f"{path}: has no [checks.NAME] and no [figures.NAME]")
+    with at(str(path)):
+        checks.require_few(rules)
+    return rules
+
+
+def _read(path: Path, document: dict[str, Any]) -> tuple[_VehicleFile, Path]:
+    """The vehicle with what a sweep file changes in it, and the vehicle's own file."""
+    if "base" not in document:
+        return toml_file.convert(document, _VehicleFile, path), path
+    outer = toml_file.convert(document, _SweepFile, path)
+    with at(f"{path}: base"):
+        file = toml_file.read(outer.base, _VehicleFile)
+        if file.sweep:
+            raise Refused(f"{outer.base} has a sweep of its own")
+    for key in document.keys() - {"base"}:
+        value = getattr(outer, key)
+        setattr(file, key, getattr(file, key) | value if key in ("checks", "figures", "stops") else value)
+    return file, outer.base
+
+
+def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
+    if path.suffix.lower() in (".ssp", ".ssd"):
+        raise Refused(f"{path}: is an SSP file; make a scenario of it with convoy import")
+    name = path.stem if path.suffix.lower() == ".toml" else path.name
+    file, vehicle_path = _read(path, toml_file.parse(path))
+    with nullcontext() if vehicle_path == path else at(f"{path}: base"):
+        vehicle = _Vehicle(file, vehicle_path, tables_read)
+    if file.sweep is None:
+        return [vehicle.scenario(Case(name, str(path), ()))]
+    cases = sweep.cases(file.sweep, sweep.Keys(file.units, file.tables, vehicle.constants), name, path)
+    vehicle.file_labels = _file_labels({s.value for c in cases for s in c.settings if s.key.kind == "file"})
+    # A fault may lie in the case or in the vehicle, so a message names both.
+    prefix = f"{vehicle.path} with "
+    scenarios = [
+        vehicle.scenario(
+            c if c.origin.startswith(f"{vehicle.path}:") else c._replace(origin=prefix + c.origin)
+        )
+        for c in cases
+    ]
+    vehicle.require_one_unit(scenarios)
+    return scenarios
+
+
+def _file_labels(paths: set[Path]) -> dict[Path, str]:
+    """Each file's name, with as many of its folders as tell it from the others."""
+    labels: dict[Path, str] = {}
+    for depth in range(1, max((len(path.parts) for path in paths), default=0) + 1):
+        tails = {path: Path(*path.parts[-depth:]).as_posix() for path in paths}
+        uses = Counter(tails.values())
+        labels = {path: tail for path, tail in tails.items() if uses[tail] == 1} | labels
+    return labels
+
+
+def _require_from_start(name: str, table: Series, stop_s: float) -> None:
+    """Times of day, or dates, would leave the run nothing but the first row."""
+    (first_s,) = struct.unpack_from("<d", table.times_s)
+    if first_s > max(stop_s, _TIME_OF_DAY_S):
+        raise Refused(
+            f"tables.{name}: starts at {first_s:.12g} s, after the run's end; name a column that counts from "
+            'the start with time = "HEADING", or add a row for time 0'
+        )
+
+
+def _possible_units(table: Series, place: int, has_factor: bool) -> frozenset[_Said]:
+    """A column's unit, or else those in its titles, which nothing else looks at once there is a factor."""
+    if unit := table.column_units[place]:
+        return frozenset([(unit, True)])
+    said = table.mentions[place] if table.mentions and has_factor else ()
+    return frozenset(
+        (each.unit, False)
+        for each in said
+        if each.line and (each.by_name or unit_words.quantity(each.unit) != unit_words.quantity("s"))
+    )
+
+
+def _clash(first: frozenset[_Said], second: frozenset[_Said]) -> tuple[str, str] | None:
+    """Two units in which they differ. One from a title counts only beside another of its quantity."""
+    for (one, is_sure), (other, is_sure_too) in itertools.product(
+        sorted(first - second), sorted(second - first)
+    ):
+        is_alike = unit_words.quantity(one) == unit_words.quantity(other) is not None
+        if one != other and ((is_sure and is_sure_too) or is_alike) and connectors.differ(one, other):
+            return one, other
+    return None
+
+
+class _Vehicle:
+    """A file's units and wiring, which its cases share."""
+
+    def __init__(self, file: _VehicleFile, path: Path, tables_read: _TablesRead) -> None:
+        self.path = path
+        self._file = file
+        self._tables_read = tables_read
+        self._units: dict[str, Unit] = {}
+        for name, entry in file.units.items():
+            with at(f"{path}: units.{name}.parameters"):
+                parameters = raw_values.flattened(entry.parameters)
+            self._units[name] = Unit(
+                entry.model, parameters, entry.version, entry.platform,
+                {key: Origin.of(value) for key, value in parameters.items()},
+                start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
+            )  # fmt: skip
+        self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
+        self._effective_patterns: set[str] = set()
+        wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
+        self._rules = Rules(file.checks, file.figures)
+        kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
+        sources = (wire.source for wire in file.connections)
+        self._read = dict.fromkeys([*sources, *self._rules.signals(), *kept])
+        for signal in self._read:
+            producer, _, column = signal.partition(".")
+            if producer in wired:
+                wired[producer][column] = None
+        self._columns = {name: tuple(columns) for name, columns in wired.items()}
+        with at(str(path)):
+            checks.require_few(self._rules)
+            limits.require(len(file.tables), limits.TABLES, "tables")
+            if file.constants and CONSTANTS in file.tables:
+                raise Refused(f"tables.{CONSTANTS}: the name is taken by [{CONSTANTS}]; rename the table")
+        with at(f"{path}: {CONSTANTS}"):
+            self.constants = raw_values.flattened(file.constants)
+
+    def scenario(self, case: Case) -> Scenario:
+        file = self._file
+        times_s = {"step": file.step, "stop": file.stop}
+        units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
+        mentions: dict[str, tuple[Mention, ...]] = {}
+        with at(f"{case.origin}: resolutions"):
+            resolutions = raw_values.flattened(file.resolutions)
+        # Models come first, so that a case's own pin outlasts its change of model.
+        for (kind, owner, parameter), value, spelled, said in sorted(
+            case.settings, key=lambda setting: setting.key.kind != "model"
+        ):
+            if kind in times_s:
+                times_s[kind] = value
+            elif kind == "constant":
+                if not self._is_read(f"{CONSTANTS}.{parameter}"):
+                    raise Refused(
+                        f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as no connection, "
+                        "check or figure reads it; connect it, or if it is for later checks, name it in keep"
+                    )
+                constants[parameter], mentions[parameter] = value, said
+                if (own := table_file.unit_of_constant(self.constants[parameter])) and not isinstance(
+                    value, str
+                ):
+                    mentions[parameter] += (Mention(own, 0, by_name=True),)
+            elif kind == "resolution":
+                with at(case.origin):
+                    self._require_effect(parameter)
+                if patterns.fits(parameter, self._later_patterns(parameter)):
+                    del resolutions[parameter]  # it goes last, or a more general one would always win
+                resolutions[parameter] = value
+            elif kind == "file":
+                entries[owner] = replace(entries[owner], file=value)
+            elif kind == "version":
+                units[owner] = replace(units[owner], version=value)
+            elif kind == "model":
+                if value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
+                    units[owner] = replace(units[owner], model=value, version=None)
+            else:
+                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled, mentions=said)
+                units[owner] = replace(
+                    unit,
+                    parameters={**unit.parameters, parameter: value},
+                    origins={**unit.origins, parameter: origin},
+                )
+        with at(case.origin):
+            tables = {name: self._table(name, entry) for name, entry in entries.items()}
+            if constants:
+                with at(CONSTANTS):
+                    tables[CONSTANTS] = table_file.constants(constants, mentions)
+            scenario = Scenario(
+                case.name,
+                case.origin,
+                times_s["step"],
+                times_s["stop"],
+                units,
+                file.connections,
+                tables,
+                file.keep,
+                self._rules or None,
+                stops=file.stops,
+                resolutions={
+                    p: validation.check_resolution(f"resolutions: {quoted(p)}", r)
+                    for p, r in resolutions.items()
+                },
+                labels=case.labels
+                | {
+                    f"{key.owner}.file": self.file_labels[value]
+                    for key, value, *_ in case.settings
+                    if key.kind == "file"
+                },
+                seeming_labels=case.seeming_labels,
+            )
+            validation.check(scenario)
+            for name in entries:
+                _require_from_start(name, tables[name], scenario.stop_s)
+        return scenario
+
+    def require_one_unit(self, cases: list[Scenario]) -> None:
+        """A connection that does not convert is right for only one unit of the column that it reads."""
+        for wire in (each for each in self._file.connections if not each.convert):
+            (producer, _, column), consumer = wire.source.partition("."), wire.target.partition(".")[0]
+            if (
+                consumer not in self._units
+                or column not in self._columns.get(producer, self.constants)
+                or producer not in cases[0].tables
+            ):
+                continue
+            seen: dict[tuple[str, str | None], set[frozenset[_Said]]] = {}  # by the model that it feeds
+            if (
+                producer not in self._columns
+                and wire.has_factor
+                and (own := table_file.unit_of_constant(self.constants[column]))
+            ):
+                seen[self._units[consumer].model, self._units[consumer].version] = {frozenset([(own, True)])}
+            place = cases[0].tables[producer].columns.index(column)
+            for case in cases:
+                units = _possible_units(case.tables[producer], place, wire.has_factor)
+                others = seen.setdefault((case.units[consumer].model, case.units[consumer].version), set())
+                for other in () if units in others else others:
+                    if clash := _clash(units, other):
+                        raise Refused(
+                            f"{case.origin}: {wire.source} is in {quoted(clash[0])} here and in "
+                            f"{quoted(clash[1])} elsewhere, but reaches {wire.target} in the same way; use "
+                            "convert = true with the unit in each heading, or one unit, or a sweep for each"
+                        )
+                others.add(units)
+
+    def _is_read(self, constant: str) -> bool:
+        kept = (each for each in self._file.keep or () if each.startswith(f"{CONSTANTS}."))
+        return constant in self._read or patterns.fits(constant, kept)
+
+    def _require_effect(self, pattern: str) -> None:
+        """Of a pattern whose resolution a sweep sets."""
+        if pattern not in self._effective_patterns:
+            wires = [wire for wire in self._file.connections if patterns.fits(wire.target, [pattern])]
+            if wires and all(wire.resolution is not None for wire in wires):
+                raise Refused(
+                    f"resolutions: {quoted(pattern)} would change nothing, as the connection to "
+                    f"{wires[0].target} has a resolution of its own; move that to [resolutions]"
+                )
+            later = self._later_patterns(pattern)
+            is_hidden = all(w.resolution is not None or patterns.fits(w.target, later) for w in wires)
+            if wires and is_hidden and not patterns.fits(pattern, later):
+                raise Refused(
+                    f"resolutions: {quoted(pattern)} would change nothing, as later entries fit all its "
+                    "inputs; sweep those, or put it after them"
+                )
+            self._effective_patterns.add(pattern)
+
+    def _later_patterns(self, pattern: str) -> list[str]:
+        """Those that follow it in the vehicle's `[resolutions]`, and so win over it."""
+        own = list(raw_values.flattened(self._file.resolutions))
+        return own[own.index(pattern) + 1 :] if pattern in own else []
+
+    def _table(self, name: str, entry: TableEntry) -> Series:
+        key = (entry, self._columns[name])
+        with at(f"tables.{name}"):
+            if not self._columns[name]:
+                raise Refused(f"no connection reads it; add one with from = {quoted(name + '.COLUMN')}")
+            if key not in self._tables_read:
+                self._tables_read[key] = table_file.read(*key)
+        return self._tables_read[key]

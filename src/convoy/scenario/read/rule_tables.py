@@ -1,0 +1,90 @@
+"""Whether the tables that a file's checks and figures read are those of a run.
+
+A run's tables are part of it, so a report cannot put others in their place.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from convoy.errors import Refused
+from convoy.scenario.model import toml_file
+from convoy.scenario.model.definition import Scenario, Series
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.plan import Heading, Plan, Table
+from convoy.scenario.model.rules import Rules
+from convoy.scenario.read.file import load
+from convoy.scenario.resolve.table_columns import heading_of, headings_of, table_columns, unit_beside
+
+
+class RuleTables:
+    """The columns and constants that the rules of a scenario, or of each case of a sweep, read."""
+
+    def __init__(self, path: Path, rules: Rules) -> None:
+        self._signals = list(dict.fromkeys(rules.signals()))
+        cases = load(path) if _may_define(path, self._signals) else []
+        self._cases = cases if any(self._columns(case) for case in cases[:1]) else []
+        self._by_ending = {case.name.removeprefix(path.stem): case for case in self._cases}
+
+    def __bool__(self) -> bool:
+        return bool(self._cases)
+
+    def difference(self, plan: Plan) -> str | None:
+        """Why the file cannot judge this run."""
+        for case in self._cases_for(plan.name):
+            for signal in self._columns(case):
+                if not _is_same(case.tables[signal.partition(".")[0]], plan, signal):
+                    return (
+                        f"{signal} is not as it was submitted with {plan.name}, and a report cannot replace "
+                        "a table or a constant; submit the file, or give the limit as min or max"
+                    )
+        return None
+
+    def _columns(self, case: Scenario) -> list[str]:
+        return [signal for signal in self._signals if signal.partition(".")[0] in case.tables]
+
+    def _cases_for(self, run: str) -> Sequence[Scenario]:
+        """The case that the run is named after, whatever its file was called. If none is, all must fit."""
+        named = (self._by_ending.get(run[start:]) for start in range(len(run) + 1))
+        return [case] if (case := next(filter(None, named), None)) else self._cases
+
+
+def _may_define(path: Path, signals: list[str]) -> bool:
+    """So that rules which read only outputs need none of the files that their scenario names."""
+    document = toml_file.parse(path)
+    if "base" in document:
+        document = toml_file.parse(toml_file.beside(path, document["base"]))
+    names = {*document.get("tables", ()), *["constants"] * ("constants" in document)}
+    return any(signal.partition(".")[0] in names for signal in signals)
+
+
+def _is_same(series: Series, plan: Plan, signal: str) -> bool:
+    name, _, column = signal.partition(".")
+    table = next((each for each in plan.tables if each.name == name), None)
+    if table is None or column not in table.columns or column not in series.columns:
+        return False
+    if table.interpolation != series.interpolation or _points(table, column) != _points(series, column):
+        return False
+    stated, saved = headings_of(series)[column], heading_of(plan, signal)
+    if plan.edition:
+        return _wording(stated) == _wording(saved)
+    unit = next(each.variable.unit for each in table_columns(plan) if each.name == signal)
+    try:  # all that is left of its heading is the unit that was read from it
+        return unit_beside(column, stated, Variable("", unit=unit)) in (unit, saved.unit)
+    except Refused:
+        return False
+
+
+def _wording(heading: Heading) -> tuple[object, ...]:
+    """A unit that is set apart settles the matter. Otherwise any word may be one."""
+    return (heading.unit,) if heading.unit else (heading.text, {each.unit for each in heading.mentions})
+
+
+def _points(table: Table | Series, column: str) -> tuple[bytes, bytes]:
+    """The column's times and values."""
+    index, values = table.columns.index(column), np.frombuffer(table.values, "<f8")
+    if not table.lengths:
+        return table.times_s, values[index :: len(table.columns)].tobytes()
+    own = slice(8 * sum(table.lengths[:index]), 8 * sum(table.lengths[: index + 1]))
+    return table.times_s[own], table.values[own]

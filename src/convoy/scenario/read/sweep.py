@@ -1,0 +1,356 @@
+"""Sweeps: the cases of a grid or of a sheet, each a name and what it changes in the vehicle."""
+
+import itertools
+import math
+import os
+import re
+from collections import Counter
+from collections.abc import Collection, Iterable
+from pathlib import Path, PurePosixPath
+from typing import Any, Literal, NamedTuple
+
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits, measures, raw_values, toml_file
+from convoy.scenario.model.definition import CONSTANTS, Mention, at
+from convoy.scenario.model.interface import Value, Variable
+from convoy.scenario.model.parameters import scalar
+from convoy.scenario.read import case_names, case_sheet
+from convoy.scenario.read.case_sheet import NAME_HEADINGS, QUANTITY
+from convoy.scenario.read.tables import numerals, spreadsheet, titles
+from convoy.scenario.read.tables.numerals import Mark
+from convoy.scenario.read.tables.workbook import Stored, clear
+from convoy.scenario.resolve import headings, labels, mixed_units
+from convoy.text import quoted, suggestion
+
+_TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
+_RESOLUTIONS = "resolutions"
+_TEXT_KINDS = ("model", "version", "file")
+_FORMULAS_ERROR = re.compile(r"#N/[ABD]|#NV|#[¡¿]?[A-ZÄÖÜ/0]{3,12}[!?]|Err:\d{3}")  # in several languages
+_TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat")
+
+Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
+
+
+class SweepEntry(Struct, frozen=True):
+    """The `[sweep]` entry."""
+
+    cases: Path | None = None
+    decimal: Mark | None = None
+    sheet: str | None = None  # of a workbook
+    labels: tuple[str, ...] = ()  # headings of columns that set nothing
+    grid: dict[str, Any] = {}
+
+
+class Key(NamedTuple):
+    """Something that a sweep can set."""
+
+    kind: Kind
+    owner: str = ""  # a unit or a table
+    parameter: str = ""
+
+
+class Setting(NamedTuple):
+    """One value that a case changes."""
+
+    key: Key
+    value: Value
+    spelled: str | None = None  # the CSV cell
+    mentions: tuple[Mention, ...] = ()  # the units in the sheet's titles, if it is a plain number
+
+
+class Case(NamedTuple):
+    """One run of a sweep."""
+
+    name: str
+    origin: str
+    settings: tuple[Setting, ...]
+    labels: dict[str, str] = {}  # noqa: RUF012
+    seeming_labels: tuple[str, ...] = ()
+
+
+class _Columns(NamedTuple):
+    """What the columns of a sheet are for, by their places."""
+
+    name: int | None
+    settings: dict[int, tuple[Key, str | None]]  # each with its unit
+    labels: dict[int, str]
+    seeming_labels: tuple[str, ...]
+
+
+class Keys:
+    """What the headings of a sweep mean for one vehicle."""
+
+    def __init__(self, units: Collection[str], tables: Collection[str], constants: Collection[str]) -> None:
+        self._constants = {f"{CONSTANTS}.{name}": Key("constant", CONSTANTS, name) for name in constants}
+        self._units, self._tables = units, tables
+        self._folded = {name.casefold(): name for name in (*units, *tables)}
+        self._by_bare_name = {
+            labels.folded(name): form.format(name)
+            for names, form in ((constants, CONSTANTS + ".{}"), (units, "{}.model"), (tables, "{}.file"))
+            for name in names
+        }
+
+    def find(self, text: str) -> Key | None:
+        if text.lower() in ("step", "stop"):
+            return Key("step" if text.lower() == "step" else "stop")
+        if text in self._constants:
+            return self._constants[text]
+        owner, _, rest = text.partition(".")
+        if owner.casefold() == _RESOLUTIONS and _RESOLUTIONS not in self._folded and rest:
+            return Key("resolution", _RESOLUTIONS, rest)
+        if owner not in self._units and owner not in self._tables:
+            owner = self._folded.get(owner.casefold(), "")
+        if owner in self._tables:
+            return Key("file", owner) if rest.lower() == "file" else None
+        if not owner or not rest:
+            return None
+        if rest.lower() in ("model", "version"):
+            return Key("model" if rest.lower() == "model" else "version", owner)
+        return Key("parameter", owner, rest.removeprefix("parameters."))
+
+    def meant(self, heading: str, cells: Iterable[str], written_in: Path) -> str | None:
+        """What a column that sets nothing may be meant to set, going by its heading and its cells."""
+        if found := self._by_bare_name.get(labels.folded(heading)):
+            return found
+        files = {cell for cell in cells if cell.lower().endswith(_TABLE_SUFFIXES)} if self._tables else set()
+        named = [table for table in self._tables if labels.folded(table) in labels.folded(heading)]
+        if files and (named or any(os.path.isfile(_file(file, written_in)) for file in files)):
+            return f"{next(iter(named or self._tables))}.file"
+        return None
+
+    def get(self, text: str) -> Key:
+        if key := self.find(text):
+            return key
+        rest = text.partition(".")[2] or "model"
+        known = ["stop", "step", *(f"{t}.file" for t in self._tables), *(f"{u}.{rest}" for u in self._units)]
+        raise Refused(f"cannot set {quoted(text)}{suggestion(text, [*known, *self._constants])}")
+
+
+def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
+    """Every row of the CSV file at every point of the grid. `name` and `path` are the sweep file's."""
+    if not entry.cases and not entry.grid:
+        raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv" or a [sweep.grid]')
+    rows = _rows(entry.cases, entry, keys, name) if entry.cases else [Case(name, str(path), ())]
+    with at(f"{path}: sweep.grid"):
+        axes = _axes(entry.grid, keys, path)
+        if both := axes.keys() & {setting.key for row in rows for setting in row.settings}:
+            raise Refused(f"sets {quoted(_spelled(min(both)))}, and so does {entry.cases}; keep one")
+    with at(f"{path}: sweep"):
+        count = len(rows) * math.prod(map(len, axes.values()))
+        limits.require(min(count, 10**18), limits.SCENARIOS, "scenarios")
+    found = []
+    for row in rows:
+        for point in itertools.product(*(axis.items() for axis in axes.values())):
+            words = [word for word, _ in point]
+            origin = f"{row.origin}: case {', '.join(words)}" if words else row.origin
+            settings = (*row.settings, *(setting for _, setting in point))
+            whole_name = case_names.shortened("_".join([row.name, *words]))
+            found.append(row._replace(name=whole_name, origin=origin, settings=settings))
+    return found
+
+
+def _spelled(key: Key) -> str:
+    return f"{key.owner}.{key.parameter or key.kind}" if key.owner else key.kind
+
+
+def _setting(
+    key: Key, value: Value, written_in: Path, spelled: str | None = None, said: tuple[Mention, ...] = ()
+) -> Setting:
+    with at(_spelled(key)):
+        if key.kind in ("step", "stop"):
+            value = scalar(value, Variable(key.kind, unit="s"))
+        elif key.kind in _TEXT_KINDS:
+            value = scalar(value, Variable(key.kind, "String"))
+    if key.kind == "file":
+        value = _file(value, written_in)
+    return Setting(key, value, spelled, () if isinstance(value, str | bool) else said)
+
+
+def _file(text: str, written_in: Path) -> Path:
+    return toml_file.beside(written_in, text.replace("\\", "/"))
+
+
+def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, Setting]]:
+    """Each axis's settings, by the label that a run's name shows."""
+    listed: dict[Key, list[Value]] = {}
+    for text, values in raw_values.flattened(grid).items():
+        key = keys.get(text)
+        if key in listed:
+            raise Refused(f"sets {quoted(text)} twice")
+        if not isinstance(values, list) or not values:
+            raise Refused(f"{quoted(text)}: must be a list of at least one value, such as [0.2, 0.8]")
+        limits.require(len(values), limits.SCENARIOS, f"values of {quoted(text)}")
+        if len(set(map(repr, values))) < len(values):
+            raise Refused(f"{quoted(text)}: lists a value twice")
+        listed[key] = values
+    titles = {
+        key: key.kind if key.kind == "resolution" else key.parameter or key.owner or key.kind
+        for key in listed
+    }
+    uses = Counter(titles.values())
+    axes: dict[Key, dict[str, Setting]] = {}
+    for key, values in listed.items():
+        title = case_names.harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
+        words = [_word(key, value) for value in values]
+        clashes = Counter(word.casefold() for word in words)
+        axes[key], units = {}, mixed_units.units_in(values)
+        for word, value in zip(words, values, strict=True):
+            suffix = "" if clashes[word.casefold()] == 1 else f"-{case_names.digest(repr(value))}"
+            said = mixed_units.beside(value, units)
+            if key.kind in ("step", "stop"):
+                headings.require_plain(key.kind, said, headings.SECONDS)
+            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path, said=said)
+    return axes
+
+
+def _word(key: Key, value: Value) -> str:
+    """A value in a run's name. It depends on the value alone, so names outlive changes to the grid."""
+    if isinstance(value, list):
+        return case_names.digest(repr(value))
+    if not isinstance(value, str):
+        return quoted(value)
+    if key.kind in ("file", "model"):
+        value = PurePosixPath(value).name
+        value = re.sub(r"\.(csv|xlsx|mf4)$", "", value)
+    return case_names.harmless(value)
+
+
+def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
+    sheet = spreadsheet.read(
+        path,
+        lambda cell: cell.lower() in NAME_HEADINGS or keys.find(case_sheet.split(cell)[0]) is not None,
+        entry.sheet,
+    )
+    with at(str(path)):
+        limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
+        with at(f"line {sheet.header.line}"):
+            name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels, path)
+        case_sheet.refuse_other_headers(sheet, columns, keys.find)
+        case_sheet.refuse_split_numbers(sheet, columns, label_places)
+        remarks = case_sheet.take_remarks(sheet, name_place)
+        case_sheet.refuse_second_table(sheet, name_place, columns, seeming)
+        unit_rows = []
+        beside, prose = titles.rows_of_units(sheet.above, sheet.above[-1:], sheet.header, columns)
+        if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
+            unit_rows.append(sheet.rows.pop(0))
+            beside.append(dict(enumerate(map(measures.bare, unit_rows[0].cells))))
+        columns = {
+            p: (key, spreadsheet.one_unit(sheet.header.cells[p], unit, *(row.get(p) for row in beside)))
+            for p, (key, unit) in columns.items()
+        }
+        kinds = {p: (key.kind, unit) for p, (key, unit) in columns.items() if key.kind not in _TEXT_KINDS}
+        used = {*columns} if name_place is None else {*columns, name_place}
+        stray = case_sheet.stray_units(sheet, [*prose, *remarks], unit_rows, kinds, used)
+        mark = entry.decimal or _decimal_mark(sheet, list(kinds))
+        found = []
+        lines: dict[str, int] = {}
+        written = [clear(row.cells[name_place]) for row in sheet.rows] if name_place is not None else []
+        names = case_names.distinct(written)
+        for number, (line, cells) in enumerate(sheet.rows, 1):
+            with at(f"line {line}"):
+                label = f"{number:04}" if name_place is None else names[number - 1]
+                if not label.strip("-"):
+                    raise Refused("the case has no name")
+                if label.lower() in _TOTALS and number == len(sheet.rows):
+                    raise Refused(
+                        f"{quoted(label)} looks like a summary of the cases; remove or rename the row"
+                    )
+                if lines.setdefault(label.casefold(), line) != line:
+                    raise Refused(f"the name {quoted(label)} is taken by line {lines[label.casefold()]}")
+                settings = tuple(
+                    _setting(
+                        key,
+                        _cell(cells[place], key, unit, mark),
+                        path,
+                        str(cells[place]),
+                        stray.get(place, ()),
+                    )
+                    for place, (key, unit) in columns.items()
+                    if cells[place]
+                )
+            said = {heading: str(cells[place]) for place, heading in label_places.items() if cells[place]}
+            if name_place is not None:
+                said = {"case": str(cells[name_place])} | said
+            found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming))
+    return found
+
+
+def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) -> bool:
+    """Whether a row states units. Unlike a case it has no name, for `A` or `K` could be a value."""
+    cells = [row.cells[place] for place in places if row.cells[place]]
+    nameless = not measures.bare(row.cells[name_place]).strip("-")
+    return nameless and bool(cells) and all(measures.usual(cell) and cell != "1" for cell in cells)
+
+
+def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], path: Path) -> _Columns:
+    label_places: dict[int, str] = {}
+    seeming: list[str] = []
+    declared = {heading.casefold() for heading in (*declared, *labels.REMARKS)}
+    name_place = None
+    columns: dict[int, tuple[Key, str | None]] = {}
+    seen: set[Key] = set()
+    unheaded = max(len(row.cells) for row in sheet.rows) - len(sheet.header.cells)
+    for place, heading in enumerate([*sheet.header.cells, *[""] * unheaded]):
+        if clear(heading).lower() in NAME_HEADINGS and name_place is None:
+            name_place = place
+        elif not heading:
+            filled = [cell for row in sheet.rows for cell in row.cells[place : place + 1] if cell]
+            if filled and (place or not labels.are_row_names(filled)):
+                raise Refused(f"column {place + 1} has values but no heading")
+        elif heading.casefold() in declared:
+            label_places[place] = str(heading)
+        else:
+            text, unit = case_sheet.split(heading)
+            cells = [row.cells[place] for row in sheet.rows]
+            if not keys.find(text) and (meant := keys.meant(text, cells, path)):
+                raise Refused(
+                    f"cannot set {quoted(text)}; did you mean {quoted(meant)}?{labels.advice(heading)}"
+                )
+            if not keys.find(text) and labels.seems_label(text, cells):
+                label_places[place] = str(heading)
+                seeming.append(text)
+                continue
+            try:
+                key = keys.get(text)
+            except Refused as error:
+                raise Refused(
+                    f"{error}{'' if str(error).endswith('?') else '.'}{labels.advice(heading)}"
+                ) from None
+            if key in seen:
+                raise Refused(f"two columns set {quoted(text)}")
+            seen.add(key)
+            columns[place] = (key, unit)
+    return _Columns(name_place, columns, label_places, (*seeming,))
+
+
+def _decimal_mark(sheet: spreadsheet.Sheet, places: list[int]) -> Mark:
+    """A number before an unknown word, as in `2.0 TDI`, counts only in a column that has one in doubt."""
+    rows = [row._replace(cells=list(row.cells)) for row in sheet.rows]
+    for place in places:
+        found = [(cells, quantity) for _, cells in rows if (quantity := QUANTITY.fullmatch(cells[place]))]
+        has_doubt = any(numerals.is_doubtful(quantity[1]) for _, quantity in found)
+        for cells, quantity in found:
+            if has_doubt or measures.usual(quantity[2]):
+                cells[place] = quantity[1]
+    return numerals.decimal_mark(sheet._replace(rows=rows), places)
+
+
+def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
+    if _FORMULAS_ERROR.fullmatch(text):
+        raise Refused(f"{_spelled(key)}: {quoted(text)} is a formula's error, and no value")
+    if key.kind in _TEXT_KINDS:
+        return str(clear(text))
+    if isinstance(text, Stored):
+        unit = spreadsheet.one_unit(_spelled(key), unit, text.unit)
+    number = numerals.number(text, mark)
+    if number is None:
+        if (quantity := QUANTITY.fullmatch(text)) and (own := numerals.number(quantity[1], mark)) is not None:
+            return f"{own!r} {quantity[2]}"
+        return {"true": True, "false": False}.get(text.lower(), text)
+    if unit and unit not in ("-", "1"):
+        return f"{number!r} {unit}"
+    if unit and key.kind == "parameter":
+        return f"{number!r} -"  # only the model knows whether it wants a percentage
+    return number if isinstance(number, int) and -(1 << 63) <= number < 1 << 64 else float(str(number))

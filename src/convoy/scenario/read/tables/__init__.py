@@ -1,0 +1,1 @@
+"""Reads tables from CSV, Excel and MDF files."""

@@ -1,0 +1,70 @@
+"""Reading a sheet's numbers, whose decimal mark may be a point or a comma."""
+
+import re
+from collections.abc import Sequence
+from typing import Literal
+
+from convoy.errors import Refused
+from convoy.scenario.read.tables.spreadsheet import Sheet
+from convoy.scenario.read.tables.workbook import Stored, clear
+from convoy.text import quoted
+
+Mark = Literal[".", ","]
+
+_SPACERS = " '\u2019\u00a0\u202f"
+_GROUPERS = {".": "," + _SPACERS, ",": "." + _SPACERS}
+_NUMBER = {
+    mark: re.compile(
+        r"[+\-\u2212]?"
+        rf"(?:(?:\d{{1,400}}|[1-9]\d{{0,2}}(?:[{groupers}]\d{{3}}){{1,9}})(?:[{mark}]\d*)?|[{mark}]\d+)"
+        r"(?:[eE][+-]?\d+)?",
+        re.ASCII,
+    )
+    for mark, groupers in _GROUPERS.items()
+}
+_TO_PLAIN = {mark: str.maketrans(mark + "\u2212", ".-", groupers) for mark, groupers in _GROUPERS.items()}
+
+
+def number(text: str, mark: Mark) -> int | float | None:
+    """The number that the text spells, if any. Whole numbers stay exact."""
+    if isinstance(text, Stored):
+        return text.number
+    if not _NUMBER[mark].fullmatch(clear(text)):
+        return None
+    plain = text.translate(_TO_PLAIN[mark])
+    return int(plain) if plain.lstrip("+-").isdigit() else float(plain)
+
+
+def is_doubtful(text: str) -> bool:
+    """Whether it is one number with a decimal point, and another with a decimal comma."""
+    return len({number(text, "."), number(text, ",")} - {None}) > 1
+
+
+def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
+    """The mark that the numbers in these columns prove. Where they leave a doubt that matters, Refused."""
+    proofs: dict[Mark, str] = {}
+    doubt = None
+    for line, cells in sheet.rows:
+        for column in columns:
+            text = clear(cells[column])
+            if isinstance(text, Stored):
+                continue
+            if ("," not in text or "," in proofs) and ("." not in text or "." in proofs):
+                continue
+            as_point, as_comma = _NUMBER["."].fullmatch(text), _NUMBER[","].fullmatch(text)
+            if as_point and as_comma:
+                # Whoever separates with commas and writes 1.234 means a point.
+                if not doubt and not (sheet.separator == "," and "." in text):
+                    doubt = f"line {line}: {quoted(text)}"
+            elif as_point or as_comma:
+                mark: Mark = "." if as_point else ","
+                if mark not in proofs:
+                    proofs[mark] = f"{quoted(text)} in line {line}"
+    if len(proofs) == 2:
+        raise Refused(f"has both decimal points ({proofs['.']}) and decimal commas ({proofs[',']}); use one")
+    if doubt and not proofs:
+        raise Refused(
+            f"{doubt} may have decimals or thousands, and no other number tells which; "
+            'add decimal = "." or decimal = "," where the scenario names this file'
+        )
+    return next(iter(proofs), ".")

@@ -1,0 +1,1 @@
+"""Checks a scenario against the models on offer, and makes its plan."""

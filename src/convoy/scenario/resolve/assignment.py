@@ -1,0 +1,123 @@
+"""Which value each of a unit's variables gets, when it is named in several ways.
+
+A variable may be named whole or in parts, by an alias, and in a sheet's letter case. What code has set wins
+over a sweep, and a sweep over its vehicle. Among equals, an element wins over its array.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from typing import NamedTuple
+
+from convoy.errors import Refused
+from convoy.scenario.model import elements, parameters
+from convoy.scenario.model.definition import Mention, Origin, Unit, placed
+from convoy.scenario.model.elements import Index, Part
+from convoy.scenario.model.interface import Value
+from convoy.scenario.resolve import headings, mixed_units
+from convoy.scenario.resolve.catalogue import Entry
+from convoy.text import quoted
+
+_VEHICLE, _SWEEP, _CODE = range(3)
+
+
+class Assigned(NamedTuple):
+    """A unit's parameters, by the names of whole variables."""
+
+    values: dict[str, Value]  # as the model takes them
+    written: dict[str, dict[str, Value]]  # what gave those that were not written just so
+    mentions: dict[str, tuple[Mention, ...]]  # the units in a sheet's titles, by the names as written
+
+
+class _Given(NamedTuple):
+    """One entry of a unit's parameters."""
+
+    key: str
+    part: Part
+    value: Value
+    origin: Origin | None
+
+    @property
+    def valid_origin(self) -> Origin | None:
+        """None once code has replaced the value that the files gave."""
+        return self.origin if self.origin and self.origin.gave(self.value) else None
+
+    @property
+    def rank(self) -> int:
+        origin = self.valid_origin
+        return _CODE if origin is None else _SWEEP if origin.swept else _VEHICLE
+
+    @property
+    def meant(self) -> Value:
+        """A sheet's cell counts as text wherever the variable takes that text, so 007 can be a name."""
+        variable, cell = self.part.variable, self.origin and self.origin.cell
+        is_text = variable.type in ("String", "Binary") or any(cell == name for name, _ in variable.items)
+        return cell if cell is not None and is_text and self.valid_origin else self.value
+
+    def typed(self) -> Value:
+        try:
+            return parameters.typed(self.meant, self.part.variable)
+        except Refused as error:
+            raise placed(f"parameter {self.key}", error) from None
+
+
+def assign(
+    name: str, unit: Unit, entry: Entry, only: Collection[str] | None = None, *, heeds_titles: bool = False
+) -> Assigned:
+    """Of all the unit's parameters, or `only` of these."""
+    by_variable: dict[str | int, list[_Given]] = defaultdict(list)
+    for key, value in unit.parameters.items():
+        origin = unit.origins.get(key)
+        spelled = entry.as_spelled(key) if origin and origin.cell is not None else key
+        if only is None or spelled in only:
+            part = entry.part(name, "parameter", spelled)
+            if heeds_titles and origin and origin.mentions and origin.gave(value):
+                headings.require_plain(f"{name}.{key}", origin.mentions, part.variable)
+            if heeds_titles and isinstance(value, list):
+                said = mixed_units.beside(value, mixed_units.units_in(value))
+                headings.require_plain(f"{name}.{key}", said, part.variable)
+            by_variable[part.whole.identity].append(_Given(key, part, value, origin))
+    found = Assigned({}, {}, {})
+    for rivals in by_variable.values():
+        winners = rivals if len(rivals) == 1 else list(_winners(rivals))
+        whole, first = winners[0].part.whole, winners[0]
+        if first.part.at and not elements.has_start(whole):
+            raise Refused(
+                f"parameter {first.key}: {whole.name} has no start value for its other elements; "
+                "give it one too"
+            )
+        value = parameters.typed(list(whole.start), whole) if first.part.at else first.typed()
+        parts = [each for each in winners if each.part.at]
+        value = list(value) if parts else value
+        for each in parts:
+            value[each.part.elements] = each.typed() if each.part.variable.shape else [each.typed()]
+        if whole.guarded:
+            try:
+                parameters.require_unguarded(value, whole)
+            except Refused as error:
+                raise placed(f"parameter {first.key}", error) from None
+        found.values[whole.name] = value
+        for each in winners:
+            if (origin := each.valid_origin) and origin.mentions:
+                found.mentions[each.part.variable.name] = origin.mentions
+        if parts or value != first.meant:
+            found.written[whole.name] = {each.part.variable.name: each.meant for each in winners}
+    return found
+
+
+def _winners(rivals: list[_Given]) -> Iterator[_Given]:
+    """Those that set some element in the end, the largest parts first."""
+    strongest: dict[Index, tuple[int, _Given]] = {}
+    for rank, each in sorted(
+        ((each.rank, each) for each in rivals), key=lambda p: (len(p[1].part.at), -p[0])
+    ):
+        at = each.part.at
+        if any(strongest[at[:n]][0] > rank for n in range(len(at) + 1) if at[:n] in strongest):
+            continue
+        if at not in strongest:
+            strongest[at] = rank, each
+            yield each
+        elif (other := strongest[at][1]).typed() != each.typed():
+            raise Refused(
+                f"parameters {quoted(other.key)} and {quoted(each.key)} are one variable, "
+                "and have different values; keep one"
+            )

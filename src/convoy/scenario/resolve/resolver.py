@@ -1,0 +1,283 @@
+"""From a scenario and the models on offer to a plan. Nothing about the scenario is trusted."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits, parameters, patterns, sized_variables, validation
+from convoy.scenario.model.definition import Scenario, Unit, at, placed
+from convoy.scenario.model.interface import SCOUTS_LOST, Interface, Variable
+from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
+from convoy.scenario.resolve import (
+    checks,
+    enumerations,
+    labels,
+    renumbering,
+    resolutions,
+    stop_conditions,
+    timing,
+    wiring,
+)
+from convoy.scenario.resolve.assignment import Assigned, assign
+from convoy.scenario.resolve.catalogue import Catalogue, Entry
+from convoy.scenario.resolve.cell_layout import Layout, Member
+from convoy.scenario.resolve.table_columns import headings_of, table_columns
+from convoy.text import listed
+
+
+def resolve(scenario: Scenario, models: Sequence[Interface]) -> Plan:
+    """The plan, or Refused. The first interface of a model is its current version."""
+    return resolve_all([scenario], models)[0]
+
+
+def resolve_all(
+    scenarios: Sequence[Scenario],
+    models: Sequence[Interface],
+    step_costs_s: Mapping[str, float] | None = None,
+) -> list[Plan]:
+    """A plan for each scenario of a batch, or Refused for the first that has a fault.
+
+    The costs, by model, decide only which units share a group.
+    """
+    limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
+    catalogue = Catalogue(models)
+    plans = []
+    for scenario in scenarios:
+        with at(scenario.origin):
+            plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
+    return plans
+
+
+def notes(plan: Plan) -> list[str]:
+    """What the engineer should know on submitting: what recovers slowly, and what holds a loop back."""
+    said = [*plan.stated.remarks]
+    if replayed := [unit.name for group in plan.groups if not group.exact_state for unit in group.spec.units]:
+        said.append(f"if a host is lost, these units recover by replay from step 0: {', '.join(replayed)}")
+    stages: dict[int, list[Group]] = {}
+    for group in plan.groups:
+        stages.setdefault(group.stage, []).append(group)
+    for loop in stages.values():
+        blocking = [f"{name} ({group.supplier})" for group in loop for name in group.without_scouts]
+        members = listed(unit.name for group in loop for unit in group.spec.units)
+        if len(loop) > 1 and blocking:
+            said.append(
+                f"the loop of {members} runs without scouts, as they are not switched on for "
+                + ", ".join(blocking)
+            )
+        suppliers = Counter(group.supplier for group in loop for _ in group.spec.units)
+        if loners := [name for group in loop if suppliers[group.supplier] > 1 for name in group.loners]:
+            said.append(
+                f"in the loop of {members}, these units get a process each, which costs some speed, as their "
+                f"models could disturb another unit: {listed(loners)}"
+            )
+        for group in loop if len(loop) > 1 else ():
+            said += [
+                f"expect the loop of {members} to run without scouts, as {name} ({group.supplier}) "
+                f"could have none{'' if why == SCOUTS_LOST else ' when it was probed'}: {why}"
+                for name, why in group.scouts_problems
+            ]
+    return said
+
+
+def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str, float]) -> Plan:
+    steps = validation.check(scenario)
+    entries: dict[str, Entry] = {}
+    members, assigned = [], {}
+    for name, unit in scenario.units.items():
+        try:
+            entry = catalogue.find(unit)
+            renumbering.require_same_numbers(scenario, name, catalogue)
+            entry = entries[name] = _fitted(
+                name, unit, entry.without_aliases() if scenario.earlier else entry
+            )
+            timing.check(scenario.step_s, entry.interface)
+            assigned[name] = assign(name, unit, entry, heeds_titles=scenario.read_as is None)
+        except Refused as error:
+            raise placed(f"units.{name}", error) from None
+        members.append(
+            Member(name, entry.interface, assigned[name].values, unit, catalogue.find(unit).text_cells)
+        )
+    given = {
+        name: [entries[name].variable(name, "parameter", key) for key in each.values]
+        for name, each in assigned.items()
+    }
+    variables = sum(len(each.interface.inputs) + len(each.interface.outputs) for each in members)
+    limits.require(variables, limits.VARIABLES, "inputs and outputs")
+    size_bytes = sum(parameters.size_bytes(value) for each in members for value in each.parameters.values())
+    limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
+    labels.check(scenario, [each.interface for each in members])
+    couplings = wiring.couple(scenario, entries)
+    wiring.check_parts(couplings, {name: {v.identity: v.name for v in given[name]} for name in given})
+    with at("resolutions"):
+        couplings = resolutions.applied(scenario.resolutions, couplings)
+    tables = _tables(scenario, couplings, steps)
+    layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members), step_costs_s)
+    connections = tuple(
+        Connection(
+            wire.source,
+            wire.target,
+            wire.delay_steps,
+            wire.sample_steps,
+            coupling.conversion,
+            wire.resolution,
+            coupling.map,
+        )
+        for coupling in couplings.values()
+        for wire in [coupling.wire]
+    )
+    stated = _stated(scenario, members, assigned, given, couplings)
+    plan = Plan(
+        scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
+        connections, stated, edition=0 if scenario.earlier else EDITION,
+    )  # fmt: skip
+    if scenario.rules:
+        plan = replace(plan, rules=scenario.rules)
+        if scenario.read_as is not None:  # a rule that no longer fits stays unjudged, as in the repeated run
+            checks.require_few(plan.rules)
+        else:
+            checks.resolve(plan, plan.rules)
+    if scenario.stops or layout.ended_cells:
+        ended_cells = {name: layout.ended_cells[name] for name in entries if name in layout.ended_cells}
+        plan = replace(plan, endings=stop_conditions.resolve(plan, scenario.stops, ended_cells))
+    return _with_kept_tables(plan, scenario)
+
+
+def _fitted(name: str, unit: Unit, entry: Entry) -> Entry:
+    """Sizes come first, as they decide what the other values must look like."""
+    sizes = assign(name, unit, entry, entry.size_names).values if entry.size_names else {}
+    return entry.fitted(sizes, unit.may_end)
+
+
+def _stated(
+    scenario: Scenario,
+    members: list[Member],
+    assigned: dict[str, Assigned],
+    given: dict[str, list[Variable]],
+    couplings: dict[str, wiring.Coupling],
+) -> Stated:
+    """`given` has the variables that each unit's parameters set."""
+    headings = {
+        f"{name}.{column}": heading
+        for name, table in scenario.tables.items()
+        for column, heading in headings_of(table).items()
+    }
+    column_units = {signal: heading.unit for signal, heading in headings.items() if heading.unit}
+    column_units |= {signal: unit for signal, unit in (scenario.read_as or {}).items() if signal in headings}
+    for coupling in (each for each in couplings.values() if each.producer in scenario.tables):
+        heading, measure = headings[coupling.signal], coupling.input.measure
+        if coupling.output.unit and scenario.read_as is None:
+            column_units[coupling.signal] = coupling.output.unit
+        if measure.unit and not coupling.wire.has_factor and measure not in heading.fed:
+            headings[coupling.signal] = replace(heading, fed=(*heading.fed, measure))
+        elif measure.unit and coupling.wire.has_factor and coupling.conversion and not heading.unit:
+            scaled = dict.fromkeys([*heading.scaled, (measure, *coupling.conversion)])
+            headings[coupling.signal] = replace(heading, scaled=(*scaled,))
+    fed = {(each.consumer, each.target.whole.identity) for each in couplings.values() if not each.target.at}
+    stated = Stated(
+        column_units=column_units,
+        versions={m.name: m.interface.version[: limits.NAME_BYTES] for m in members if m.interface.version},
+        remarks=tuple(said for m in members for said in _remarks(scenario.step_s, m, given[m.name], fed)),
+        stops=scenario.stops,
+        labels=scenario.labels,
+    )
+    if earlier := scenario.earlier:
+        remark = "it is read as the earlier release read it; submit its file again to have today's checks"
+        return replace(
+            stated,
+            converted=earlier.converted,
+            quantities=earlier.quantities,
+            remarks=(*stated.remarks, remark),
+        )
+    return replace(
+        stated,
+        converted=tuple(target for target, each in couplings.items() if each.wire.convert),
+        parameters={name: each.written for name, each in assigned.items() if each.written},
+        mentions={name: each.mentions for name, each in assigned.items() if each.mentions},
+        parameter_units={f"{name}.{v.name}": v.measure for name in given for v in given[name] if v.unit},
+        parameter_items={
+            f"{name}.{variable.name}": enumerations.named(assigned[name].values[variable.name], variable)
+            for name in given
+            for variable in given[name]
+            if variable.items
+        },
+        headings={signal: heading for signal, heading in headings.items() if heading != Heading()},
+        maps={target: each.wire.map for target, each in couplings.items() if each.wire.map != each.map},
+        keep=scenario.keep,
+        connectors={
+            name: each.wire.connectors for name, each in couplings.items() if any(each.wire.connectors)
+        },
+    )
+
+
+def _remarks(
+    step_s: float, member: Member, given: list[Variable], fed: set[tuple[str, str | int]]
+) -> Iterator[str]:
+    yield from timing.remarks(step_s, member.name, member.interface, member.stated.start_s)
+    for signal in (f"{member.name}.{each.name}" for each in given if (member.name, each.identity) in fed):
+        yield f"{signal} is connected, so the value in its unit's parameters is only a first guess"
+
+
+def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: int) -> tuple[Table, ...]:
+    if not scenario.tables:
+        return ()
+    from convoy.scenario.semantics.table_sampling import checked  # imports numpy
+
+    inputs: dict[str, dict[str, list[Variable]]] = {name: {} for name in scenario.tables}
+    for coupling in couplings.values():
+        if coupling.producer in inputs:
+            items = coupling.input.items  # a code that the map replaces need be none of them
+            items += tuple((str(code), code) for code, _ in coupling.map if items)
+            fed = replace(coupling.input, items=items)
+            inputs[coupling.producer].setdefault(coupling.output.name, []).append(fed)
+    tables = []
+    for name, series in scenario.tables.items():
+        with at(f"tables.{name}"):
+            tables.append(checked(name, series, inputs[name], scenario.step_s, steps))
+    return tuple(tables)
+
+
+def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:
+    if scenario.keep is None:
+        return None
+    with at("keep"):
+        if not scenario.keep:
+            raise Refused("is empty, so the result would hold nothing; remove it to keep every output")
+        names = [
+            f"{each.name}.{variable.name}"
+            for each in members
+            for variable in each.interface.outputs
+            if variable is not sized_variables.ENDED
+        ]
+        kept = patterns.select([each for each in scenario.keep if not _is_of_table(each, scenario)], names)
+    known, judged = set(names), [stop.signal for stop in scenario.stops.values()]
+    judged += scenario.rules.signals() if scenario.rules else ()
+    return kept | {checks.column_name(signal, known) for signal in judged}
+
+
+def _is_of_table(pattern: str, scenario: Scenario) -> bool:
+    """A table's columns are kept only if it is named, so `*` still means every output."""
+    return pattern.partition(".")[0] in scenario.tables
+
+
+def _with_kept_tables(plan: Plan, scenario: Scenario) -> Plan:
+    if not (wanted := [each for each in scenario.keep or () if _is_of_table(each, scenario)]):
+        return plan
+    columns = {column.name: column for column in table_columns(plan)}
+    with at("keep"):
+        kept = patterns.select(wanted, columns)
+    return replace(plan, columns=(*plan.columns, *(each for each in columns.values() if each.name in kept)))
+
+
+def unconnected_inputs(plans: Sequence[Plan], models: Sequence[Interface]) -> list[str]:
+    """The inputs, as UNIT.VARIABLE, that keep their start values in any plan: a forgotten wire shows here."""
+    builds = {(model.supplier, model.name, model.sha256): model for model in models}
+    found: dict[str, None] = {}
+    for group in (group for plan in plans for group in plan.groups):
+        for unit in group.spec.units:
+            if model := builds.get((group.supplier, unit.model, unit.sha256)):
+                names = {feed.variable for feed in unit.feeds} | unit.parameters.keys()
+                fed = {each.identity for each in sized_variables.settable(model) if each.name in names}
+                found.update((f"{unit.name}.{v.name}", None) for v in model.inputs if v.identity not in fed)
+    return list(found)

@@ -1,0 +1,95 @@
+"""From a plan back to a scenario, to run it again."""
+
+from convoy.scenario.model.definition import Origin, Scenario, Series, Unit, Wire
+from convoy.scenario.model.interface import Value
+from convoy.scenario.model.plan import Connection, Plan, Stated, Table, UnitSpec
+from convoy.scenario.resolve.table_columns import heading_of
+
+
+def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
+    """A scenario that resolves to the same plan, or is refused if a model's build or platform is gone.
+
+    With `current_models`, nothing is pinned: it is the same experiment on what suppliers offer today.
+    """
+    # Today's rules may read a plan of edition 0 otherwise, so to repeat it takes its numbers as they are.
+    repeats_earlier = not plan.edition and not current_models
+    stated = Stated() if repeats_earlier else plan.stated
+    converted = set(stated.converted)
+    units = {
+        unit.name: Unit(
+            f"{supplier}/{unit.model}",
+            _parameters(unit, stated),
+            version=None if current_models else unit.sha256,
+            platform=None if current_models else unit.platform,
+            origins=_origins(unit, stated),
+            start_s=unit.start_s,
+            tolerance=unit.tolerance,
+            may_end=unit.may_end,
+            numbered_for=unit.sha256 if current_models and not plan.edition else None,
+        )
+        for supplier, unit in plan.unit_specs()
+    }
+    return Scenario(
+        name=plan.name,
+        origin=f"run {plan.name}",
+        step_s=plan.step_s,
+        stop_s=plan.steps * plan.step_s,
+        units=units,
+        connections=tuple(_wire(each, each.target in converted, stated) for each in plan.connections),
+        tables={table.name: _series(table, plan) for table in plan.tables},
+        keep=stated.keep if plan.edition else tuple(column.name for column in plan.columns) or None,
+        rules=plan.rules or None,
+        stops=plan.stated.stops,
+        labels=plan.stated.labels,
+        earlier=plan.stated if repeats_earlier else None,
+        read_as=None if current_models else plan.stated.column_units,
+    )
+
+
+def _parameters(unit: UnitSpec, stated: Stated) -> dict[str, Value]:
+    written = stated.parameters.get(unit.name, {})
+    found: dict[str, Value] = {}
+    for name, value in unit.parameters.items():
+        found |= written.get(name, {name: value})
+    return found | stated.quantities.get(unit.name, {})
+
+
+def _origins(unit: UnitSpec, stated: Stated) -> dict[str, Origin]:
+    """For all of the unit's parameters or for none, since those without an origin win over the others."""
+    said = stated.mentions.get(unit.name, {})
+    values = _parameters(unit, stated) if said else {}
+    return {name: Origin.of(value, mentions=said.get(name, ())) for name, value in values.items()}
+
+
+def _series(table: Table, plan: Plan) -> Series:
+    headings = [heading_of(plan, f"{table.name}.{column}") for column in table.columns]
+    return Series(
+        table.columns,
+        tuple(each.unit for each in headings),
+        table.times_s,
+        table.values,
+        table.interpolation,
+        extend=True,
+        headings=tuple(each.text or "" for each in headings),
+        mentions=tuple(each.mentions for each in headings),
+        lengths=table.lengths or (),
+        items=tuple(each.items for each in headings),
+    )
+
+
+def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
+    factor, offset = (None, None) if convert else connection.conversion or (None, None)
+    from_unit, to_unit = stated.connectors.get(connection.target, (None, None))
+    return Wire(
+        connection.source,
+        connection.target,
+        connection.delay_steps,
+        connection.sample_steps,
+        convert=convert,
+        factor=factor,
+        offset=offset,
+        resolution=connection.resolution,
+        map=stated.maps.get(connection.target, connection.map),
+        from_unit=from_unit,
+        to_unit=to_unit,
+    )

@@ -1,0 +1,1 @@
+"""What a plan means: initialisation, stops and the sampling of tables."""

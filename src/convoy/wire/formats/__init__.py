@@ -1,0 +1,1 @@
+"""How rows, records, tables and batches are packed."""

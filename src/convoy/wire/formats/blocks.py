@@ -1,0 +1,46 @@
+"""Saved rows as they are stored and sent to customers: a header, then shuffled cells under zstd."""
+
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import zstandard
+
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire._native import shuffle, unshuffle
+
+_HEADER = struct.Struct("<BQII")  # format, first step, rows, cells a row
+_FORMAT = 1
+_compressor = zstandard.ZstdCompressor(level=1, write_content_size=False)
+
+
+class Block(NamedTuple):
+    """A range of rows, unpacked."""
+
+    first_step: int
+    count: int  # type: ignore[assignment]
+    cells: int
+    rows: bytes
+
+
+def pack(first_step: int, count: int, cells: int, rows: bytes) -> bytes:
+    return _HEADER.pack(_FORMAT, first_step, count, cells) + _compressor.compress(shuffle(count, cells, rows))
+
+
+def unpack(data: bytes, only: Sequence[int] | None = None) -> Block:
+    """`only` names cells, in rising order. Rows then consist of those, and the others cost less to skip."""
+    version, first_step, count, cells = _HEADER.unpack_from(data)
+    if version != _FORMAT:
+        raise ValueError(f"these rows are stored in format {version}, which needs a newer Convoy")
+    planes = zstandard.decompress(data[_HEADER.size :], max_output_size=count * cells * CELL_BYTES + 1)
+    if only is not None and len(only) < cells:
+        starts = [(plane * cells + cell) * count for plane in range(CELL_BYTES) for cell in only]
+        planes, cells = b"".join([planes[start : start + count] for start in starts]), len(only)
+    return Block(first_step, count, cells, unshuffle(count, cells, planes))
+
+
+def cut(data: bytes, last_step: int) -> bytes:
+    """Without the rows after this step."""
+    first_step, _, cells, rows = unpack(data)
+    count = last_step + 1 - first_step
+    return pack(first_step, count, cells, rows[: count * cells * CELL_BYTES])

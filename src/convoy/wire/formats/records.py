@@ -1,0 +1,41 @@
+"""The records of a run's log. They are stored, so a field may be added but never changed or removed.
+
+A record has a kind, a mark that never falls from one record of a kind to the next, and data.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from convoy.scenario.model.definition import Original
+from convoy.scenario.model.plan import Plan
+
+
+class Kind(IntEnum):
+    """Kinds below 16 belong to the log itself."""
+
+    JOB = 16  # a Job, before all others; or a shared table's Numbers, followed only by an empty END
+    # A Job with other platforms may follow, but only before EXCHANGE. The newest counts.
+    EXCHANGE = 17  # the initialisation exchange, once, before row 0
+    ROWS = 18  # saved rows, packed by `wire.formats.blocks`; the mark is the last row's step
+    PLACES = 19  # where the groups run, and what has befallen them; the newest counts
+    END = 20  # the final RunStatus, once, after all others
+    EXCHANGE_PART = 21  # of a large exchange, before the EXCHANGE record that names it; marks count them
+
+
+class Job(Struct, frozen=True):
+    """A run as it was accepted."""
+
+    id: str
+    batch: str
+    customer: str
+    plan: Plan
+    submitted_at: float
+    priority: int = 0  # higher goes first
+    scouts: bool = True
+    shared: dict[str, int] = {}  # the tables whose numbers lie elsewhere: see `shared_tables`
+    first_hosts: tuple[str, ...] = ()  # for each group, or for none: see `placement.dealing`
+    keeps_edition: bool = False  # its plan is of edition 0 only because it repeats a run that had one
+    original: Original | None = None  # of a rerun
+    bound_units: tuple[str, ...] | None = None  # that must keep their platforms; None for all
+    first_platforms: dict[str, str] = {}  # of the units that have got another since

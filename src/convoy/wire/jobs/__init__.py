@@ -1,0 +1,1 @@
+"""Work that a child process does for a broker."""

@@ -1,0 +1,23 @@
+"""Asking the brokers for a run's job, from blocking code."""
+
+from typing import Any, Protocol, TypeVar
+
+from convoy.wire.formats.records import Job
+from convoy.wire.formats.shared_tables import TableCache
+from convoy.wire.messages.requests import GetJob, GetTable, Reply, RunJob, SharedTable
+
+R = TypeVar("R", bound=Reply)
+
+_tables = TableCache()  # users may share it: only a job that a broker has given out leads to a table
+
+
+class Asking(Protocol):
+    """Anything that can put a request to the brokers."""
+
+    def ask(self, request: Any, expected: type[R]) -> R: ...
+
+
+def fetch_job(session: Asking, run: str, has_rows: bool = False) -> Job:
+    """With the numbers of all its tables."""
+    job = session.ask(GetJob(run, has_rows), RunJob).job
+    return _tables.complete(job, lambda number: session.ask(GetTable(run, number), SharedTable).numbers)

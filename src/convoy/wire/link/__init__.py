@@ -1,0 +1,1 @@
+"""Connections: typed messages over a WebSocket in TLS."""

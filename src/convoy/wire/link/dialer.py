@@ -1,0 +1,307 @@
+"""The side of a connection that dials."""
+
+import asyncio
+import hashlib
+import logging
+import os
+import random
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from functools import lru_cache, partial
+from http import HTTPStatus
+from typing import Any
+
+import picows
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from python_socks import ProxyError
+
+from convoy.errors import ConvoyError, Unavailable
+from convoy.wire.link.channel import HANDSHAKE_LIMIT_S, Handler, Link
+from convoy.wire.link.http_upgrade import open_websocket
+from convoy.wire.link.route import Route, describe_proxy, public_tls, split_address
+from convoy.wire.trust import handshake
+from convoy.wire.trust.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
+from convoy.wire.trust.identity import Barred, Certificate, Credentials, Denied, Identity
+from convoy.wire.trust.write_offs import WriteOffs
+
+log = logging.getLogger(__name__)
+# aiofastnet reports a peer that hangs up during the TLS handshake, such as a port probe, as a program error.
+logging.getLogger("asyncio").addFilter(lambda record: not str(record.msg).startswith("SSL handshake failed"))
+
+SILENCE_LIMIT_S = 5.0
+_FIRST_BACKOFF_S = 0.05
+_LAST_BACKOFF_S = 1.0
+_DENIED_BACKOFF_S = 5.0
+_OTHER_WAY_S = 2.0
+_DEFAULT_ROUTE = Route()
+_NAME_THE_PROXY = "if a proxy inspects TLS, set ca_file to the certificate of the proxy's authority"
+_tls = lru_cache(maxsize=16)(Route.tls)
+_public_addresses: set[str] = set()  # where a public certificate was last met
+
+
+class Greeter:
+    """Checks the broker's Challenge, answers it, and hands the verdict to `conclude`."""
+
+    def __init__(
+        self,
+        name: str | None,
+        ca: x509.Certificate,
+        answer: Callable[[bytes], Proof | Enrol],
+        conclude: Callable[[Link, Identity, Welcome | Enrolled], None],
+        is_broker: bool = False,
+        write_offs: WriteOffs | None = None,
+    ) -> None:
+        self.ca = ca
+        self.is_broker = is_broker
+        self.public_tls = False  # neither the cluster's authority nor ca_file vouches for this connection
+        self.nonce = os.urandom(handshake.NONCE_BYTES)
+        self.outcome: asyncio.Future[Link | ConvoyError] = asyncio.get_running_loop().create_future()
+        self._write_offs = write_offs
+        self._name = name
+        self._answer = answer
+        self._conclude = conclude
+        self._broker: Identity | None = None
+
+    def connected(self, link: Link) -> None:
+        pass
+
+    def received(self, link: Link, message: handshake.FromBroker) -> None:
+        if self.outcome.done():
+            link.close()
+            return
+        try:
+            if isinstance(message, Refusal):
+                reason = "".join(filter(str.isprintable, message.reason))
+                if message.revoked and self._broker:
+                    raise Barred(reason)
+                raise Denied(reason) if message.final else Unavailable(reason)
+            if isinstance(message, Challenge):
+                self._broker = self._check(link, message)
+                statement = handshake.statement("dialler", self._broker.name, self.nonce, message.nonce)
+                link.send(self._answer(statement))
+            elif self._broker is None:
+                raise Denied("it did not prove that it is a broker")
+            else:
+                self._conclude(link, self._broker, message)
+                self.outcome.set_result(link)
+        except ConvoyError as error:
+            self.outcome.set_result(error)
+            link.close()
+
+    def disconnected(self, link: Link) -> None:
+        if not self.outcome.done():
+            self.outcome.set_result(Unavailable(link.close_reason))
+
+    def _check(self, link: Link, challenge: Challenge) -> Identity:
+        certificate = Certificate(challenge.certificate, self.ca)
+        peer = certificate.identity
+        statement = handshake.statement("broker", peer.name, self.nonce, challenge.nonce)
+        certificate.check_proof(challenge.signature, statement + challenge.public_tls)
+        if peer.role != "broker" or self._name not in (None, peer.name):
+            raise Denied(f"{peer} answers at that address")
+        # Or any authority that this machine trusts could let someone sit in the middle.
+        if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
+            raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
+        if self._write_offs:
+            self._write_offs.watch(link, peer.name)
+            link.on_write_offs = self._write_offs.add
+        return peer
+
+
+async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> None:
+    """Opens the WebSocket under the cluster's certificate or a public one, whichever the broker serves."""
+
+    async def attempt(public: bool) -> None:
+        greeter.public_tls = public
+        own = _tls(route, greeter.ca.public_bytes(Encoding.DER))
+        url = f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}"
+        tls = public_tls(not greeter.is_broker) if public else own
+        await open_websocket(url, proxy, tls, link, targets)
+
+    host, proxy = split_address(address)[0], route.proxy_for(address)
+    targets = await route.vet(host, bool(proxy)) if route.vet else [host]
+    public = address in _public_addresses
+    _public_addresses.discard(address)
+    try:
+        await attempt(public)
+    except ssl.SSLCertVerificationError:
+        await attempt(not public)
+
+
+async def greet(name: str | None, address: str, route: Route, greeter: Greeter) -> Link:
+    """Connects and runs the handshake. Any failure becomes a sentence that says where it lies."""
+    split_address(address)
+    proxy = route.proxy_for(address)
+    where = f"{name or 'the broker'} at {address}"
+    if proxy:
+        where += f" through the proxy {describe_proxy(proxy)}"
+    link = Link(greeter, handshake.FromBroker)
+    try:
+        async with asyncio.timeout(HANDSHAKE_LIMIT_S):
+            await _open(address, route, greeter, link)
+        outcome = await greeter.outcome
+        if isinstance(outcome, ConvoyError):
+            raise outcome
+    except (OSError, ValueError, picows.WSError, ProxyError, ConvoyError) as error:
+        greeter.outcome.cancel()
+        problem = _explain(error)
+        raise type(problem)(f"{where}: {problem}") from error
+    except asyncio.CancelledError:
+        if not greeter.outcome.cancel() and not greeter.outcome.cancelled():
+            link.close()  # established in the very turn of the cancellation
+        raise
+    if greeter.public_tls:
+        _public_addresses.add(address)
+    return link
+
+
+def _explain(error: Exception) -> ConvoyError:
+    if isinstance(error, ConvoyError):
+        return error
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return Denied(
+            f"its TLS certificate is not trusted ({error}); {_NAME_THE_PROXY}; otherwise these credentials "
+            "are for another cluster, or the broker's public certificate is at fault"
+        )
+    if isinstance(error, picows.WSHandshakeError) and (response := error.response):
+        theirs = response.headers.get(handshake.PROTOCOL_HEADER)
+        if response.status == HTTPStatus.UPGRADE_REQUIRED and theirs:
+            return Denied(
+                f"it speaks protocol {theirs[:9]} and this program speaks {PROTOCOL}; "
+                "install the same version of Convoy on both"
+            )
+        return Unavailable(
+            f"the WebSocket was refused with HTTP {response.status.value}; a proxy must allow WebSockets, "
+            "and one that inspects TLS must trust the cluster's ca.pem"
+        )
+    if isinstance(error, ProxyError) and str(error).endswith("407"):
+        return Denied("the proxy wants a valid user and password: http://USER:PASSWORD@HOST:PORT")
+    if isinstance(error, TimeoutError):
+        return Unavailable(f"no answer within {HANDSHAKE_LIMIT_S:g} s")
+    if isinstance(error, ConnectionRefusedError):
+        return Unavailable("the connection was refused")
+    return Unavailable(str(error) or "the connection was lost")
+
+
+async def dial(
+    name: str | None,
+    address: str,
+    credentials: Credentials,
+    handler: Handler,
+    message_type: Any,
+    route: Route = _DEFAULT_ROUTE,
+    settled: Callable[[], int] = int,
+) -> Link:
+    """Makes one connection to the broker `name` (None: any), and returns after `handler.connected`.
+
+    Raises Denied if one side will not have the other, and Unavailable if trying again may help.
+    """
+
+    def prove(statement: bytes) -> Proof:
+        return Proof(credentials.certificate.der, credentials.sign(statement), settled())
+
+    def renew(der: bytes) -> None:
+        try:
+            credentials.renew(der)
+        except OSError as error:
+            log.warning("cannot save the renewed certificate in %s: %s", credentials.folder, error.strerror)
+
+    def establish(link: Link, broker: Identity, _: Welcome | Enrolled) -> None:
+        link.on_certificate = renew
+        link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
+
+    write_offs, is_broker = credentials.write_offs, credentials.identity.role == "broker"
+    return await greet(
+        name, address, route, Greeter(name, credentials.ca, prove, establish, is_broker, write_offs)
+    )
+
+
+class Dialer:
+    """Keeps one connection to a broker up, from `start()` until `stop()`."""
+
+    def __init__(
+        self,
+        name: str,
+        address: str,
+        credentials: Credentials,
+        handler: Handler,
+        message_type: Any,
+        route: Route = _DEFAULT_ROUTE,
+        settled: Callable[[], int] = int,
+    ) -> None:
+        """A broker gives `settled` for its Proof."""
+        self.name = name
+        self.address = address
+        self.link: Link | None = None  # set just after `handler.connected`
+        self.problem: ConvoyError | None = None  # why the last attempt failed
+        self.other_ways: list[tuple[str, Route]] = []  # to try in turn while its address does not answer
+        self._route = route
+        self._dial = partial(
+            dial, name, credentials=credentials, handler=handler, message_type=message_type, settled=settled
+        )
+        self._backoff_s = _FIRST_BACKOFF_S
+        self._task: asyncio.Task[None] | None = None
+
+    def start(self) -> None:
+        if self._task is None:
+            self._task = asyncio.get_running_loop().create_task(self._keep_up())
+
+    def stop(self) -> None:
+        if self._task:
+            self._task.cancel()
+        if self.link:
+            self.link.close()
+        self._task = self.link = None
+
+    async def _keep_up(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            address, link = await self._connect()
+            self.link = link
+            log.info("connected to %s at %s", self.name, address)
+            self.problem = None
+            connected_s = loop.time()
+            await link.wait_closed()
+            self.link = None
+            log.warning("lost %s: %s", self.name, link.close_reason)
+            if loop.time() - connected_s > _LAST_BACKOFF_S:
+                self._backoff_s = _FIRST_BACKOFF_S
+            await self._back_off()
+
+    async def _back_off(self) -> None:
+        await asyncio.sleep(self._backoff_s * random.uniform(0.5, 1.0))
+        self._backoff_s = min(2 * self._backoff_s, _LAST_BACKOFF_S)
+
+    async def _connect(self) -> tuple[str, Link]:
+        """Side by side, as a firewall may swallow one way, which must not delay the other."""
+        ways = [asyncio.create_task(way()) for way in (self._insist, self._try_other_way)]
+        try:
+            done, _ = await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+            ways.remove(first := done.pop())
+            return first.result()
+        finally:
+            for way in ways:
+                if not way.cancel() and not way.cancelled():  # it connected in the same turn
+                    way.result()[1].close()
+
+    async def _insist(self) -> tuple[str, Link]:
+        while True:
+            try:
+                return self.address, await self._dial(self.address, route=self._route)
+            except Exception as error:  # whatever went wrong, giving up would strand the host
+                problem = error if isinstance(error, ConvoyError) else Unavailable(f"{self.name}: {error!r}")
+                if str(problem) != str(self.problem):
+                    log.warning("%s", problem, exc_info=problem is not error)
+                self.problem = problem
+                if isinstance(problem, Denied):
+                    self._backoff_s = _DENIED_BACKOFF_S
+            await self._back_off()
+
+    async def _try_other_way(self) -> tuple[str, Link]:
+        while True:
+            await asyncio.sleep(_OTHER_WAY_S)
+            for address, route in self.other_ways if self.problem else ():
+                with suppress(Exception):  # the first way says what is wrong
+                    return address, await self._dial(address, route=route)

@@ -1,0 +1,164 @@
+"""Plain HTTPS on the port of the links: one request a connection, for health, metrics and the dashboard."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from typing import cast
+from urllib.parse import parse_qsl, unquote
+
+import h11
+from msgspec import Struct
+
+from convoy.wire.link.channel import HANDSHAKE_LIMIT_S
+from convoy.wire.link.websocket import feed
+from convoy.wire.trust import handshake
+
+log = logging.getLogger(__name__)
+
+REQUEST_LIMIT_BYTES = 32 * 1024
+_ANSWER_LIMIT_S = 120.0
+_PIECE_BYTES = 256 * 1024
+_LINK_REQUEST = f"GET {handshake.PATH}".encode()
+
+
+class Request(Struct):
+    """A parsed HTTP request."""
+
+    method: str
+    path: str
+    query: dict[str, str]
+    headers: dict[str, str]  # names in lower case
+    body: bytes = b""
+    # A handler sets this if its answer is for some callers only. Once it says no, the rest is not sent.
+    is_allowed: Callable[[], bool] | None = None
+
+
+class Response(Struct):
+    """An HTTP response, with its body or its file."""
+
+    status: int = 200
+    body: bytes = b""
+    content_type: str = "text/plain; charset=utf-8"
+    headers: dict[str, str] = {}
+    file: str | None = None  # a scratch file to send instead of `body`, and to delete
+
+
+Http = Callable[[Request], Awaitable[Response]]
+
+
+class Gate(asyncio.Protocol):
+    """Reads the start of a connection, then hands it to the WebSocket protocol or answers it as HTTP.
+
+    picows can answer plain requests itself, but only GETs, and only without waiting.
+    """
+
+    def __init__(self, websocket: Callable[[], asyncio.BufferedProtocol], http: Http | None) -> None:
+        self._websocket = websocket
+        self._http = http
+        self._data = b""
+        self._answering: asyncio.Task[None] | None = None
+        self._request: Request | None = None
+        self._writable = asyncio.Event()
+        self._writable.set()
+
+    def review(self) -> None:
+        """Cuts off an answer that its reader may no longer have."""
+        if self._request and self._request.is_allowed and not self._request.is_allowed():
+            self._transport.abort()
+
+    def pause_writing(self) -> None:
+        self._writable.clear()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_LIMIT_S, self._transport.abort)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._deadline.cancel()
+        self._request = None
+        if self._answering:
+            self._answering.cancel()
+
+    def data_received(self, data: bytes) -> None:
+        if self._answering:
+            return
+        self._data += data
+        if len(self._data) > REQUEST_LIMIT_BYTES:
+            self._transport.abort()
+        elif b"\r\n\r\n" not in self._data:
+            return
+        elif self._data.startswith(_LINK_REQUEST):
+            self._hand_over()
+        else:
+            self._read_request()
+
+    def _hand_over(self) -> None:
+        self._deadline.cancel()
+        protocol = self._websocket()
+        self._transport.set_protocol(protocol)
+        protocol.connection_made(self._transport)
+        feed(protocol, self._data)
+
+    def _read_request(self) -> None:
+        parser = h11.Connection(h11.SERVER)
+        parser.receive_data(self._data)
+        try:
+            head, body = parser.next_event(), b""
+            while isinstance(event := parser.next_event(), h11.Data):
+                body += event.data
+        except h11.RemoteProtocolError:
+            self._transport.abort()
+            return
+        if isinstance(head, h11.Request) and isinstance(event, h11.EndOfMessage):
+            path, _, query = head.target.decode("latin-1").partition("?")
+            headers = {name.decode(): value.decode("latin-1") for name, value in head.headers}
+            request = Request(head.method.decode(), unquote(path), dict(parse_qsl(query)), headers, body)
+            self._allow_time()
+            self._request = request
+            self._answering = asyncio.create_task(self._answer(parser, request))
+
+    def _allow_time(self) -> None:
+        self._deadline.cancel()
+        self._deadline = asyncio.get_running_loop().call_later(_ANSWER_LIMIT_S, self._transport.abort)
+
+    async def _answer(self, parser: h11.Connection, request: Request) -> None:
+        try:
+            response = await self._http(request) if self._http else Response(404, b"Not found\n")
+            head = _head(response)
+        except Exception:
+            log.exception("answering %r failed", request.path)
+            response = Response(500, b"Internal error\n")
+            head = _head(response)
+        self._transport.write(parser.send(head) + (b"" if request.method == "HEAD" else response.body))
+        if response.file:
+            await self._send_file(response.file, request.method != "HEAD")
+        self._transport.close()
+
+    async def _send_file(self, path: str, wanted: bool) -> None:
+        """A piece in each pass of the event loop, as fast as the reader takes it."""
+        file = open(path, "rb")  # noqa: SIM115
+        try:
+            os.unlink(path)
+            while wanted and (piece := await asyncio.to_thread(file.read, _PIECE_BYTES)):
+                self._transport.write(piece)
+                self._allow_time()
+                await self._writable.wait()
+        finally:
+            asyncio.get_running_loop().run_in_executor(None, file.close)  # freeing a large file takes a while
+
+
+def _head(response: Response) -> h11.Response:
+    headers = {
+        "Content-Type": response.content_type,
+        "Content-Length": str(os.path.getsize(response.file) if response.file else len(response.body)),
+        "Connection": "close",
+        "X-Content-Type-Options": "nosniff",
+        **response.headers,
+    }
+    reason = HTTPStatus(response.status).phrase
+    return h11.Response(status_code=response.status, headers=list(headers.items()), reason=reason)

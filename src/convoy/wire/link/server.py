@@ -1,0 +1,341 @@
+"""The side of a connection that listens: a broker."""
+
+import asyncio
+import logging
+import os
+import re
+import ssl
+import time
+import weakref
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any, cast
+
+import picows
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from msgspec import Struct
+
+from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.link import websocket
+from convoy.wire.link.channel import Handler, Link
+from convoy.wire.link.http import Gate, Http
+from convoy.wire.link.route import join_address, split_address
+from convoy.wire.link.unauthenticated import Attempts, Lobby, Visitor
+from convoy.wire.trust import handshake
+from convoy.wire.trust.handshake import (
+    PROTOCOL,
+    Challenge,
+    Enrol,
+    Enrolled,
+    Refusal,
+    Welcome,
+    WriteOff,
+    token_sha256,
+)
+from convoy.wire.trust.identity import (
+    CERTIFICATE_FILE,
+    KEY_FILE,
+    PEOPLE,
+    Authority,
+    Barred,
+    Certificate,
+    Credentials,
+    Denied,
+    Identity,
+    check_name,
+    key_sha256,
+)
+from convoy.wire.trust.revocation import Holder, Revocation
+
+log = logging.getLogger(__name__)
+
+# A person's program may be busy with its results for a while, and holds nobody up.
+_SILENCE_LIMIT_S = {"broker": 10.0, "host": 10.0} | dict.fromkeys(PEOPLE, 300.0)
+_RENEWAL_PERIOD_S = 3600.0
+FAILED_ENROLMENTS = 100  # from one address, and then one a second. Each costs the directory a round
+
+Accept = Callable[[Identity], tuple[Handler, Any] | None]
+
+
+class Applicant(Struct, frozen=True):
+    """Someone who shows an invitation's token."""
+
+    token_sha256: str
+    name: str
+    key_sha256: str  # the same applicant may ask again, if an answer was lost
+    enforced: frozenset[str] = frozenset()  # the revocations' ids, from before it could ask
+
+
+# Spends the token and says who the applicant now is. Raises Refused for good, or Unavailable for now.
+Redeem = Callable[[Applicant], Awaitable[Holder]]
+# Is told of each key that is about to be admitted, and may raise as `Redeem` does.
+Meet = Callable[[Holder], None]
+
+
+class PublicTls(Struct, frozen=True):
+    """A certificate from a public authority, with its chain, and its key. Both are PEM files."""
+
+    certificate: Path
+    key: Path
+
+    def load_into(self, context: ssl.SSLContext) -> x509.Certificate:
+        """Leaves the context as it was if the files are not a pair, as in the middle of a renewal."""
+        try:
+            leaf = x509.load_pem_x509_certificates(self.certificate.read_bytes())[0]
+            for each in ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), context:
+                each.load_cert_chain(self.certificate, self.key, password="")
+        except (OSError, ValueError) as error:
+            raise Refused(
+                f"{self.certificate} and {self.key} must be a certificate chain and its unencrypted key, "
+                f"in PEM form: {error}"
+            ) from None
+        return leaf
+
+
+class Server:
+    """A broker's port. With the authority, it also enrols newcomers and renews certificates."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        accept: Accept,
+        authority: Authority | None,
+        redeem: Redeem | None,
+        public: PublicTls | None,
+        meet: Meet,
+    ) -> None:
+        self.public_sha256s: dict[x509.ObjectIdentifier, bytes] = {}  # OpenSSL keeps one for each kind of key
+        self._public = public
+        self.credentials = credentials
+        self.address = ""  # with the real port, if 0 was asked for
+        self._accept = accept
+        self.on_settled: Callable[[str, int], None] = lambda broker, overrides: None  # as in its Proof
+        self._authority = authority
+        self._redeem = redeem
+        self._meet = meet
+        self._gates: weakref.WeakSet[Gate] = weakref.WeakSet()
+        self._links: weakref.WeakKeyDictionary[Link, Certificate | None] = weakref.WeakKeyDictionary()
+        self._revocations: list[Revocation] = []
+        self.enforced: frozenset[str] = frozenset()  # their ids
+        self._written_off: dict[str, WriteOff] = {}  # as the links have been told
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self._tls.num_tickets = 0
+        self._enrolments = Attempts(FAILED_ENROLMENTS, 1.0)
+
+    async def open(self, address: str, http: Http | None) -> None:
+        host, port = split_address(address)
+        self._load_certificate()
+        self._lobby = Lobby(self._tls, partial(self._gate, http))
+        try:
+            await self._lobby.open(host, port)
+        except OSError as error:
+            raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
+        self.address = join_address(host, self._lobby.listeners[0].getsockname()[1])
+        self._renew_all()
+
+    def _gate(self, http: Http | None, visitor: Visitor) -> Gate:
+        gate = Gate(partial(self._websocket, visitor), http)
+        self._gates.add(gate)
+        return gate
+
+    def close(self) -> None:
+        """Stops listening, and closes every link."""
+        self._lobby.close()
+        self._renewal.cancel()
+        for link in list(self._links):
+            link.close("the broker is stopping")
+
+    def set_revocations(self, revocations: Iterable[Revocation]) -> None:
+        """Replaces the list, and ends the open links and downloads that it covers."""
+        self._revocations = list(revocations)
+        self.enforced = frozenset(each.id for each in self._revocations)
+        for gate in list(self._gates):
+            gate.review()
+        for link, certificate in list(self._links.items()):
+            if certificate and self.is_revoked(certificate):
+                link.close("these credentials were revoked")
+
+    def write_off(self, brokers: frozenset[str]) -> None:
+        """Tells every party that has a link now, or dials later, of these and any others heard of."""
+        credentials, write_offs = self.credentials, self.credentials.write_offs
+        write_offs.add(
+            WriteOff(name, credentials.certificate.der, credentials.sign(WriteOff(name).statement))
+            for name in sorted(brokers | write_offs.names)
+            if not write_offs.is_signed(name)
+        )
+        if write_offs.notices != self._written_off:
+            # Our own goes last, as whoever hears that one hangs up.
+            own = credentials.identity.name
+            self._written_off = dict(sorted(write_offs.notices.items(), key=lambda item: item[0] == own))
+            for link, certificate in list(self._links.items()):
+                if certificate:
+                    link.send_write_offs(self._written_off.values())
+
+    def hear(self, notice: WriteOff) -> None:
+        """Takes a notice from anyone, if a broker that is not written off itself has signed it."""
+        write_offs = self.credentials.write_offs
+        signer = self.credentials.signing_broker(notice.certificate, notice.signature, notice.statement)
+        if signer is None or signer in write_offs.names:
+            raise Denied("no broker in good standing has signed that notice")
+        write_offs.add([notice])
+
+    def admit(self, link: Link, certificate: Certificate, settled: int) -> None:
+        """Gives a proven peer's link to its handler."""
+        peer = certificate.identity
+        if self.is_revoked(certificate):
+            raise Barred(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
+        if self._written_off:  # before any refusal, so that one of them hears it too
+            link.send_write_offs(self._written_off.values())
+        if peer.role == "broker":
+            self.on_settled(peer.name, settled)
+        accepted = self._accept(peer)
+        if accepted is None:
+            raise Denied(f"{peer} is not allowed to connect")
+        self._meet(certificate.holder)
+        self._links[link] = certificate
+        link.send(Welcome())
+        link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
+        self._renew(link, certificate)
+
+    async def enrol(self, request: Enrol, source: str, enforced: frozenset[str]) -> bytes:
+        if not (self._authority and self._redeem):
+            raise ConvoyError("this broker enrols nobody")
+        if not self._enrolments.begin(source, time.monotonic()):
+            raise Unavailable("too many enrolments from this address have failed; try again in a minute")
+        try:
+            key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), request.public_key)
+        except ValueError:
+            raise Denied("the key is not a P-256 point") from None
+        name = check_name(request.name, "name")
+        holder = await self._redeem(Applicant(token_sha256(request.token), name, key_sha256(key), enforced))
+        self._enrolments.forgive(source)
+        log.info("enrolled %s %s of %s", holder.role, holder.name, holder.company)
+        return self._authority.certify_enrolled(holder, key)
+
+    def is_revoked(self, certificate: Certificate) -> bool:
+        return any(revocation.covers(certificate.holder) for revocation in self._revocations)
+
+    def _renew(self, link: Link, certificate: Certificate) -> None:
+        if self._authority and certificate.due_for_renewal() and not link.closed:
+            der = self._authority.renew(certificate)
+            self._links[link] = Certificate(der, self.credentials.ca)
+            link.send_certificate(der)
+
+    def _renew_all(self) -> None:
+        self._renewal = asyncio.get_running_loop().call_later(_RENEWAL_PERIOD_S, self._renew_all)
+        for link, certificate in list(self._links.items()):
+            if certificate:
+                self._renew(link, certificate)
+        try:
+            if self._authority and self.credentials.certificate.due_for_renewal():
+                self.credentials.renew(self._authority.renew(self.credentials.certificate))
+            self._load_certificate()
+        except (OSError, Refused) as error:
+            log.error("cannot renew the certificate of %s: %s", self.credentials.identity, error)
+
+    def _load_certificate(self) -> None:
+        if self._public:
+            leaf = self._public.load_into(self._tls)
+            self.public_sha256s[leaf.public_key_algorithm_oid] = leaf.fingerprint(SHA256())
+            return
+        folder = self.credentials.folder
+        self._tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
+
+    def _websocket(self, visitor: Visitor) -> asyncio.BufferedProtocol:
+        return cast(asyncio.BufferedProtocol, websocket.protocol(partial(self._upgrade, visitor)))
+
+    def _upgrade(
+        self, visitor: Visitor, request: picows.WSUpgradeRequest
+    ) -> Link | picows.WSUpgradeResponseWithListener:
+        protocol, _, nonce = request.path.removeprefix(handshake.PATH.encode()).partition(b".")
+        if protocol != b"%d" % PROTOCOL or not re.fullmatch(rb"[0-9a-f]{32}", nonce):
+            response = picows.WSUpgradeResponse.create_error_response(
+                HTTPStatus.UPGRADE_REQUIRED, None, {handshake.PROTOCOL_HEADER: str(PROTOCOL)}
+            )
+            return picows.WSUpgradeResponseWithListener(response, None)
+        options = ",".join(request.headers.getall("Connection", ())).lower().split(",")
+        if "upgrade" in map(str.strip, options):  # a proxy may add keep-alive, and picows takes no list
+            request.headers["Connection"] = "upgrade"
+        return Link(_Doorman(self, visitor, bytes.fromhex(nonce.decode())), handshake.FromDialler)
+
+    def watch(self, link: Link) -> None:
+        """Makes `close` reach a link that is still in its handshake."""
+        self._links[link] = None
+        if not self._lobby.listeners:
+            link.close("the broker is stopping")
+
+
+class _Doorman:
+    """The broker's half of one handshake."""
+
+    def __init__(self, server: Server, visitor: Visitor, dialler_nonce: bytes) -> None:
+        self._visitor = visitor
+        self._server = server
+        self._credentials = server.credentials
+        self._nonce = os.urandom(handshake.NONCE_BYTES)
+        self._context = (server.credentials.identity.name, dialler_nonce, self._nonce)
+        self._enforced = server.enforced
+        self._answered = False
+        self._enrolling: asyncio.Task[None] | None = None
+
+    def connected(self, link: Link) -> None:
+        self._server.watch(link)
+        public_tls = b"".join(self._server.public_sha256s.values())
+        signature = self._credentials.sign(handshake.statement("broker", *self._context) + public_tls)
+        link.send(Challenge(self._credentials.certificate.der, self._nonce, signature, public_tls))
+
+    def received(self, link: Link, message: handshake.FromDialler) -> None:
+        try:
+            if self._answered:
+                raise Denied("a challenge has one answer")
+            self._answered = True
+            if isinstance(message, Enrol):
+                self._enrolling = asyncio.get_running_loop().create_task(self._enrol(link, message))
+                return
+            if isinstance(message, WriteOff):
+                self._server.hear(message)
+                link.close()
+                return
+            certificate = Certificate(message.certificate, self._credentials.ca)
+            certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))
+            self._server.admit(link, certificate, message.settled)
+            self._visitor.proven = True
+        except ConvoyError as error:
+            self._refuse(link, error)
+
+    def disconnected(self, link: Link) -> None:
+        if self._enrolling:
+            self._enrolling.cancel()
+
+    async def _enrol(self, link: Link, request: Enrol) -> None:
+        try:
+            link.send(Enrolled(await self._server.enrol(request, self._visitor.source, self._enforced)))
+        except ConvoyError as error:
+            self._refuse(link, error)
+        finally:
+            link.close()
+
+    def _refuse(self, link: Link, error: ConvoyError) -> None:
+        log.warning("refused a connection: %s", error)
+        link.send(Refusal(str(error), isinstance(error, Refused), isinstance(error, Barred)))
+        link.close("refused")
+
+
+async def listen(
+    address: str,
+    credentials: Credentials,
+    accept: Accept,
+    http: Http | None = None,
+    authority: Authority | None = None,
+    redeem: Redeem | None = None,
+    public: PublicTls | None = None,
+    meet: Meet = lambda _: None,
+) -> Server:
+    """Opens a broker's port. `accept` gives a proven peer's handler and message type, or None to refuse."""
+    server = Server(credentials, accept, authority, redeem, public, meet)
+    await server.open(address, http)
+    return server

@@ -1,0 +1,1 @@
+"""The messages of clients, hosts and brokers."""

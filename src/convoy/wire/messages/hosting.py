@@ -1,0 +1,145 @@
+"""Messages between a host and a broker that concern the host as a whole."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from convoy.scenario.model.interface import Interface, ProbedStart
+from convoy.wire.messages.access_policy import Shared, Statement
+from convoy.wire.trust.revocation import Revocation
+
+PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
+
+MOST_STUCK = 2000
+
+Stuck = Literal["stopped", "disk"]  # why a worker does not get on, through no fault of a model's
+
+# Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
+# bounds, which also keep NaN out, and a figure beyond them closes the link.
+Amount = Annotated[float, Meta(ge=0, le=1e12)]
+Count = Annotated[int, Meta(ge=0, le=1 << 52)]
+Remark = Annotated[str, Meta(max_length=1000)]
+# The hashes of a supplier's builds whose snapshots (`unfaithful`) or scouts have given wrong rows.
+Builds = Annotated[list[Annotated[str, Meta(max_length=64)]], Meta(max_length=10_000)]
+
+
+class Message(Struct, tag=True, array_like=True, gc=False):
+    """The base of all that hosts and brokers send each other."""
+
+
+class Offered(Struct):
+    """A model version that a host can run, with its cost there."""
+
+    interface: Interface
+    step_cost_s: Amount
+    memory_bytes: Count
+    current: bool = True  # False: its owner has replaced it, and only runs that pin it may use it
+    seats: Count | None = None  # the most instances that this host will run for one customer
+    shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
+    start: ProbedStart = ""
+    probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
+
+
+class OfferPart(Message):
+    """Host to broker: more models of the next Offer. They count only once that has come."""
+
+    models: list[Offered]
+
+
+class Offer(Message):
+    """Host to broker: first on every connection, and again when its models or terms change."""
+
+    models: list[Offered]
+    cores: Annotated[float, Meta(ge=1e-6, le=1e12)]
+    memory_bytes: int
+    statement: Statement | None = None  # None: what it stated last still stands
+    unfaithful: Builds = []
+    unlike_scouts: Builds = []
+    lost_scouts: Builds = []  # in a run, by what their models did
+    unready: list[str] = []  # models whose files it has yet to prepare. A predecessor may stand in as current
+    coming: list[
+        tuple[str, str]
+    ] = []  # builds that it has yet to prepare again or to fetch, by model and hash
+
+
+class Elsewhere(Message):
+    """Broker to host: first on every connection, and again on a change. Its other hosts' terms."""
+
+    shared: list[Shared]  # as in the broker's directory, which may lag
+    own: Statement | None  # the newest that the broker knows of this host
+    position: tuple[int, int] = (0, 0)  # of the directory's entry that last changed the supplier's terms
+    unsaved: list[Shared] = []  # what the broker has heard, and its directory lacks
+
+
+class Load(Message):
+    """Host to broker: its heartbeat."""
+
+    echo_s: Amount  # the last Pulse's `sent_s`, plus the time that the host has held it
+    reserved_cores: Amount = 0.0
+    reserved_bytes: Count = 0
+    busy_cores: Amount = 0.0
+    wanted_cores: Amount = 0.0  # what it would use if it had cores enough
+    slowdown: Amount = 1.0  # how many times more CPU time the same work takes than it did at best
+    lag_s: Amount = 0.0  # how much longer a worker takes to answer than it would on this host at its best
+    units: Count = 0
+    draining: bool = False
+    step_cpu_s: Amount = 0.0
+    scout_cpu_s: Amount = 0.0
+    steady_cores: Amount = 0.0  # what its groups want at their runs' pace, without replays
+    disk_failed: bool = False  # it is draining because its audit log cannot be written
+    steps_per_s: Amount = 0.0  # the median of its groups that step
+    stuck: Annotated[dict[str, Stuck], Meta(max_length=MOST_STUCK)] = {}  # by copy
+    overtakes: bool = False  # earlier messages were waiting for the link
+    seated: Annotated[dict[str, Count], Meta(max_length=20_000)] = {}  # the instances of models with seats
+
+
+class Taker(Struct, array_like=True, frozen=True):
+    """An emptier host that could take some groups."""
+
+    name: str
+    cores: float
+    share: float  # of those, that its groups want
+
+
+class Level(Struct, array_like=True):
+    """For a host above its supplier's mean load: that mean, and the emptier hosts that it may fill."""
+
+    mean_share: float
+    own_share: float  # at the same time
+    takers: list[Taker]
+
+
+class Pulse(Message):
+    """Broker to host: its heartbeat."""
+
+    sent_s: float
+    heir_cores: Amount = 0.0  # of the supplier's other hosts, which would take this one's groups
+    level: Level | None = None
+    unfaithful: Builds = []
+    usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
+    unlike_scouts: Builds = []
+    lost_scouts: Builds = []
+
+
+class Brokers(Message):
+    """Broker to host: whom to dial. Of the proven lists, the one with the highest `version` counts."""
+
+    version: tuple[int, int, int]  # the overrides, as one may take the list back; its entry's epoch and index
+    addresses: dict[str, str]  # name: "host:port"
+    proven: bool  # the broker had caught up. Any other list may be old, and only adds brokers
+
+
+class Pin(Struct, array_like=True, frozen=True, order=True):
+    """A build that a customer's unfinished run needs."""
+
+    model: str
+    sha256: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]  # it becomes part of paths
+    customer: str
+
+
+class Pins(Message):
+    """Broker to host: on every connection, and again on a change. Of its supplier, in this broker's logs."""
+
+    builds: list[Pin]
+    complete: bool  # False while the broker catches up, or has a log that it cannot speak for
+    revoked: list[Revocation] = []  # hosts whose signatures in the vault no longer count

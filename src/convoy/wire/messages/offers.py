@@ -1,0 +1,137 @@
+"""Which models a host's offer may hold, and how a large one travels.
+
+The host judges each model, so that its owner is told what is left out. The broker judges them again.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+
+import msgspec
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits
+from convoy.scenario.model.interface import Interface, Variable
+from convoy.text import quoted
+from convoy.wire.messages.access_policy import Statement, Terms
+from convoy.wire.messages.hosting import Offer, Offered, OfferPart
+
+MAX_MODELS = 5000  # that one host offers
+MAX_INTERFACE_BYTES = 4 << 20
+MAX_OFFER_BYTES = 256 << 20  # of all its interfaces
+MAX_STATEMENT_BYTES = 4 << 20  # of its terms for all its models
+_PART_BYTES = 1 << 20
+_MAX_DIMENSIONS = 64
+_MAX_NAMING_CHARACTERS = 1024  # a broker keeps these decoded. A file's name has at most 255
+_ADVICE = "publish fewer `parameters` or `outputs`"
+
+
+class Malformed(Refused):
+    """No FMU has such variables."""
+
+
+def weigh(interface: Interface) -> int:
+    """Its size in bytes. Raises Refused if no offer may hold it."""
+    size_bytes = len(msgspec.msgpack.encode(interface))
+    limits.require(size_bytes, MAX_INTERFACE_BYTES, "bytes of published names and start values", _ADVICE)
+    naming = len(interface.name) + len(interface.sha256) + len(interface.platform)
+    limits.require(naming, _MAX_NAMING_CHARACTERS, "characters of name, hash and platform")
+    for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
+        variables = (*interface.inputs, *others)
+        if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
+            raise Malformed(f"the variables of {quoted(interface.name)} are malformed")
+    return size_bytes
+
+
+def _is_sound(variable: Variable) -> bool:
+    """A false size would shift other suppliers' signals in a row, and an odd start would upset clients."""
+    elements = math.prod(variable.shape) if len(variable.shape) <= _MAX_DIMENSIONS else -1
+    if min((elements, variable.cells, *variable.shape)) < 0:
+        return False
+    if len(variable.sized_by) not in (0, len(variable.shape)):
+        return False
+    if not all(each.factor and math.isfinite(each.factor + each.offset) for each in variable.display_units):
+        return False
+    if variable.type in ("String", "Binary") and elements:
+        fits = variable.cells >= elements and not variable.cells % elements
+    else:
+        fits = variable.cells == elements
+    starts = variable.start if isinstance(variable.start, list | tuple) else [variable.start]
+    return fits and all(isinstance(start, int | float | str | bytes | None) for start in starts)
+
+
+class Basket:
+    """The models of one offer, as they are gathered."""
+
+    def __init__(self) -> None:
+        self.models: list[Offered] = []
+        self._size_bytes = 0
+
+    def add(self, offered: Offered, size_bytes: int) -> None:
+        """Raises Refused if there is no room for it."""
+        limits.require(len(self.models) + 1, MAX_MODELS, "models on one host")
+        total_bytes = self._size_bytes + size_bytes
+        limits.require(total_bytes, MAX_OFFER_BYTES, "bytes of interfaces on one host", _ADVICE)
+        self.models.append(offered)
+        self._size_bytes = total_bytes
+
+
+class Output(msgspec.Struct, array_like=True, gc=False):
+    """What a master needs to know of an output."""
+
+    name: str
+    shape: tuple[int, ...]
+    cells: int
+
+
+class Kept(Offered, kw_only=True):
+    """As a broker keeps it for placement. Its interface has no variables, customers or free text.
+
+    Decoded, those would take up to 20 times their size. One emoji makes a text take 4 bytes a character.
+    """
+
+    encoded_outputs: bytes
+
+
+def kept(offered: Offered) -> Kept:
+    bare = msgspec.structs.replace(offered.interface, inputs=(), outputs=(), parameters=(), customers=())
+    bare = msgspec.structs.replace(bare, description="", version="", fmi_version="", scouts_problem=None)
+    fields = msgspec.structs.asdict(msgspec.structs.replace(offered, interface=bare))
+    return Kept(**fields, encoded_outputs=msgspec.msgpack.encode(outputs_of(offered)))
+
+
+def outputs_of(offered: Offered) -> list[Output]:
+    if isinstance(offered, Kept):
+        return msgspec.msgpack.decode(offered.encoded_outputs, type=list[Output])
+    return [Output(each.name, each.shape, each.cells) for each in offered.interface.outputs]
+
+
+def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str, Terms]:
+    """By model, what a statement has room for. The longest give way first, to terms that admit nobody."""
+    fitting, closed = dict(terms), Terms()
+    excess_bytes = len(msgspec.msgpack.encode(Statement(1 << 52, fitting, absent))) - MAX_STATEMENT_BYTES
+    if excess_bytes > 0:
+        sizes = {model: len(msgspec.msgpack.encode(each)) for model, each in terms.items()}
+        for model in sorted(sizes, key=sizes.__getitem__, reverse=True):
+            if excess_bytes > 0:
+                fitting[model] = closed
+                excess_bytes -= sizes[model] - len(msgspec.msgpack.encode(closed))
+    return fitting
+
+
+def named(builds: tuple[str, ...], terms: dict[str, Terms], absent: tuple[str, ...]) -> tuple[str, ...]:
+    """The builds, if a statement has room for them. They close no model."""
+    fits = len(msgspec.msgpack.encode(Statement(1 << 52, terms, absent, builds))) <= MAX_STATEMENT_BYTES
+    return builds if fits else ()
+
+
+def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
+    """Messages that are each quick to decode and to judge."""
+    models: list[Offered] = []
+    size_bytes = 0
+    for offered in offer.models:
+        models.append(offered)
+        size_bytes += len(msgspec.msgpack.encode(offered))
+        if size_bytes >= _PART_BYTES:
+            yield OfferPart(models)
+            models, size_bytes = [], 0
+    yield msgspec.structs.replace(offer, models=models)

@@ -1,0 +1,193 @@
+"""What brokers say to each other, apart from the replica protocol of `convoy.log`."""
+
+from typing import Literal
+
+from msgspec import Raw, Struct
+
+from convoy.wire.messages.verdicts import Case
+
+State = Literal["up", "starting", "stopping", "disk failed", "data lost"]
+# In no doubt; in doubt after a start with a witness, a pause or a cut; or after a start without a witness.
+Footing = Literal["sure", "absent", "unproven"]
+
+
+class Part(Struct, tag=True, array_like=True):
+    """The base of all messages and questions."""
+
+
+class Beat(Part):
+    """A broker's heartbeat, with what others need in order to place and spread runs.
+
+    It is the first message on every link, so that no other is taken from a broker of another founding.
+    """
+
+    founding: str  # the directory's first members and the number of replicas, as its file gives them
+    state: State
+    masters: int
+    logs: int
+    reach: tuple[int, int]  # the suppliers that it hears, and the hosts that have a link to it
+    free_bytes: int
+    promised_bytes: int  # of that, what the runs that it holds will still write
+    counted_batches: int  # how many of the directory's batches that figure includes
+    settled_version: int  # the newest list of brokers that all its logs' members agree with
+    lag_s: float  # how long its runs' steps wait for it
+    heard_hosts: frozenset[str]  # those with a link that are not silent
+    heard_suppliers: frozenset[str]  # those that it has heard just now
+    unix_s: float  # by its own clock
+    moves_wait_for: frozenset[str] = frozenset()  # the brokers without which some of its logs cannot move
+    removal_delay: str = ""  # from the directory's master: why the leaving brokers are not forgotten yet
+    brokers: dict[str, str] = {}  # the addresses of those in its directory
+    lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
+    spare_memory_bytes: int = 0  # of its budget for runs under way
+    code_digest: bytes = b""  # of its override code, which any broker takes
+    code_folder: str = ""  # where it keeps that
+    brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
+
+
+class NewRun(Struct, array_like=True):
+    """A run whose log is to be made."""
+
+    id: str
+    members: tuple[str, ...]
+    job: bytes | None  # None: only make the log, as another member is expected to lead it
+
+
+class Store(Part):
+    """Make these runs' logs, and save each job as the first record. Answer: the ids that are saved."""
+
+    runs: list[NewRun]
+
+
+class Propose(Part):
+    """To the directory's master: save this entry, or with None, just prove to be the master.
+
+    Answer: the directory's version after that, or None from a broker that is not its master.
+    """
+
+    entry: bytes | None
+
+
+class Survey(Part):
+    """Answer: Findings, for those of the runs that the broker holds."""
+
+    version: int  # of the directory, as the asker has it
+    runs: list[str]
+    cancel: bool
+    brief: bool = False  # the asker needs no units, loops or moves
+
+
+class Findings(Struct, array_like=True):
+    """What one broker can say of the runs in a Survey."""
+
+    statuses: dict[str, bytes]  # an encoded RunStatus: final, or from a master that has proven itself
+    unsure: dict[str, tuple[tuple[str, ...], list[str]]]  # the log's members, and whom it waits for
+    more: bool = False  # it had no room for some runs, so ask again
+
+
+class ReadJob(Part):
+    """Answer: the encoded Job, or None."""
+
+    run: str
+    has_rows: bool = False  # as in `requests.GetJob`
+
+
+class ReadTable(Part):
+    """Answer: the encoded Numbers; none at all from a broker that is sure to have no copy; or None.
+
+    False says that its log was ended empty, after an override.
+    """
+
+    log: str
+
+
+class ReadRows(Part):
+    """Answer: `requests.Rows`, or None from a broker that cannot tell."""
+
+    run: str
+    first_step: int
+    limit_bytes: int
+    digest_steps: int = 0
+
+
+class Judge(Part):
+    """Answer: Judgement."""
+
+    case: Case
+
+
+class AtRisk(Part):
+    """Answer: Risks."""
+
+    lost: list[str]
+
+
+class GetHistory(Part):
+    """Answer: the `History` of this broker's directory, and the brokers that it hears."""
+
+
+class Risks(Struct, array_like=True):
+    """What one broker has to say against writing some brokers off."""
+
+    logs: list[str]  # those that it holds, and that cannot go on safely without them
+    heard: list[str]  # those of them that are up, as far as it can tell
+    version: int  # of its directory
+    unended: list[str]  # all that it holds and that may still grow
+
+
+class FindDoomed(Part):
+    """Answer: Doomed, for the logs of which none of these brokers has a record; None if one did not say."""
+
+    brokers: list[str]
+
+
+class Doomed(Struct, array_like=True):
+    """What an override would lose altogether."""
+
+    runs: list[str]
+    batches: list[str]  # whose runs share a table that is lost
+
+
+class Census(Part):
+    """Answer: a `logs.Copy` for each of the logs, or None if the directory has not reached this version."""
+
+    version: int
+    logs: list[str]
+
+
+class Vouch(Part):
+    """Answer: the broker's Footing. See `broker.restore.probation`."""
+
+    overrides: int  # that the asker knows of
+
+
+Question = (
+    Vouch
+    | Store
+    | Propose
+    | Survey
+    | ReadJob
+    | ReadTable
+    | ReadRows
+    | Judge
+    | AtRisk
+    | FindDoomed
+    | Census
+    | GetHistory
+)
+
+
+class Ask(Part):
+    """A question, with a number for its answer."""
+
+    id: int
+    question: Question
+
+
+class Answer(Part):
+    """The reply to the Ask with this number."""
+
+    id: int
+    value: Raw  # its type depends on the question
+
+
+PeerMessage = Beat | Ask | Answer

@@ -1,0 +1,465 @@
+"""What customers and operators ask of a broker, and what it replies.
+
+Any broker answers any request. Each request gets exactly one reply with the same `id`: the one that
+its docstring names, or a `Failure`. Replies may come in any order. Every request may be sent again,
+to the same broker or another. For a `Change`, its ticket makes that safe: see `broker.cluster.idempotency`.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from convoy.scenario.model.interface import Interface
+from convoy.scenario.model.rules import Rules
+from convoy.wire.formats.records import Job
+from convoy.wire.formats.shared_tables import Numbers
+from convoy.wire.messages.receipts import Receipt, Receipts
+from convoy.wire.messages.status import HostStatus, RunStatus
+from convoy.wire.messages.verdicts import Judgement
+from convoy.wire.trust.identity import InvitedRole
+
+MAX_PAGE_BYTES = 8 << 20
+MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
+MAX_JUDGED_RUNS = 50  # in one request
+MAX_OPEN_REQUESTS = 64  # on one connection
+
+
+class Request(Struct, tag=True, kw_only=True):
+    """The base of all requests."""
+
+    id: int = 0  # chosen by the client
+
+
+class Reply(Struct, tag=True, kw_only=True):
+    """The base of all replies. It has the id of its request."""
+
+    id: int = 0
+
+
+class Failure(Reply):
+    """`refused`: nothing changed, and asking again will not help. Otherwise, try again or elsewhere."""
+
+    text: str
+    refused: bool
+
+
+class Done(Reply):
+    """A request was carried out."""
+
+    text: str = ""  # what happened, for people
+
+
+class Shown(Request):
+    """Client to broker: first on a connection. It has no reply, but asks for a `Given` before the others'."""
+
+    receipts: Receipts
+
+
+class Given(Reply):
+    """Broker to client: a receipt for the directory, whenever that has grown."""
+
+    receipt: Receipt
+
+
+# Changing anything
+
+
+class Ticket(Struct, frozen=True):
+    """Marks all copies of one request for a change, so that it is decided once."""
+
+    nonce: Annotated[str, Meta(max_length=32)]
+    version: int  # of the directory
+
+
+class GetTicket(Request):
+    """Reply: Issued. It changes nothing."""
+
+    local: bool = False  # for an Override
+
+
+class Issued(Reply):
+    """A new ticket."""
+
+    ticket: Ticket
+    code_folders: list[str] = []  # for an operator: where the brokers keep their override codes
+
+
+class Change(Request, kw_only=True):
+    """All copies with one ticket get the same outcome, and take effect at most once between them."""
+
+    ticket: Ticket | None = None  # the session fills it in
+
+
+class Void(Reply):
+    """To any Change: no copy with this ticket has taken effect or ever will. Begin again with a new one."""
+
+
+# Submitting
+
+
+class Submit(Change):
+    """Accept all the scenarios or none. Reply: Submitted.
+
+    A `key` that was accepted gets the same batch back, for the same scenarios and options.
+    """
+
+    key: str
+    scenarios: bytes  # from `packing.pack_scenarios`
+    priority: int = 0
+    scouts: bool = True
+
+
+class Check(Request):
+    """All that Submit checks, with nothing stored. Reply: Checked."""
+
+    scenarios: bytes
+    scouts: bool = True
+    jobs: bool = False  # also send the resolved scenarios
+
+
+class Accepted(Struct):
+    """One run of a submitted batch."""
+
+    id: str
+    name: str
+
+
+class Submitted(Reply):
+    """A batch was accepted."""
+
+    batch: str
+    runs: list[Accepted]  # in the order of the scenarios
+    notes: list[str]  # each different note once
+
+
+class Checked(Reply):
+    """A batch would be accepted."""
+
+    notes: list[str]
+    result_bytes: int  # of all the saved rows, before compression
+    packed_jobs: list[bytes] = []  # from `packing.JobPacker`
+    jobs: list[Job] = []  # the client unpacks them into this; their ids are empty
+
+
+# Looking
+
+
+class GetStatus(Request):
+    """Reply: Statuses. `targets` are ids of runs or batches; none means the newest batches."""
+
+    targets: list[str] = []
+    brief: bool = False  # of several runs, leave out the units, loops and moves, which are most of the work
+    current: bool = False  # fail rather than give a stale answer
+    rest_of: Literal["status", "cancel"] | None = None  # the targets are the `rest` of the reply to that
+
+
+class Statuses(Reply):
+    """The status of each run that was asked about."""
+
+    runs: list[RunStatus]  # in the order of submission
+    older_runs: int = 0  # left out of an answer without targets
+    stale: bool = False  # the broker has no majority: all runs show as stalled, and the list may be old
+    asker: str = ""  # the name that `submitted_by` has for the asker's own runs
+    rest: list[str] = []  # the ids of later runs, for which this page had no room
+
+
+class GetRunIds(Request):
+    """A batch's runs, for those who ask for their statuses a few at a time. Reply: RunIds."""
+
+    target: str
+
+
+class RunIds(Reply):
+    """The runs that a target stands for."""
+
+    ids: list[str]
+
+
+class GetBatches(Request):
+    """Reply: Batches."""
+
+    deleted: bool = False  # also list those that are
+
+
+class Act(Struct, frozen=True):
+    """Who did something, and when. The directory stores these."""
+
+    by: str
+    at: float  # a Unix time
+
+
+class BatchStatus(Struct):
+    """A batch, and who did what to it."""
+
+    id: str
+    customer: str
+    runs: int
+    submitted_at: float
+    priority: int
+    submitted_by: str | None = None  # None: before names were recorded
+    cancelled: Act | None = None  # the first cancellation of any of its runs
+    deleted: Act | None = None  # the latest deletion of any
+
+
+class Batches(Reply):
+    """The batches that the asker may see."""
+
+    batches: list[BatchStatus]  # oldest first
+
+
+class GetModels(Request):
+    """Reply: Models."""
+
+    first: str = ""  # the `next` of the page before
+
+
+class Models(Reply):
+    """The models that the asker may run."""
+
+    models: list[Interface]  # the current version of each, by name
+    hosts: dict[str, int]  # SUPPLIER/MODEL: how many connected hosts offer that version
+    older: list[Interface] = []  # versions that a scenario can still pin
+    step_costs_s: dict[str, float] = {}  # SUPPLIER/MODEL: the median of what its hosts measured
+    next: str | None = None  # the first model for which this page had no room
+
+
+class GetHosts(Request):
+    """Reply: Hosts. A customer sees the hosts of the suppliers that share a model with it."""
+
+
+class Hosts(Reply):
+    """The hosts that the asker may see."""
+
+    hosts: list[HostStatus]
+
+
+class GetBrokers(Request):
+    """Reply: BrokerList."""
+
+    current: bool = False  # fail rather than give a stale answer
+
+
+class BrokerStatus(Struct):
+    """A broker, as `convoy broker list` shows it."""
+
+    name: str
+    address: str  # where hosts and customers reach it
+    machine: str
+    state: Literal["up", "down", "starting", "stopping", "disk failed", "data lost"]
+    leaving: bool = False  # its logs are moving to other brokers
+    masters: int | None = None  # runs that it leads; None while it is down
+    logs: int | None = None
+    free_bytes: int | None = None
+    waits_because: str | None = None  # why it is still leaving
+
+
+class BrokerList(Reply):
+    """All the brokers, as the one that answers sees them."""
+
+    brokers: list[BrokerStatus]
+    stale: bool = False  # the broker has no majority, so its list may be old
+    retention_days: float | None = None
+    doubt: str | None = None  # why it serves no customer, though it has not halted
+    suspended_retention_days: float | None = None  # the setting, if an override has put it out of force
+    removed: list[str] = []
+
+
+class GetJob(Request):
+    """Reply: RunJob."""
+
+    run: str
+    has_rows: bool = False  # then no replica answers that lacks them, as it may have earlier platforms too
+
+
+class RunJob(Reply):
+    """What a run was submitted to do."""
+
+    job: Job  # without the numbers of its shared tables
+
+
+class GetTable(Request):
+    """One of the `shared` tables of a run's job. Reply: SharedTable."""
+
+    run: str
+    number: int
+
+
+class SharedTable(Reply):
+    """The numbers of a table that runs share."""
+
+    numbers: Numbers
+
+
+class GetRows(Request):
+    """A page of saved rows. Reply: Rows. Ask for the next page when there is room for it."""
+
+    run: str
+    first_step: int = 0
+    limit_bytes: int = 2 << 20  # packed; at most MAX_PAGE_BYTES, but a page holds at least one block
+    digest_steps: int = 0  # instead of a page, the digest of this many rows, if it is to be had
+
+
+class Rows(Reply):
+    """Consecutive blocks for `blocks.unpack`. The first holds `first_step`, and may begin before it.
+
+    No blocks means that `first_step` is not saved: not yet, or, if the run has `ended`, never. Every row
+    up to a `saved_step` that status has shown can be had.
+    """
+
+    blocks: list[bytes]
+    next_step: int
+    ended: bool  # the run is over, and has no row from `next_step` on
+    sha256: bytes = b""  # in place of blocks: of the unpacked rows that `digest_steps` asked for
+
+
+class GetVerdicts(Request):
+    """Judge the rows of each run up to a step that status has shown. Reply: Verdicts."""
+
+    last_steps: dict[str, int]  # by run
+    rules: Rules | None = None  # instead of each run's own
+    plots: bool = False
+    brief: bool = False  # a run with no rules needs no settings either, and so no judge
+
+
+class Verdicts(Reply):
+    """What some runs' checks and figures came to."""
+
+    judgements: list[Judgement]  # in the order of the runs
+
+
+# Ending
+
+
+class Cancel(Change):
+    """Cancel a run or a batch. Reply: Statuses, once each has ended or is seen to lack its brokers.
+
+    One that lacks them is cancelled when they return.
+    """
+
+    target: str
+
+
+class Delete(Change):
+    """Delete an ended run or a batch of ended runs, for good. Reply: Done."""
+
+    target: str
+    not_mine: bool = False  # even if a colleague submitted it
+
+
+# Operators only
+
+
+class AddBroker(Change):
+    """Reply: Done. A known broker keeps what is left out."""
+
+    name: str
+    address: str
+    machine: str | None = None
+    public_address: str | None = None  # where hosts and customers reach it, if not at `address`
+    replaces: str | None = None  # refuse unless this broker could then be removed
+
+
+class RemoveBroker(Change):
+    """Move a broker's logs to others, then forget it. Reply: Done, once the move has begun."""
+
+    name: str
+
+
+class Override(Change):
+    """Let the logs that wait for brokers that are gone for good go on without them.
+
+    Reply: Done, with a statement of what may be lost. Nothing changes unless `accept_loss` is set.
+    """
+
+    lost: list[str]
+    accept_loss: bool = False
+    code: str = ""  # see `override_code`. On a broker's machine, the session fills it in.
+
+
+class SetRetention(Change):
+    """Delete batches this many days after their last run ended; None keeps them. Reply: Done."""
+
+    days: float | None
+
+
+class Invite(Change):
+    """Let whoever shows the token enrol in this role, `uses` times. Reply: Done."""
+
+    token_sha256: str
+    role: InvitedRole
+    company: str
+    expires_unix_s: float
+    uses: int = 1
+
+
+def invitation_id(token_sha256: str) -> str:
+    """A name for an invitation that does not give its secret away."""
+    return f"i{token_sha256[:12]}"
+
+
+class Withdraw(Change):
+    """Let nobody more enrol with an invitation. Reply: Done."""
+
+    invitation: str  # its id
+
+
+class GetMembers(Request):
+    """Reply: Members."""
+
+
+class Member(Struct):
+    """A party that has credentials."""
+
+    role: InvitedRole
+    company: str
+    name: str
+    joined_at: float | None  # None: its credentials were issued directly
+
+
+class OpenInvitation(Struct):
+    """An invitation that can still be used."""
+
+    id: str
+    role: InvitedRole
+    company: str
+    uses_left: int
+    expires_at: float
+
+
+class Members(Reply):
+    """Who has joined, and who still may."""
+
+    members: list[Member]  # by company
+    invitations: list[OpenInvitation]  # oldest first
+
+
+class Revoke(Change):
+    """Void one party's credentials, or those of all a company but its operators. Reply: Done."""
+
+    company: str
+    name: str | None = None
+    only_known: bool = False  # refuse a party that the brokers have not heard of
+    unix_s: float = 0.0  # by the operator's clock, which stamps what `convoy deploy` issues
+    in_doubt: bool = False  # of a host, even while the brokers cannot tell whether it will last
+    code: str = ""  # for that, as in Override
+
+
+class SetMetricsToken(Change):
+    """Replace the bearer token that opens every broker's /metrics. Reply: Done."""
+
+    token_sha256: str
+
+
+CustomerRequest = (
+    Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
+    | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete
+)  # fmt: skip
+OperatorRequest = (
+    AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
+    | SetMetricsToken
+)  # fmt: skip
+AnyRequest = CustomerRequest | OperatorRequest
+AnyReply = (
+    Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
+    | RunIds | Members | SharedTable | Verdicts | Issued | Void
+)  # fmt: skip

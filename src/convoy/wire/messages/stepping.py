@@ -1,0 +1,316 @@
+"""Messages between a run's master and the copies of its groups.
+
+A copy is one worker's instance of a group. Its name is never used twice, so a host that wakes from a
+pause cannot disturb its successor. A turn is one attachment of a master to a copy: within a turn nothing
+is lost or reordered, and blocks of any other turn are ignored.
+"""
+
+from collections.abc import Iterator
+from itertools import zip_longest
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, structs
+from xxhash import xxh3_64_intdigest, xxh3_128_digest
+
+from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.semantics.initialisation import Care, Gaps
+from convoy.wire.messages.hosting import (
+    Amount,
+    Brokers,
+    Count,
+    Elsewhere,
+    Load,
+    Message,
+    Offer,
+    OfferPart,
+    Pins,
+    Pulse,
+    Remark,
+)
+from convoy.wire.messages.receipts import Receipt, Receipts
+from convoy.wire.messages.seating import Ledger, Tally
+
+PART_BYTES = 1 << 20
+SNAPSHOT_MARGIN_STEPS = 64
+"""So many saved steps are replayed after a snapshot at least, so that a wrongly restored state shows."""
+
+
+def digest(first_step: int, inputs: bytes) -> int:
+    """Names the input rows that a block of steps consumed."""
+    return xxh3_64_intdigest(inputs, first_step)
+
+
+def fingerprint(rows: bytes) -> bytes:
+    """Stands for output rows that the master has already."""
+    return xxh3_128_digest(rows)
+
+
+class Beginning(Struct, array_like=True):
+    """How a group was initialised: its input row in each round of the exchange, and its row 0."""
+
+    inputs: list[bytes]
+    row: bytes
+    care: Care = Care()
+    gaps: list[Gaps] = []  # for each round, if any unit of the run was late
+
+
+class ForCopy(Message):
+    """The base of the messages that concern one copy."""
+
+    copy: str
+
+
+# From a master.
+
+
+class Reserve(ForCopy):
+    """Ask for a place. Hosts grant places in the order of `rank`, and urgent ones at once."""
+
+    run: str
+    group: int
+    epoch: int
+    customer: str
+    spec: GroupSpec
+    rank: tuple[int, float, str]
+    cores: Amount
+    memory_bytes: int
+    urgent: bool
+    second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
+    last_resort: bool = False  # its master knows that the host drains, and has no other for it
+
+
+class Start(ForCopy):
+    """Create the units. A new run's copy answers with a Reading, and a rebuilt one with Attached."""
+
+    turn: int
+    snapshots: bool  # whether it may take and restore them
+    beginning: Beginning | None = None
+    snapshot_step: int = 0  # the latest step whose snapshot may be restored
+    held_step: int = 0  # the master holds the group's rows up to here, so the copy is catching up until then
+    second_chance: bool = False  # if it gets no snapshot, it may answer with Lost once the vault has one
+    cores: Amount = 0.0  # that the group's other copy wants
+    moving: bool = False  # that one is at work, so no run waits for this one to catch up
+    care: Care = Care()  # of a new run's copy
+
+
+class StartPart(ForCopy):
+    """The next rounds of a Beginning that is too large for one message. Its Start follows, with the last."""
+
+    inputs: list[bytes]
+    gaps: list[Gaps]
+
+
+def round_bytes(inputs: bytes, gaps: Gaps | None) -> int:
+    """At most what one round of a Beginning takes in a message."""
+    return 8 + len(inputs) + (20 + 5 * (len(gaps.asleep) + len(gaps.unread)) if gaps else 0)
+
+
+def in_parts(start: Start) -> Iterator[StartPart | Start]:
+    if not (whole := start.beginning):
+        yield start
+        return
+    first = size_bytes = 0
+    for at, (inputs, gaps) in enumerate(zip_longest(whole.inputs, whole.gaps)):
+        if size_bytes > PART_BYTES:
+            yield StartPart(start.copy, whole.inputs[first:at], whole.gaps[first:at])
+            first, size_bytes = at, 0
+        size_bytes += round_bytes(inputs, gaps)
+    rest = structs.replace(whole, inputs=whole.inputs[first:], gaps=whole.gaps[first:])
+    yield structs.replace(start, beginning=rest)
+
+
+class Exchange(ForCopy):
+    """Set these inputs in initialisation mode or, with None, leave it. Answered with a Reading."""
+
+    inputs: bytes | None
+    gaps: Gaps = Gaps()
+    steps: bool = False  # take step 1 with them instead. Its row comes first, as Outputs.
+
+
+class Resume(ForCopy):
+    """Begin a turn before row 0. Answered with Resumed, and then as if it were Start.
+
+    A copy that was made otherwise, or is now given other inputs than before, answers with Lost.
+    """
+
+    epoch: int
+    turn: int
+    spec: GroupSpec
+    care: Care
+
+
+class Attach(ForCopy):
+    """Begin a turn. The master holds the group's rows up to `held_step`."""
+
+    epoch: int
+    turn: int
+    held_step: int
+    second: bool = False  # it only computes saved rows again, so it takes no snapshots and is not moved
+
+
+class Inputs(ForCopy):
+    """Exact input rows for the real units. With none, it only brings `saved_step`."""
+
+    turn: int
+    first_step: int
+    count: int
+    rows: bytes  # see `pack_rows` in changes.py
+    saved_step: int  # the copy may forget its rows up to here, and store snapshots up to here
+    bulk: bool  # part of a long replay, which waits behind other traffic
+
+
+class Guess(ForCopy):
+    """Guessed input rows for a scout, from the step after the last Inputs. With none, the scout ends."""
+
+    turn: int
+    first_step: int
+    count: int
+    changes: bytes  # see changes.py
+    exact_count: int = 0  # so many of the first steps are proven, and the answer leaves them out
+    layout: tuple[bytes, bytes] | None = None  # its signals' and pins' cells; changes then start afresh
+    nudge: Annotated[float, Meta(ge=0, le=1)] = 0.0  # a share of a pin's range; with 0, no model is fitted
+    probe_blocks: Annotated[int, Meta(ge=1, le=64)] = 1  # one block in so many is probed
+    echoes: bytes | None = None  # see native/linear.h; None: as before
+    expected: bytes = b""  # with echoes: its own signals as the master expects them, as changes
+    share: float = 1.0  # of the steps, which the host can afford; its agent sets this
+    number: int = 0  # its answer repeats it, as one to an earlier guess may still be on its way
+
+
+class Detach(ForCopy):
+    """The sender is no longer the master."""
+
+
+class Release(ForCopy):
+    """End the copy, and free its place."""
+
+    epoch: int
+    run_over: bool
+    rows_saved: bool = False  # all the run's are, so no snapshot will be restored
+
+
+# From a host.
+
+
+class Reserved(ForCopy):
+    """The place is granted or, until Start, taken back for a run that ranks first."""
+
+    granted: bool
+    seatless: bool = False  # it waits for one of the instances that this host allows
+
+
+class Declined(ForCopy):
+    """The host will not have the copy."""
+
+    reason: str
+
+
+class Reading(ForCopy):
+    """The group's outputs during initialisation."""
+
+    row: bytes
+    changed: bool
+    unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
+    unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
+
+
+class Resumed(ForCopy):
+    """What follows belongs to this turn."""
+
+    turn: int
+
+
+class Attached(ForCopy):
+    """A turn begins. Outputs for the steps after `kept_step`, up to `step`, follow unasked."""
+
+    turn: int
+    kept_step: int
+    step: int
+    restored_step: Count
+    window_steps: Count = 0  # of its last Guess, from which a new master goes on
+
+
+class Outputs(ForCopy):
+    """A block of rows from the real units, with the digest of the inputs that they took."""
+
+    turn: int
+    first_step: int
+    count: int
+    rows: bytes  # see `pack_rows` in changes.py
+    digest: int
+    cpu_s: Amount
+    brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place
+
+
+class Scouted(ForCopy):
+    """A scout's signals for the unproven steps of a Guess. There are fewer if it stopped on the way."""
+
+    turn: int
+    count: int
+    changes: bytes
+    cpu_s: Amount
+    off: Remark | None = None  # why this copy has no scouts
+    models: Annotated[bytes, Meta(max_length=64 << 10)] = b""  # see native/linear.h
+    consumed: bytes = b""  # with echoes: its input rows as it made them, as changes
+    held_s: Amount = 0.0  # from the Guess's arrival to this answer; its agent sets this
+    steps: Count = 0  # that it took: none for rows that it kept, and two where it probed
+    failed: bool = False  # a model failed, crashed or hung in the next step
+    number: int = 0  # of the Guess
+
+
+class Failed(ForCopy):
+    """A unit could not take a step. The model's own words stay on its host, under `reference`."""
+
+    unit: int  # its place in the group
+    step: int
+    kind: str
+    reference: str
+    digest: int  # of that step's input row
+    restored: bool = False  # the copy had been given a snapshot
+    in_setup: bool = False  # before any input was set, or any output read
+
+
+class Lost(ForCopy):
+    """The copy is gone. If it ended inside a model's code, `unit` and `step` say where."""
+
+    cause: Literal["unknown", "killed", "crashed", "hung", "saving", "disk_full"] = "unknown"
+    unit: int = -1
+    step: int = -1
+    reference: str = ""
+
+
+class Outlook(ForCopy):
+    """How long rebuilding this copy would take now, and the CPU that it wants."""
+
+    recovery_s: Amount
+    cores: Amount
+    crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
+    move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
+    move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
+
+
+class Strays(Message):
+    """Copies that have no master, by run. Their master answers with Attach or Release."""
+
+    runs: Annotated[dict[str, str], Meta(max_length=20_000)]  # copy: run
+
+
+ToHost = (
+    Pulse
+    | Brokers
+    | Pins
+    | Receipt
+    | Elsewhere
+    | Tally
+    | Reserve
+    | Start
+    | StartPart
+    | Exchange
+    | Resume
+    | Attach
+    | Inputs
+    | Guess
+    | Detach
+    | Release
+)
+FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
+FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | FromCopy

@@ -1,0 +1,62 @@
+"""What a run's checks and figures came to."""
+
+from typing import Any
+
+from msgspec import Struct, field
+
+from convoy.scenario.model.rules import Rules
+from convoy.scenario.resolve.settings import Basis
+
+
+class Case(Struct):
+    """What a judge is asked."""
+
+    run: str
+    last_step: int  # of the rows that count
+    rules: Rules | None = None  # None: those that were submitted with it
+    plots: bool = False  # of the checks that fail
+    survey: bool = False  # take notes on every signal, for checks that may come later
+
+
+class Plot(Struct):
+    """Point i holds the least and the greatest value of the `stride` steps from `i * stride`."""
+
+    stride: int
+    last_step: int
+    low: list[float]
+    high: list[float]
+
+
+class CheckResult(Struct, omit_defaults=True):
+    """Values are in the signal's own unit."""
+
+    name: str
+    passed: bool | None  # None in a report: no limit is broken, but rows are missing
+    worst: int | float | None  # the value furthest out, or nearest a limit
+    first_step: int | None  # the first row outside, of the first stay that is too long
+    worst_step: int | None
+    signal: str
+    unit: str | None
+    min: int | float | None
+    max: int | float | None
+    plot: Plot | None = None
+
+
+class FigureResult(Struct):
+    """One figure's value."""
+
+    name: str
+    value: int | float | None  # None: it has no row, or never crosses
+    unit: str | None
+
+
+class Judgement(Struct):
+    """The results of all a run's checks and figures."""
+
+    step_s: float = 0.0
+    settings: dict[str, Any] = {}  # see `scenario.resolve.settings`
+    checks: list[CheckResult] = []
+    figures: list[FigureResult] = []
+    error: str | None = None  # why some or all are missing
+    refused: bool = False  # so that asking again will not help
+    basis: Basis = field(default_factory=Basis)  # of the settings

@@ -1,0 +1,1 @@
+"""Identities, handshakes, revocations and signed statements."""

@@ -1,0 +1,111 @@
+"""A broker that lags puts no limit back in force that a supplier has lifted, and lifts none itself."""
+
+from unittest.mock import Mock
+
+import pytest
+from support.front import OPERATOR, Cluster
+from support.restores import back_up, reboot
+
+from convoy.host.policy_watcher import Rulebook
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.access_policy import Statement, Terms
+from convoy.wire.messages.hosting import Elsewhere
+
+NARROW, WIDE = Terms(customers=("*",), parameters=()), Terms(customers=("*",), parameters=("*",))
+
+
+def state(cluster, name, revision, terms):
+    cluster.hosts[name].agent.statement = Statement(revision, {"toy": terms})
+    cluster.hosts[name].agent.offer()
+    cluster.run(2)
+
+
+def stop(cluster, name):
+    cluster.hosts[name].cut = True
+    cluster.hosts[name].hang_up()
+
+
+def watch(host):
+    """A rulebook that hears what the host does from its next links, and all the terms that it has had."""
+    agent = Mock(config=Mock(), statement=None, library=Mock(held=lambda: None))
+    rulebook, history, deliver = Rulebook(agent), [], host.from_broker
+    rulebook._put_in_force = Mock()
+
+    def from_broker(broker, message):
+        if isinstance(message, Elsewhere):
+            rulebook.hear(broker, message, host.links)
+            history.append({each.terms for each in rulebook.shared})
+        deliver(broker, message)
+
+    host.from_broker = from_broker
+    host.hang_up()
+    return history
+
+
+def with_a_broker_that_missed(change):
+    cluster = Cluster(hosts=2)
+    state(cluster, "ash-2", 1, NARROW)
+    cluster["b3"].kill()
+    if change == "a wider policy":
+        state(cluster, "ash-2", 2, WIDE)
+    else:
+        cluster.demand(rq.Revoke("ash", "ash-2"), who=OPERATOR)
+    stop(cluster, "ash-2")
+    return cluster
+
+
+@pytest.mark.parametrize("change", ["a wider policy", "a revocation"])
+def test_a_broker_that_returns_brings_no_old_limit_back(change):
+    cluster = with_a_broker_that_missed(change)
+    history = watch(cluster.hosts["ash-1"])
+    cluster.run(2)
+    cluster["b3"].boot()
+    cluster.run(5)
+    assert len(history) > 2 and not any(NARROW in terms for terms in history)
+    assert history[-1] == ({WIDE} if change == "a wider policy" else set())
+
+
+def test_a_host_that_is_left_with_a_lagging_broker_keeps_the_newer_terms():
+    cluster = with_a_broker_that_missed("a wider policy")
+    history = watch(cluster.hosts["ash-1"])
+    cluster.run(2)
+    for name in "b1", "b2":
+        cluster[name].kill()
+    cluster["b3"].boot()
+    cluster.run(5)
+    assert history[2:] == [{WIDE}]
+
+
+def test_a_new_limit_reaches_the_other_hosts_through_a_broker_without_a_majority():
+    cluster = Cluster(hosts=2)
+    state(cluster, "ash-2", 1, WIDE)
+    history = watch(cluster.hosts["ash-1"])
+    cluster.run(2)
+    for name in "b2", "b3":
+        cluster[name].kill()
+    cluster.run(5)
+    state(cluster, "ash-2", 2, NARROW)
+    assert NARROW in history[-1]
+    stop(cluster, "ash-2")
+    state(cluster, "ash-1", 1, WIDE)
+    cluster.hosts["ash-1"].hang_up()
+    cluster.run(2)
+    assert NARROW in history[-1], "it stays when its host has gone"
+
+
+def test_revoking_a_host_lifts_a_limit_that_restored_brokers_have_forgotten():
+    cluster = Cluster(hosts=2)
+    state(cluster, "ash-1", 1, WIDE)
+    backups = back_up(cluster)
+    state(cluster, "ash-2", 1, NARROW)
+    stop(cluster, "ash-2")
+    history = watch(cluster.hosts["ash-1"])
+    cluster.run(2)
+    reboot(cluster, list(backups), backups)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(10)
+    assert history[-1] == {NARROW}, "a restore alone lifts no limit"
+    cluster.demand(rq.Revoke("ash", "ash-2"), who=OPERATOR)
+    cluster.run(2)
+    assert history[-1] == set()

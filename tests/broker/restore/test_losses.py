@@ -1,0 +1,165 @@
+"""Whole brokers that have lost data, or the link to a supplier."""
+
+import re
+
+import pytest
+from msgspec import msgpack
+from support import toys
+from support.front import OPERATOR, Cluster, ring
+
+from convoy.log.model import DIRECTORY
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.receipts import Receipt, Saved
+
+
+def back_up(cluster):
+    return {name: machine.disk.platter.copy() for name, machine in cluster.machines.items()}
+
+
+def restore(cluster, backups):
+    for name, image in backups.items():
+        cluster[name].kill()
+        cluster[name].disk.swap(image)
+    for name in backups:
+        cluster[name].boot()
+
+
+def states(cluster):
+    return {broker.state for broker in cluster.demand(rq.GetBrokers(), who=OPERATOR).brokers}
+
+
+def accept(cluster):
+    assert "Nothing was changed" in cluster.demand(rq.Override([]), who=OPERATOR).text
+    assert states(cluster) == {"data lost"}
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(5)
+    assert states(cluster) == {"up"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("steps", [60, 300], ids=["finished since", "under way"])
+def test_hosts_show_that_restored_brokers_lack_saved_steps(steps, seed):
+    cluster = Cluster(seed, witness=False)
+    (run,) = cluster.submit([ring(steps)])
+    cluster.run(2)
+    backups = back_up(cluster)
+    cluster.run(6)
+    restore(cluster, backups)
+    (status,) = cluster.status([run])
+    assert (status.state, status.saved_step) == ("stalled", None)
+    cluster.run(5)
+    assert f"of run {run} was saved" in cluster.status([run])[0].notes[0]
+    assert "convoy broker override" in cluster.ask(rq.GetRows(run, 0, 1000)).text
+    accept(cluster)
+    cluster.finish([run])
+    assert cluster.rows(run) == toys.lockstep(ring(steps))
+
+
+def test_a_batch_that_a_restore_has_lost_is_not_denied_and_frees_its_hosts_after_the_override():
+    cluster = Cluster(witness=False)
+    cluster.finish(cluster.submit([ring(2)]))
+    backups = back_up(cluster)
+    (run,) = cluster.submit([ring(10_000)])
+    cluster.run(3)
+    restore(cluster, backups)
+    reply = cluster.ask(rq.GetStatus([run]))
+    assert not reply.refused and "of the directory was saved" in reply.text
+    cluster.run(2)
+    accept(cluster)
+    cluster.until(lambda: not any(host.agent.tenants for host in cluster.hosts.values()), 40)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_one_override_is_enough_even_at_the_moment_of_the_halt(seed):
+    cluster = Cluster(seed)
+    cluster.finish(cluster.submit([ring(2)]))
+    backups = back_up(cluster)
+    cluster.finish(cluster.submit([ring(2)]))
+    for name in backups:
+        cluster[name].kill()
+    for name, image in backups.items():
+        cluster.run(0.3)
+        cluster[name].disk.swap(image)
+        cluster[name].boot()
+    cluster.until(lambda: all(cluster[name].logs.losses for name in backups))
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(5)
+    assert states(cluster) == {"up"}
+
+
+def test_a_restore_that_loses_nothing_needs_no_override():
+    cluster = Cluster(witness=False)
+    runs = cluster.submit([ring(2)])
+    cluster.finish(runs)
+    cluster.run(2)
+    restore(cluster, back_up(cluster))
+    assert cluster.status(runs)[0].state == "finished"
+    assert "no missing data" in cluster.refusal(rq.Override([], True), who=OPERATOR)
+
+
+@pytest.mark.parametrize("saved", [msgpack.encode(Saved(0, {DIRECTORY: (1 << 50, 7)})), b"nonsense"])
+def test_a_receipt_that_no_broker_signed_halts_nothing(saved):
+    cluster = Cluster()
+    cluster.hosts["ash-1"].agent.receipts.keep(Receipt(1, saved, b"", b"forged"))
+    cluster.hosts["ash-1"].hang_up()
+    cluster.run(10)
+    assert cluster.finish(cluster.submit([ring(2)]))[0].state == "finished"
+
+
+def test_a_supplier_gets_receipts_for_its_own_runs_only():
+    cluster = Cluster()
+    (own,) = cluster.submit([toys.ring(["ash", "ash"], 5)])
+    (shared,) = cluster.submit([ring(5)])
+    cluster.finish([own, shared])
+    cluster.run(2)
+
+    def logs(host):
+        kept = cluster.hosts[host].agent.receipts.all().kept
+        named = {log for receipt in kept for log in msgpack.decode(receipt.saved, type=Saved).positions}
+        return {log for log in named if not re.fullmatch("#[0-9a-f]{16}", log)}  # hashes, which name no run
+
+    assert (logs("ash-1"), logs("birch-1")) == ({DIRECTORY, own, shared}, {DIRECTORY, shared})
+
+
+def test_a_supplier_cannot_tell_another_run_on_its_receipts_from_the_id():
+    def masks():
+        cluster = Cluster()
+        runs = cluster.submit([toys.ring(["ash", "ash"], 5), ring(5)])
+        cluster.finish(runs)
+        cluster.run(2)
+        kept = cluster.hosts["birch-1"].agent.receipts.all().kept
+        named = {log for receipt in kept for log in msgpack.decode(receipt.saved, type=Saved).positions}
+        return runs, {log for log in named if log.startswith("#")}
+
+    (runs, first), (same_runs, second) = masks(), masks()
+    assert runs == same_runs and len(first) == 2 and first.isdisjoint(second)
+
+
+def test_the_logs_of_a_broker_that_stays_down_get_a_new_third_copy():
+    cluster = Cluster(brokers=4)
+    runs = cluster.submit([ring(2)] * 8)
+    cluster.finish(runs)
+    cluster["b1"].kill()
+    cluster.run(290)
+    assert any(cluster[name].runs() != set(runs) for name in cluster.live())
+    cluster.until(lambda: all(cluster[name].runs() == set(runs) for name in cluster.live()), 20)
+    cluster.run(2)
+    cluster["b2"].kill()
+    cluster["b1"].boot()
+    cluster.finish(cluster.submit([ring(2)], "b3"))
+
+
+@pytest.mark.parametrize("brokers", [3, 5])
+def test_a_master_that_is_cut_off_from_a_supplier_names_itself_and_hands_all_its_runs_over(brokers):
+    cluster = Cluster(brokers=brokers)
+    runs = cluster.submit([ring(2000)] * 30)
+    cluster.run(8)
+    before = {status.id: status.saved_step for status in cluster.status(runs) if status.master == "b2"}
+    host, began_s, blamed = cluster.hosts["ash-1"], cluster.now_s, set()
+    host.links["b2"] = None  # the link stays open, and carries nothing
+    while cluster.now_s < began_s + 9.5:
+        blamed.update(name for status in cluster.status(runs) for name in status.waiting_for)
+        cluster.run(0.25)
+    assert before and blamed == {"b2"}
+    for status in cluster.status(list(before)):
+        assert status.master != "b2" and status.saved_step > before[status.id] + 20

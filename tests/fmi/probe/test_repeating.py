@@ -1,0 +1,36 @@
+"""What would make two runs of one model differ is either pinned, or found by its probe."""
+
+import time
+
+import pytest
+from support import fmus, snippets
+from support.lab import Lab
+
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
+
+STEP = "self.y += step_size * (self.gain * self.u - self.y + math.sin(current_time))"
+
+
+@pytest.mark.parametrize("seeding", ["start", "step"])
+def test_a_probe_finds_a_model_that_is_seeded_by_the_clock(tmp_path, seeding):
+    parts = {"start": "", "step": "y = rand();"}
+    parts[seeding] += "srand(time(NULL));"
+    model = unpack(snippets.build(tmp_path / "m.fmu", **parts), tmp_path / "m")
+    time.sleep(1.02 - time.time() % 1)  # so that a probe with no pause would fit into one second
+    assert not probe(model).repeatable
+
+
+def test_a_python_model_has_one_hash_seed_in_the_probe_the_reference_and_a_fleet(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "random")
+    content = fmus.content_of(fmus.build("python", tmp_path))
+    source = content["resources/python_lag.py"].decode().replace(STEP, "self.y = hash('pump') % 2**40")
+    lab = Lab(tmp_path)
+    fmus.pack(lab.write("models/s/m.fmu", b""), content | {"resources/python_lag.py": source})
+    try:
+        columns = lab.run({"a": "m"})
+    finally:
+        lab.down()
+    assert not lab.convoy("reference", "run.toml", "--models", "models", "-o", "right.csv").returncode
+    assert columns["a.y"] == lab.read("right.csv")["a.y"]
+    assert columns["a.y"][-1] > 1

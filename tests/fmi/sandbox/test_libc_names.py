@@ -1,0 +1,353 @@
+"""Where a model's own definition of a name must give way to libc's, and where it must not. Each gives 6."""
+
+import os
+
+import pytest
+from fmi.sandbox.test_ctypes import B_FIRST, CALLS_STEP, NEEDS_B, SIX, STEP, build
+from support.lab import Lab, Y
+
+SIGN = "double lgamma(double); int six(void) { lgamma(-.5); return -6 * signgam; }"
+PARSE = """int getopt(int, char **, char *);
+    void parse(void) { static char *words[] = {"x", "-n", "6", 0}; getopt(3, words, "n:"); }"""
+OPTION = "char *optarg; void parse(void); int six(void) { parse(); return optarg ? *optarg - '0' : 0; }"
+ZONE = 'int putenv(char *); void tzset(void); void zone(void) { putenv("TZ=ABC6"); tzset(); }'
+ALLOCATOR = """char *strcpy(char *, const char *); static char heap[1 << 20]; static long used;
+    static void *take(long n) { return heap + (used += 64) - 64; }
+    void *malloc(long n) { return take(n); } void free(void *p) {}"""
+WRAPPER = """void *dlsym(void *, char *);
+    double cbrt(double x) { return ((double (*)(double))dlsym((void *)-1, "cbrt"))(x); }
+    int six(void) { return 3 * cbrt(8); }"""
+WEAK_EXP2 = "__attribute__((weak)) double exp2(double x) { return 0; }"
+CHOOSES = """double exp2(double), (*curve)(double) = exp2; static double table(double x) { return 6; }
+    __attribute__((constructor)) static void choose(void) { curve = table; } int six() { return curve(1); }"""
+# The source of `six`, and of a library that it needs.
+LIBRARIES = {
+    "signgam": ["int signgam;" + SIGN],
+    "signgam in a constructor": [
+        "int signgam, t; double lgamma(double); int six(void) { return t; }"
+        "__attribute__((constructor)) static void fill(void) { lgamma(-.5); t = -6 * signgam; }"
+    ],
+    "its own signgam": ["int signgam = 6; int six(void) { return signgam; }"],
+    "one of another size": ["double signgam = -1;" + SIGN.replace("-.5", "2")],
+    "optarg": [PARSE + OPTION],
+    "optarg, set in another library": [OPTION, PARSE],
+    "its own getopt": [PARSE + OPTION, 'char *optarg; int getopt() { optarg = "6"; }'],
+    "its own optind": ["int optind = 6; int six(void) { return optind; }"],
+    "stderr": ['void *stderr; int fprintf(); int six(void) { return fprintf(stderr, "%6d", 0); }'],
+    "environ": [ZONE + "char **environ; int six(void) { zone(); return 6 * !!environ; }"],
+    "environ, only read": ["char **environ; int six(void) { return 6 * !!environ; }"],
+    "stdout, only read": ["void *stdout; int six(void) { return 6 * !!stdout; }"],
+    "tzname": [ZONE + "char *tzname[2]; int six(void) { zone(); return 6 * !!*tzname; }"],
+    "its own timezone": ["long timezone; int six(void) { return timezone += 6 - timezone; }"],
+    "its own daylight": [ZONE + "int daylight = 6; int six(void) { zone(); return daylight; }"],
+    "a weak exp2": [
+        "__attribute__((weak)) double exp2(double x) { return 0; } int six() { return 3 * exp2(1); }"
+    ],
+    "a weak strnlen in another library": [
+        'long strnlen(char *, long); int six(void) { return strnlen("abcdef", 9); }',
+        "__attribute__((weak)) long strnlen(char *s, long n) { return 0; }",
+    ],
+    "a pointer to a weak exp2": [WEAK_EXP2 + "double (*f)(double) = exp2; int six() { return 3 * f(1); }"],
+    "one that a constructor changes": [WEAK_EXP2 + CHOOSES],
+    "a daylight that a constructor clears": [
+        ZONE + "int daylight = 1; int six(void) { return 6 + daylight; }"
+        "__attribute__((constructor)) static void clear(void) { daylight = 0; }"
+    ],
+    "a weak y1": ["__attribute__((weak)) double y1(double x) { return 2 * x; } int six() { return y1(3); }"],
+    "its own exp2": ["double exp2(double x) { return 6; } int six(void) { return exp2(1); }"],
+    "an allocator's strdup": [
+        ALLOCATOR + "char *strdup(const char *s) { return strcpy(take(9), s); }"
+        "int six(void) { char *p = strdup(\"6\"); int n = *p - '0'; return free(p), n; }"
+    ],
+    "its own strdup": ["char *strdup(char *s) { return s; } int six(void) { return 6 * !strdup(0); }"],
+    "its own getline": [ALLOCATOR + "int getline(int n) { return n; } int six() { return getline(6); }"],
+    "a wrapper": [WRAPPER],
+    "a wrapper of another library's": [WRAPPER.replace("(8)", "(1)"), "double cbrt(double x) { return 2; }"],
+}
+IN_DOUBT = ZONE + "long timezone; int six(void) { zone(); return timezone / 3600; }"
+
+CBRT = "double cbrt(double x) { return 2; }"
+CALLS_CBRT = CBRT + "int six(void) { return 3 * cbrt(8); }"
+BOTH = """from _ctypes import dlclose
+b = ctypes.CDLL(here + "/b.so", ctypes.RTLD_GLOBAL); a = ctypes.CDLL(here + "/a.so")
+"""
+GAMMA = """double gamma(double x) { return 2 * x; } static int t; int six(void) { return t; }
+    void begin(void) {} __attribute__((constructor)) static void fill(void) { t = gamma(3); }"""
+STRNLEN = "long strnlen(char *s, long n)"
+PYTHON = {
+    "a global library is closed": (BOTH + "dlclose(b._handle); six = a.six()", {"b": CBRT, "a": CALLS_CBRT}),
+    "and is loaded afresh": (
+        BOTH + 'b.count(); dlclose(b._handle); dlclose(a._handle); six = ctypes.CDLL(here + "/b.so").count()',
+        {"b": CBRT + "int count(void) { static int n; return n += 6; }", "a": CALLS_CBRT},
+    ),
+    "a global strnlen": (
+        B_FIRST,
+        {"b": STRNLEN + "{ return n; }", "a": STRNLEN + '; int six() { return strnlen("abcdefgh", 6); }'},
+    ),
+    "a global cbrt": (B_FIRST, {"b": CBRT, "a": CALLS_CBRT.replace("{ return 2; }", ";")}),
+    "a global exp2 over a weak one": (
+        B_FIRST,
+        {"b": "double exp2(double x) { return 2; }", "a": LIBRARIES["a weak exp2"][0].replace("(1)", "(5)")},
+    ),
+    "-init with no clash": (
+        SIX,
+        {"b": [GAMMA.replace("gamma", "twice"), "-Wl,-init,begin"], "a": ["", *NEEDS_B]},
+    ),
+}
+TOO_LATE = {
+    "-init in a needed library": (SIX, {"b": [GAMMA, "-Wl,-init,begin"], "a": ["", *NEEDS_B]}),
+    "closed at once": (
+        'import _ctypes; a = ctypes.CDLL(here + "/a.so"); six = a.six(); _ctypes.dlclose(a._handle)',
+        {"a": [GAMMA, "-nostartfiles"]},
+    ),
+}
+
+
+@pytest.fixture
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.down()
+
+
+def model(lab, kind, a, b=None):
+    if kind == "Python":
+        return build(lab, SIX, **{"b": b, "a": [a, *NEEDS_B]} if b else {"a": a})
+    files = {"binaries/linux64/b.so": lab.compile(b, "b.so", "-O0", "-fno-builtin")} if b else {}
+    files["binaries/linux64/a.so"] = lab.compile(a, "a.so", "-O0", "-fno-builtin", *NEEDS_B * bool(b))
+    link = ["-L.", "-l:a.so", "-Wl,-rpath,$ORIGIN/../linux64"]
+    lab.fmu("m", [Y], top="int six(void);", step="if (!R[2]) R[2] = six();", link=link, files=files)
+    return lab.scenario("run", {"a": "m"})
+
+
+def refusal(lab, *options):
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv", *options)
+    assert done.returncode
+    return done.stderr
+
+
+@pytest.mark.parametrize("how", LIBRARIES)
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_library_gets_the_definition_that_it_means(lab, kind, how):
+    model(lab, kind, *LIBRARIES[how])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_so_does_one_without_start_up_code_on_a_fleet(lab):
+    lab.fmu("m", [Y], top="int signgam;" + SIGN, step="R[2] = six();", link=["-fno-builtin", "-nostartfiles"])
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_standard_function_of_another_library_is_used_if_it_is_not_weak(lab, kind):
+    model(lab, kind, STRNLEN + '; int six(void) { return strnlen("", 6); }', STRNLEN + "{ return n; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_c_models_own_call_passes_over_a_stand_in_in_its_library(lab):
+    a = lab.compile("__attribute__((weak)) long strnlen(char *s, long n) { return 0; }", "a.so")
+    link = ["-fno-builtin", "-L.", "-l:a.so", "-Wl,-rpath,$ORIGIN"]
+    lab.fmu("m", [Y], step='R[2] = strnlen("abcdef", 9);', link=link, files={"binaries/linux64/a.so": a})
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_the_loaders_message_outlasts_a_library_that_libc_loads(lab, kind):
+    text = """void *dlopen(char *, int), *iconv_open(char *, char *); char *dlerror(void);
+        int six(void) { dlopen("absent.so", 2); iconv_open("UTF-8", "KOI8-R"); return dlerror() ? 6 : 1; }"""
+    model(lab, kind, text)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_constructor_finds_no_message_that_is_not_its_own(lab, kind):
+    text = """char *dlerror(void); static int t; int six(void) { return t; }
+        __attribute__((weak)) int strange(void) { return 6; }
+        __attribute__((constructor)) static void fill(void) { t = !dlerror() * strange(); }"""
+    model(lab, kind, text)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_c_model_keeps_an_environ_that_it_gives_a_value(lab):
+    model(lab, "C", "double environ = 6; int six(void) { return environ; }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("options", [[], ["-nostartfiles"]], ids=["usual", "no start-up code"])
+def test_a_constructors_choice_is_kept_on_a_fleet(lab, options):
+    lab.fmu("m", [Y], top=WEAK_EXP2 + CHOOSES, step="R[2] = six();", link=["-fno-builtin", *options])
+    assert lab.run({"a": "m"})["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize(
+    "libraries", [[IN_DOUBT], [IN_DOUBT.replace(ZONE, "void zone(void);"), ZONE]], ids=["itself", "another"]
+)
+@pytest.mark.parametrize("kind", ["C", "Python"])
+def test_a_variable_that_may_be_either_is_refused(lab, kind, libraries):
+    model(lab, kind, *libraries)
+    assert "declare it extern" in refusal(lab)
+
+
+@pytest.mark.parametrize("how", PYTHON)
+def test_what_works_in_a_plain_interpreter_works(lab, how):
+    build(lab, PYTHON[how][0], **PYTHON[how][1])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("how", TOO_LATE)
+def test_a_library_that_ran_before_it_was_bound_is_refused(lab, how):
+    build(lab, TOO_LATE[how][0], **TOO_LATE[how][1])
+    assert "start-up code" in refusal(lab)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 481: the library that calls getopt comes after optarg is bound")
+def test_a_variable_is_libcs_if_a_library_that_is_loaded_later_sets_it(lab):
+    top = 'a = ctypes.CDLL(here + "/a.so"); ctypes.CDLL(here + "/b.so").parse(); six = a.six()'
+    build(lab, top, a=OPTION.replace("parse();", ""), b=PARSE)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(strict=True, reason="bug 487: only standard names give way")
+def test_a_weak_stand_in_gives_way_to_any_function_of_libc(lab):
+    stub = "__attribute__((weak)) int getpagesize(void) { return 0; }"
+    model(lab, "C", stub + "int six(void) { return 6 * !!getpagesize(); }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_c_models_library_gets_a_name_from_one_that_only_it_needs(lab):
+    model(lab, "C", CALLS_STEP, STEP)
+    assert lab.reference()["a.y"][-1] == 6 == lab.run({"a": "m", "b": "m"})["b.y"][-1]
+
+
+def behind_libc(lab, *libraries, is_late=False, folder="binaries/linux64"):
+    """The model needs libc and libm, and these only through another. Each is a source, or it and options.
+
+    With no `folder` they are installed on the host.
+    """
+    where = f"$ORIGIN/../../{folder}" if folder else lab.folder / "build"
+    files, needs = {}, ["-L.", "-Wl,--no-as-needed", f"-Wl,-rpath,$ORIGIN:{where}"]
+    for n, parts in enumerate(libraries):
+        text, *options = [parts] if isinstance(parts, str) else parts
+        library = lab.compile(text, f"{n}.so", "-O0", "-fno-builtin", *options)
+        files |= {f"{folder}/{n}.so": library} if folder else {}
+    lab.shares_folder = not folder
+    text = "int six(void); int get(void) { return six(); }"
+    files["binaries/linux64/a.so"] = lab.compile(
+        text, "a.so", *needs, *(f"-l:{n}.so" for n in range(len(libraries)))
+    )
+    if is_late:
+        files["binaries/linux64/p.so"] = lab.compile("", "p.so", *needs, "-l:a.so", "-lm")
+    link = needs if is_late else [*needs, "-l:a.so", "-lm"]
+    get = 'int (*get)(void) = dlsym(dlopen("p.so", RTLD_LAZY), "get");' if is_late else "int get(void);"
+    lab.fmu("m", [Y], top="#include <dlfcn.h>", step=get + "if (!R[2]) R[2] = get();", link=link, files=files)
+    lab.scenario("run", {"a": "m"})
+
+
+BY_VERSION = """void *dlvsym(void *, char *, char *); double y1(double); int six() { return -8 * y1(1); }
+    double y1(double x) { return ((double (*)(double))dlvsym((void *)-1, "y1", "VERSION"))(x); }
+    """.replace("VERSION", "GLIBC_2.2.5" if os.uname().machine == "x86_64" else "GLIBC_2.17")
+OWN_Y1 = "double y1 = 6; int six(void) { return y1; }"
+BEHIND = {
+    "a constructor": [GAMMA],
+    "a variable": [OWN_Y1],
+    "one that two define": [
+        "double y1; void set(void); int six(void) { return set(), y1; }",
+        "double y1; void set(void) { y1 = 6; }",
+    ],
+    "a pointer that a constructor changes": [
+        "double y1, x = 6, *p = &y1; int six(void) { return *p; }"
+        "__attribute__((constructor)) static void aim(void) { p = &x; }"
+    ],
+    "an indirect function": [
+        "static int it(void) { return 6; } static void *choose(void) { return it; }"
+        'int step(void) __attribute__((ifunc("choose"))); int six(void) { return step(); }'
+    ],
+    "its own connect": ["int connect(int n) { return n; } int six(void) { return connect(6); }"],
+    "libm's y1 beside a variable": [
+        "double y1(double); int six(void) { return 6 * (y1(1) < 0); }",
+        "int y1;",
+    ],
+    "a weak getpagesize": [
+        "__attribute__((weak)) int getpagesize(void) { return 0; } int six() { return 6 * !!getpagesize(); }"
+    ],
+    "a wrapper that is linked to libm": [[WRAPPER, "-Wl,--no-as-needed", "-lm"]],
+    "a wrapper that asks for a version": [BY_VERSION],
+    "a wrapper of libc's": [
+        """void *dlsym(void *, char *); int six(void) { int atoi(char *); return atoi("3"); }
+        int atoi(char *s) { return 2 * ((int (*)(char *))dlsym((void *)-1, "atoi"))(s); }"""
+    ],
+    "no start-up code, and no clash": [["int six(void) { return 6; }", "-nostartfiles"]],
+}
+
+
+@pytest.mark.parametrize("how", LIBRARIES | BEHIND)
+def test_a_library_behind_libc_gets_the_definition_that_it_means(lab, how):
+    behind_libc(lab, *(LIBRARIES | BEHIND)[how])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_so_does_an_allocator_that_is_not_edited(lab):
+    frees = 'char *strdup(char *); double y1 = 6; int six(void) { return free(strdup("")), y1; }'
+    behind_libc(lab, ALLOCATOR.replace("*p) {}", "*p) { __builtin_trap(); }") + frees, folder="resources")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_so_does_one_that_is_loaded_later_and_lazily(lab):
+    behind_libc(lab, GAMMA, is_late=True)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(
+    ("library", "reason"),
+    [("__thread " + OWN_Y1, "thread-local"), ([GAMMA, "-nostartfiles"], "start-up code")],
+    ids=["thread-local", "no start-up code"],
+)
+@pytest.mark.parametrize("folder", ["binaries/linux64", None], ids=["brought", "installed"])
+def test_one_that_cannot_be_bound_is_refused(lab, library, reason, is_late, folder):
+    behind_libc(lab, library, is_late=is_late, folder=folder)
+    assert reason in refusal(lab, "--shared-path", lab.folder)
+
+
+NAMESAKES = {
+    "its own gamma": [GAMMA],
+    "a variable with a function's name": [
+        "double time = 6; long now(void); int six(void) { return now() > 99 ? time : 1; }",
+        "long time(void *); long now(void) { return time(0); }",
+    ],
+    "a rand whose seed goes to libc": [
+        "static int n; void srand(int s) { n = s; } int rand(void) { return n++; } void seed(void);"
+        "int six(void) { srand(6); int first = rand(); seed(); return first == rand() ? 6 : 1; }",
+        "void srand(int); void seed(void) { srand(6); }",
+    ],
+    "a wrapper": [BY_VERSION],
+    "an optarg": LIBRARIES["optarg, set in another library"],
+}
+
+
+@pytest.mark.parametrize("how", NAMESAKES)
+def test_an_installed_library_behind_libc_gets_the_definition_that_it_means(lab, how):
+    behind_libc(lab, *NAMESAKES[how], folder=None)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 488: it could be meant to replace libc's")
+def test_also_if_that_is_a_function_with_a_name_that_libc_still_offers(lab):
+    behind_libc(lab, *BEHIND["its own connect"], folder=None)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_wrapper_that_asks_for_a_version_finds_libm_without_being_linked_to_it(lab):
+    model(lab, "C", BY_VERSION)
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_library_behind_libc_that_is_installed_on_the_host_uses_its_own_names(lab):
+    installed = lab.write("installed/b.so", lab.compile(STEP, "b.so"))
+    a = lab.compile(CALLS_STEP, "a.so", *NEEDS_B, f"-Wl,-rpath,{installed.parent}")
+    link = ["-L.", "-l:a.so", "-Wl,-rpath,$ORIGIN"]
+    lab.fmu(
+        "m", [Y], top="int six(void);", step="R[2] = six();", link=link, files={"binaries/linux64/a.so": a}
+    )
+    lab.scenario("run", {"a": "m"})
+    lab.shares_folder = True
+    assert lab.reference()["a.y"][-1] == 6 == lab.run({"a": "m"})["a.y"][-1]
