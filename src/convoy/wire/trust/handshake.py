@@ -13,7 +13,7 @@ from typing import Literal
 
 from msgspec import Struct, msgpack
 
-PROTOCOL = 4  # raise it when a message changes in a way that an older peer would misread
+PROTOCOL = 5  # raise it when a message changes in a way that an older peer would misread
 PROTOCOL_HEADER = "Convoy-Protocol"
 PATH = "/link?"
 NONCE_BYTES = 16
