@@ -96,7 +96,7 @@ def unconfirmed_rows_are_released(monkeypatch):
 
 
 def no_digest_check(patch):
-    for module in ("master.exact.run", "host.stepper"):
+    for module in ("master.exact.run", "host.workers.stepper"):
         patch.setattr(f"convoy.{module}.digest", lambda first_step, inputs: 0)
 
 

@@ -46,7 +46,7 @@ REPEAT_LIMITS = {
     "convoy.master.copies.repeats._TRAIL_STEPS": 4,
     "convoy.master.copies.repeats._WINDOW_BYTES": 1000,
 }
-SNAPSHOT_MODULES = ["master.copies.crew", "host.snapshotting"]
+SNAPSHOT_MODULES = ["master.copies.crew", "host.snapshots.schedule"]
 # The moments at which a fault is most likely to fall between two halves of something.
 AMBUSHED = [
     "Reserve", "Reserved", "Declined", "Start", "Reading", "Attach", "Attach", "Attached", "Failed", "Failed",
