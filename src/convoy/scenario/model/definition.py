@@ -10,6 +10,7 @@ from msgspec import Struct, field
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import ConnectorUnit, Stated
+from convoy.scenario.model.plan import Event as Event
 from convoy.scenario.model.plan import Mention as Mention
 from convoy.scenario.model.rules import Check, Rules
 from convoy.text import printable
@@ -48,6 +49,8 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     tolerance: float | None = None  # for its solver
     may_end: bool = False  # its request to end finishes the run
     numbered_for: str | None = None  # the build for which a plan of edition 0 held these values
+    step_s: float | None = None  # its own, if that is not the scenario's
+    any_step: bool = False  # its model takes other steps than the fixed one that it declares
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):
@@ -67,6 +70,9 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
     from_unit: ConnectorUnit | None = None  # what an import had to assume, without the models
     to_unit: ConnectorUnit | None = None
+    delay_s: float | None = field(default=None, name="delay")  # in place of `delay_steps`
+    period_s: float | None = field(default=None, name="period")  # in place of `sample_steps`
+    average: bool = False
 
     @property
     def connectors(self) -> tuple[ConnectorUnit | None, ConnectorUnit | None]:
@@ -120,6 +126,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
     original: Original | None = None
     read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. No name is judged again
+    events: tuple[Event, ...] = ()
 
 
 @contextmanager

@@ -12,6 +12,7 @@ SCENARIOS = 10_000  # in a batch
 UNITS = 1_000
 VARIABLES = 1_000_000  # inputs and outputs of all units, used or not
 CONNECTIONS = 50_000
+EVENTS = 10_000
 STEPS = 1_000_000_000
 ROW_CELLS = 65_536  # of the saved row, and of all the groups' input rows together
 HISTORY_CELLS = 32 << 20  # the longest delay_steps + sample_steps, times the width of a row

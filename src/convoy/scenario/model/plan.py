@@ -146,6 +146,16 @@ class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     map: tuple[tuple[int, int], ...] = ()
 
 
+class Event(Struct, frozen=True, omit_defaults=True):
+    """One `[[events]]` entry, as it was written. Its times are seconds from row 0."""
+
+    input: str  # UNIT.VARIABLE
+    at: float
+    until: float | None = None
+    set: Value = None
+    add: Value = None
+
+
 class Ending(Struct, frozen=True):
     """The run finishes once more than `allowed_steps` rows in succession lie outside these limits."""
 

@@ -5,10 +5,13 @@ The client makes them to refuse early, and the broker makes them again because i
 
 import math
 import re
+from collections.abc import Container
+
+from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits
-from convoy.scenario.model.definition import Scenario, Wire, placed
+from convoy.scenario.model import limits, raw_values
+from convoy.scenario.model.definition import Event, Scenario, Unit, Wire, at, placed
 from convoy.text import quoted
 
 # A dot would end the name in UNIT.VARIABLE. The rest keeps a column's name from being a formula or markup.
@@ -40,20 +43,56 @@ def check_unit_name(name: str) -> None:
 
 def count_steps(step_s: float, stop_s: float) -> int:
     """How many steps reach `stop_s`."""
-    for key, seconds in (("step", step_s), ("stop", stop_s)):
-        if not (math.isfinite(seconds) and seconds > 0):
-            raise Refused(f"{key}: must be a finite number of seconds above 0, not {seconds:g}")
-    exact = stop_s / step_s
+    if not (math.isfinite(step_s) and step_s > 0):
+        raise Refused(f"step: must be a finite number of seconds above 0, not {step_s:g}")
+    return whole_steps("stop", stop_s, step_s)
+
+
+def whole_steps(key: str, seconds: float, step_s: float, least: int = 1) -> int:
+    """A time as a number of the scenario's steps. `least` is 0 or 1."""
+    if not (math.isfinite(seconds) and (seconds > 0 or seconds == least)):
+        bound = " above 0" if least else ", 0 or more"
+        raise Refused(f"{key}: must be a finite number of seconds{bound}, not {seconds:g}")
+    exact = seconds / step_s
     if exact > limits.STEPS + 0.5:
-        raise Refused(f"stop: {exact:,.12g} steps are more than the limit of {limits.STEPS:,}")
+        raise Refused(f"{key}: {exact:,.12g} steps are more than the limit of {limits.STEPS:,}")
     steps = round(exact)
-    if steps < 1 or abs(steps * step_s - stop_s) > 1e-9 * stop_s:
+    if steps < least or abs(steps * step_s - seconds) > 1e-9 * seconds:
         below = math.floor(exact)
-        nearest = " or ".join(f"{count * step_s:.12g}" for count in (below, below + 1) if count)
+        nearest = " or ".join(f"{count * step_s:.12g}" for count in (below, below + 1) if count >= least)
         raise Refused(
-            f"stop: {stop_s:.12g} s is not a whole number of steps of {step_s:.12g} s; use {nearest}"
+            f"{key}: {seconds:.12g} s is not a whole number of steps of {step_s:.12g} s; use {nearest}"
         )
     return steps
+
+
+def stride(unit: Unit, step_s: float) -> int:
+    """How many of the scenario's steps make one of the unit's."""
+    return 1 if unit.step_s is None else whole_steps("step", unit.step_s, step_s)
+
+
+def require_one_form(keys: Container[str]) -> None:
+    """Of a connection that gives these keys."""
+    for seconds, steps in ("delay", "delay_steps"), ("period", "sample_steps"):
+        if seconds in keys and steps in keys:
+            raise Refused(f"gives both {seconds} and {steps}; keep one of them")
+
+
+def in_steps(wire: Wire, step_s: float) -> Wire:
+    """The same connection, with no time left in seconds."""
+    if wire.delay_s is not None:
+        require_one_form(["delay", "delay_steps"] if wire.delay_steps != 1 else [])
+        wire = replace(wire, delay_steps=whole_steps("delay", wire.delay_s, step_s, least=0), delay_s=None)
+    if wire.period_s is not None:
+        require_one_form(["period", "sample_steps"] if wire.sample_steps != 1 else [])
+        wire = replace(wire, sample_steps=whole_steps("period", wire.period_s, step_s), period_s=None)
+    return wire
+
+
+def event_rows(event: Event, step_s: float) -> range:
+    """It holds for the steps that start at these rows."""
+    end = limits.STEPS if event.until is None else whole_steps("until", event.until, step_s)
+    return range(whole_steps("at", event.at, step_s, least=0), end)
 
 
 def check(scenario: Scenario) -> int:
@@ -74,15 +113,27 @@ def check(scenario: Scenario) -> int:
     for name, unit in scenario.units.items():
         try:
             check_solver(unit.start_s, unit.tolerance)
+            if steps % stride(unit, scenario.step_s):
+                raise Refused(f"step: {unit.step_s:.12g} s does not divide stop = {scenario.stop_s:.12g}")
         except Refused as error:
             raise placed(f"units.{name}", error) from None
     for number, wire in enumerate(scenario.connections, 1):
         try:
-            _check_wire(wire)
+            _check_wire(in_steps(wire, scenario.step_s))
         except Refused as error:
             raise placed(f"connection {number}", error) from None
     for pattern, resolution in scenario.resolutions.items():
         check_resolution(f"resolutions: {quoted(pattern)}", resolution)
+    limits.require(len(scenario.events), limits.EVENTS, "events")
+    for number, event in enumerate(scenario.events, 1):
+        with at(f"event {number}"):
+            _check_event(event, scenario.step_s)
+    if (
+        scenario.events
+        or any(stride(unit, scenario.step_s) > 1 for unit in scenario.units.values())
+        or any(wire.average for wire in scenario.connections)
+    ):
+        raise Refused("events, averages and a unit's own step cannot be run yet")
     return steps
 
 
@@ -119,3 +170,12 @@ def _check_wire(wire: Wire) -> None:
             raise Refused(f"{key}: must be a finite number, not {number}")
         if number is not None and wire.convert:
             raise Refused(f"gives both convert = true and {key}; keep one of them")
+
+
+def _check_event(event: Event, step_s: float) -> None:
+    if "." not in event.input:
+        raise Refused(f'input: must be "UNIT.VARIABLE", not {quoted(event.input)}')
+    if (event.set is None) == (event.add is None):
+        raise Refused("needs either set or add, and not both")
+    raw_values.sendable(*(("add", event.add) if event.set is None else ("set", event.set)))
+    event_rows(event, step_s)

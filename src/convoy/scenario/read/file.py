@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, patterns, raw_values, toml_file, validation
-from convoy.scenario.model.definition import CONSTANTS, Mention, Origin, Series, Unit, Wire, at
+from convoy.scenario.model.definition import CONSTANTS, Event, Mention, Origin, Series, Unit, Wire, at
 from convoy.scenario.model.definition import Scenario as Scenario
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.read import sweep
@@ -39,6 +39,8 @@ class _UnitEntry(Struct):
     start: float = 0.0
     tolerance: float | None = None
     may_end: bool = False
+    step: float | None = None
+    any_step: bool = False
 
 
 class _VehicleFile(Struct):
@@ -48,6 +50,7 @@ class _VehicleFile(Struct):
     stop: float
     units: dict[str, _UnitEntry]
     connections: tuple[Wire, ...] = ()
+    events: tuple[Event, ...] = ()
     tables: dict[str, TableEntry] = {}
     constants: dict[str, Any] = {}
     keep: tuple[str, ...] | None = None
@@ -106,16 +109,24 @@ def load_rules(path: Path) -> Rules:
 def _read(path: Path, document: dict[str, Any]) -> tuple[_VehicleFile, Path]:
     """The vehicle with what a sweep file changes in it, and the vehicle's own file."""
     if "base" not in document:
-        return toml_file.convert(document, _VehicleFile, path), path
+        return _vehicle_file(document, path), path
     outer = toml_file.convert(document, _SweepFile, path)
     with at(f"{path}: base"):
-        file = toml_file.read(outer.base, _VehicleFile)
+        file = _vehicle_file(toml_file.parse(outer.base), outer.base)
         if file.sweep:
             raise Refused(f"{outer.base} has a sweep of its own")
     for key in document.keys() - {"base"}:
         value = getattr(outer, key)
         setattr(file, key, getattr(file, key) | value if key in ("checks", "figures", "stops") else value)
     return file, outer.base
+
+
+def _vehicle_file(document: dict[str, Any], path: Path) -> _VehicleFile:
+    file = toml_file.convert(document, _VehicleFile, path)
+    for number, keys in enumerate(document.get("connections", ()), 1):
+        with at(f"{path}: connection {number}"):
+            validation.require_one_form(keys)  # a Wire cannot tell `delay_steps = 1` from its default
+    return file
 
 
 def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
@@ -199,6 +210,7 @@ class _Vehicle:
                 entry.model, parameters, entry.version, entry.platform,
                 {key: Origin.of(value) for key, value in parameters.items()},
                 start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
+                step_s=entry.step, any_step=entry.any_step,
             )  # fmt: skip
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
         self._effective_patterns: set[str] = set()
@@ -291,6 +303,7 @@ class _Vehicle:
                     if key.kind == "file"
                 },
                 seeming_labels=case.seeming_labels,
+                events=file.events,
             )
             validation.check(scenario)
             for name in entries:

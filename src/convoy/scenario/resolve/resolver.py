@@ -83,6 +83,8 @@ def notes(plan: Plan) -> list[str]:
 
 def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str, float]) -> Plan:
     steps = validation.check(scenario)
+    wires = tuple(validation.in_steps(wire, scenario.step_s) for wire in scenario.connections)
+    scenario = replace(scenario, connections=wires)
     entries: dict[str, Entry] = {}
     members, assigned = [], {}
     for name, unit in scenario.units.items():

@@ -78,6 +78,8 @@ def import_ssp(
             matches = matching.match(structure.components, models, mapping or {}, supplier, documents)
     draft = _Draft(structure, matches, counting.first_index(structure, matches, first_index))
     times = _times(description, step_s, stop_s, draft)
+    for component, match in matches.items():
+        draft.units[match.unit] |= _own_step(component.node, times)
     notes = [f"{problem}: {listed(names)}" for problem, names in draft.problems.items() if names]
     comments = [
         f"Imported from {path.name}.",
@@ -390,3 +392,13 @@ def _times(
     with at(str(description.place)):
         validation.count_steps(step_s, stop_s)
     return {"step": step_s, "stop": stop_s}
+
+
+def _own_step(component: XmlNode, times: dict[str, float]) -> dict[str, float]:
+    """The step that libcosim's annotation gives a component. There, 0 stands for the system's."""
+    hint = component.first("Annotations/Annotation/StepSizeHint")
+    if not (hint and (own_s := hint.number(hint.need("value")))):
+        return {}
+    if not math.isclose(own_s, times["step"]):
+        raise Refused(f"{hint}: gives a component a step of {own_s:.12g} s, which is not the system's")
+    return {"step": own_s}
