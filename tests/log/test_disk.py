@@ -481,3 +481,32 @@ def test_a_commit_keeps_within_an_old_sqlites_limit_on_variables(tmp_path):
         changes = [Cut("run", 1), *(Put(log, record(1)) for log in logs)]
         disk.commit(Batch(changes, dict.fromkeys(logs, b"head"), None))
         assert all(disk.record(log, 1) == record(1) for log in logs)
+
+
+def test_a_large_commit_opens_no_file_in_the_temporary_folder(tmp_path):
+    """SQLite unlinks such a file at once, and closes it with the transaction."""
+
+    def look(_):
+        for descriptor in Path("/proc/self/fd").iterdir():
+            with suppress(OSError):
+                open_files.add(descriptor.readlink().name)
+
+    open_files, runs = set(), [f"run-{number}" for number in range(400)]
+    with opened(tmp_path) as (disk, _):
+        disk._writer.set_trace_callback(look)
+        for index in range(1, 6):
+            puts = [Put(run, record(index, bytes(3000))) for run in runs]
+            disk.commit(Batch(puts, {run: os.urandom(200) for run in runs}, b"ledger"))
+    assert "logs.sqlite" in open_files and not any(name.startswith("etilqs") for name in open_files)
+
+
+def test_a_deletion_does_not_wait_for_another_programs_read_and_is_wiped_after_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("convoy.broker.storage.sqlite_store._LOCK_MS", 1 << 30)  # a wait would never end
+    with opened(tmp_path) as (disk, _):
+        disk.commit(batch(record(1, b"secret rows")))
+        with closing(sqlite3.connect(tmp_path / "data/logs.sqlite")) as other:
+            other.execute("BEGIN")
+            other.execute("SELECT count(*) FROM heads").fetchall()
+            disk.commit(Batch([Cut("run", 1)], {}, None))
+        disk.commit(NOTHING)
+        assert not any(b"secret rows" in file.read_bytes() for file in (tmp_path / "data").iterdir())

@@ -32,6 +32,8 @@ _SWEEP_LOGS = 8
 _STATEMENT_ROWS = 1024
 _CRC_BYTES = 5 * 1024  # zlib keeps the GIL for a piece of this size
 _FIND_ROWS = 256
+_LOCK_MS = 5000  # a write waits so long for SQLite's lock, which no reader holds
+_OWN_READ_MS = 100  # enough for a read by this broker's other thread to end
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 _SCHEMA = f"""
@@ -77,7 +79,8 @@ class Disk:
         self.litter: dict[str, int] = {}  # for each log, the index from which its rows are yet to be removed
         self.damage: Damaged | None = None
         self._wiping = True  # off from a failed commit until the litter is gone, since wiping takes room
-        self._swept = False  # rows were removed, of which the write-ahead log may still have copies
+        self._swept = False  # rows were removed since the last try at emptying the write-ahead log
+        self._wal_has_litter = False  # that try failed, so the log may still have copies of them
         self._store_fd: int | None = None
         self._folder_fd = os.open(folder, os.O_RDONLY)
         try:
@@ -174,10 +177,20 @@ class Disk:
         if self._count:
             self._count.write(self._commits)
         if not litter:
-            if self._swept:
-                with suppress(sqlite3.DatabaseError):
-                    self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-            self._wiping, self._swept = True, False
+            self._wiping = True
+            if self._swept or self._wal_has_litter:
+                self._wal_has_litter = not self._empty_wal(_OWN_READ_MS if self._swept else 0)
+                self._swept = False
+
+    def _empty_wal(self, patience_ms: int) -> bool:
+        """False while a reader is in the way. Another program may read for hours."""
+        self._writer.execute(f"PRAGMA busy_timeout = {patience_ms}")
+        try:
+            return not self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]
+        except sqlite3.DatabaseError:
+            return False
+        finally:
+            self._writer.execute(f"PRAGMA busy_timeout = {_LOCK_MS}")
 
     def unused_bytes(self) -> int:
         """Room for more records in the pages that deleted logs have left."""
@@ -230,7 +243,8 @@ class Disk:
             raise ConvoyError(f"{self._path} cannot be opened: {error}") from error
 
     def _connect(self) -> Stored:
-        self._writer = writer = sqlite3.connect(self._path, check_same_thread=False)
+        self._writer = writer = sqlite3.connect(self._path, timeout=_LOCK_MS / 1000, check_same_thread=False)
+        writer.execute("PRAGMA temp_store = MEMORY")  # or a large statement needs room in /tmp as well
         writer.execute("PRAGMA synchronous = FULL")
         version = writer.execute("PRAGMA user_version").fetchone()[0]
         if version == 0:
