@@ -8,6 +8,7 @@ assert cluster.finish(runs)[0].state == "finished"
 
 import struct
 from collections import Counter
+from itertools import zip_longest
 from random import Random
 
 from msgspec import msgpack, structs
@@ -18,7 +19,7 @@ from support import stepping, toys
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.broker import TICK_S, Broker
-from convoy.broker.directory.entries import Site
+from convoy.broker.directory.entries import Location
 from convoy.broker.submit.resolving import Order, Piece, pieces
 from convoy.log.messages import Envelope
 from convoy.log.model import DIRECTORY
@@ -213,13 +214,18 @@ class Host(stepping.Host):
 class Cluster:
     vault_is_down = False
 
-    def __init__(self, seed=0, brokers=3, replicas=3, witness=True, hosts=1, machine_of=lambda name: name):
+    def __init__(
+        self, seed=0, brokers=3, replicas=3, witness=True, hosts=1, machine_of=lambda name: name, sites=()
+    ):
+        """`sites` has each broker's, so "aabc" puts the first two in one."""
         self.random = Random(seed)
         self.clock = Clock()
         self.network = Network(self.clock, self.random)
         self.replicas, self.witness, self.unix_offset_s = replicas, witness, UNIX_OFFSET_S
         names = [f"b{number}" for number in range(1, brokers + 1)]
-        self.founders = {name: Site(f"{name}:443", machine_of(name)) for name in names}
+        self.founders = {
+            name: Location(f"{name}:443", machine_of(name), site) for name, site in zip_longest(names, sites)
+        }
         self.machines, self.hosts, self.vault, self.traffic = {}, {}, {}, Counter()
         self.flaw = lambda what, step: False
         for name in names:

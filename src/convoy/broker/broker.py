@@ -9,8 +9,8 @@ from convoy.broker.api import members
 from convoy.broker.api.dispatch import Desk
 from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
-from convoy.broker.base.replica_placement import fill
 from convoy.broker.base.tasks import Future, Tasks
+from convoy.broker.cluster import founding
 from convoy.broker.cluster.addresses import Addresses
 from convoy.broker.cluster.clock import Clock
 from convoy.broker.cluster.context import Cluster
@@ -18,11 +18,11 @@ from convoy.broker.directory import batches, entries
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.directory_log import DirectoryLog
-from convoy.broker.directory.entries import Effect, Site
+from convoy.broker.directory.entries import Effect, Location
 from convoy.broker.directory.state import Directory
 from convoy.broker.restore.probation import REVIEW_S, Probation
 from convoy.broker.restore.receipts import Notary, ReceiptBook
-from convoy.broker.runs import replica_survey, reruns
+from convoy.broker.runs import replica_survey, reruns, survival
 from convoy.broker.runs.disk_budget import Stock
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.local_status import Reporter
@@ -87,7 +87,7 @@ class Broker:
     def __init__(
         self,
         name: str,
-        founders: Mapping[str, Site],
+        founders: Mapping[str, Location],
         replicas: int,
         logs: Logs,
         shell: Shell,
@@ -99,9 +99,8 @@ class Broker:
         self._logs = logs
         self._shell = shell
         self._ticks = 0
-        machines = {founder: site.machine for founder, site in founders.items()}
-        self._first_members = fill([], sorted(machines), machines, replicas)
-        self._founding = f"replicas = {replicas}, founded by {', '.join(self._first_members)}"
+        self._first_members = founding.first_members(founders, replicas, logs.founders(DIRECTORY))
+        self._founding = founding.summary(founders, replicas, self._first_members)
         self._hosts: dict[str, str] = {}  # those with a link, and their suppliers
         self._linked_peers: set[str] = set()
         self._log_count = 0
@@ -358,6 +357,8 @@ class Broker:
                 return await replica_survey.answer(self.cluster, question)
             case peer_wire.FindDoomed():
                 return await replica_survey.doomed(self.cluster, question)
+            case peer_wire.FindExposure():
+                return await survival.answer(self.cluster, question)
             case peer_wire.Vouch():
                 return self._probation.answer(question)
             case peer_wire.GetHistory():

@@ -12,6 +12,7 @@ import typer
 from convoy.cli.options import Json, Profile
 from convoy.cli.output import complain, print_json, say, table
 from convoy.errors import ConvoyError, Refused
+from convoy.text import listed, quoted
 from convoy.wire.messages import requests as rq
 
 R = TypeVar("R", bound=rq.Reply)
@@ -27,6 +28,9 @@ Machine = Annotated[
 PublicAddress = Annotated[
     str | None, typer.Option(metavar="HOST:PORT", help="Where hosts and customers reach it, if elsewhere.")
 ]
+SiteName = Annotated[
+    str | None, typer.Option("--site", help="Its data centre [default: as before, or its machine's].")
+]
 Wait = Annotated[bool, typer.Option("--wait", help="Return once the others hold all its logs.")]
 
 
@@ -39,8 +43,8 @@ def _ask(
         return client.session.ask(request, expected, doubtful)
 
 
-def _brokers(profile: Path | None) -> rq.BrokerList:
-    return _ask(profile, rq.GetBrokers(), rq.BrokerList, doubtful=lambda reply: reply.stale)
+def _brokers(profile: Path | None, survival: bool = False) -> rq.BrokerList:
+    return _ask(profile, rq.GetBrokers(survival=survival), rq.BrokerList, doubtful=lambda reply: reply.stale)
 
 
 def _delay(name: str, reason: str) -> str:
@@ -75,8 +79,8 @@ def run(
 
 @app.command("list")
 def list_brokers(profile: Profile = None, json: Json = False) -> None:
-    """Show each broker, and what it leads and holds."""
-    reply = _brokers(profile)
+    """Show each broker, what it leads and holds, and which losses the cluster survives."""
+    reply = _brokers(profile, survival=True)
     brokers = reply.brokers
     if any(broker.state == "data lost" for broker in brokers):
         complain("The brokers have halted, as saved data may be missing; see `convoy broker override`.")
@@ -89,18 +93,25 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
             complain(_delay(broker.name, broker.waits_because))
     if json:
         warnings = {"stale": reply.stale, "doubt": reply.doubt}
-        print_json({"brokers": brokers} | {key: value for key, value in warnings.items() if value})
+        facts = {"brokers": brokers, "survives": reply.survives}
+        print_json(facts | {key: value for key, value in warnings.items() if value})
         return
+    sited = any(broker.site for broker in brokers)
     table(
-        ["broker", "state", "address", "machine", ">leads", ">holds", ">free"],
+        ["broker", "state", "address", "machine", *["site"] * sited, ">leads", ">holds", ">free"],
         [
             [
-                *(b.name, b.state + ", leaving" * b.leaving, b.address, b.machine, b.masters, b.logs),
+                *(b.name, b.state + ", leaving" * b.leaving, b.address, b.machine),
+                *[b.site] * sited,
+                *(b.masters, b.logs),
                 None if b.free_bytes is None else f"{b.free_bytes / 1e9:,.1f} GB",
             ]
             for b in brokers
         ],
     )
+    unknown = ["The brokers cannot tell just now which losses the cluster survives."]
+    for line in reply.survives.sentences() if reply.survives else unknown:
+        say(line)
 
 
 @app.command()
@@ -109,10 +120,57 @@ def add(
     address: Address,
     machine: Machine = None,
     public_address: PublicAddress = None,
+    site: SiteName = None,
     profile: Profile = None,
 ) -> None:
     """Take a new broker into the cluster, or change a broker's address."""
-    _order(profile, rq.AddBroker(name, address, machine, public_address))
+    _order(profile, rq.AddBroker(name, address, machine, public_address, site=site))
+
+
+@app.command()
+def sites(
+    groups: Annotated[
+        list[str], typer.Argument(metavar="SITE=MACHINE,...", help="Such as north=m1,m2 south=m3 west=m4.")
+    ],
+    wait: Annotated[bool, typer.Option("--wait", help="Return once every log has moved.")] = False,
+    profile: Profile = None,
+) -> None:
+    """Put the brokers' machines in sites. Logs then move by themselves, so that a site may be lost."""
+    by_machine: dict[str, str] = {}
+    for group in groups:
+        site, _, machines = group.partition("=")
+        for machine in machines.split(","):
+            if not (site and machine):
+                raise Refused(f"{quoted(group)} is not of the form SITE=MACHINE,MACHINE")
+            if by_machine.setdefault(machine, site) != site:
+                raise Refused(f"the machine {quoted(machine)} is given two sites")
+    _order(profile, rq.SetSites(by_machine))
+    if wait:
+        _await_moves(profile)
+
+
+def _await_moves(profile: Path | None) -> None:
+    """Brokers that are down may hold logs that no other knows of, so it waits for them too."""
+    told: list[str] = []
+    while not (now := _brokers(profile, survival=True).survives) or now.logs_to_move or now.not_up:
+        if now and now.not_up and now.not_up != told:
+            complain(f"Waiting for {listed(told := now.not_up)} to be up.")
+        time.sleep(1.0)
+    for line in now.sentences():
+        say(line)
+
+
+@app.command()
+def retire(
+    site: Annotated[str, typer.Argument(metavar="SITE")], wait: Wait = False, profile: Profile = None
+) -> None:
+    """Remove all the brokers of a live or lost site, and move their logs to the other sites."""
+    brokers = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).brokers
+    _order(profile, rq.RetireSite(site))
+    if wait:
+        for name in [broker.name for broker in brokers if broker.site == site]:
+            _await_removal(profile, name)
+        say(f"{site} is retired")
 
 
 @app.command()
@@ -150,6 +208,7 @@ def replace(
     address: Address,
     machine: Machine = None,
     public_address: PublicAddress = None,
+    site: SiteName = None,
     wait: Wait = False,
     profile: Profile = None,
 ) -> None:
@@ -157,7 +216,7 @@ def replace(
     known = [broker.name for broker in _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).brokers]
     if old == name or old not in known:
         raise Refused(f"OLD must be one of {', '.join(known)}, and NEW another name")
-    _order(profile, rq.AddBroker(name, address, machine, public_address, replaces=old))
+    _order(profile, rq.AddBroker(name, address, machine, public_address, replaces=old, site=site))
     try:
         remove(old, wait, profile)
     except Refused as refusal:  # the cluster has changed meanwhile, and a refusal would say that nothing has
@@ -167,7 +226,7 @@ def replace(
 @app.command()
 def override(
     lost: Annotated[
-        list[str] | None, typer.Argument(metavar="[NAME...]", help="Brokers that are gone for good.")
+        list[str] | None, typer.Argument(metavar="[NAME...]", help="Brokers or sites, gone for good.")
     ] = None,
     accept_loss: Annotated[
         bool, typer.Option("--accept-loss", help="Go ahead, and not only say what may be lost.")

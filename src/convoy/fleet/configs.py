@@ -15,7 +15,7 @@ import tomli_w
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
 
-from convoy.broker.directory.entries import Site
+from convoy.broker.directory.entries import Location
 from convoy.errors import Refused
 from convoy.host.owner.config import HostConfig
 from convoy.scenario.model import toml_file
@@ -64,8 +64,8 @@ def write_broker(
     folder: Path,
     authority: Authority,
     identity: Identity,
-    own: Site,
-    founders: Mapping[str, Site],
+    own: Location,
+    founders: Mapping[str, Location],
     settings: Settings,
 ) -> None:
     hostnames = {split_address(address)[0] for address in (own.address, own.public_address) if address}

@@ -11,7 +11,7 @@ from pathlib import Path, PurePosixPath
 import msgspec
 from msgspec import Struct
 
-from convoy.broker.directory.entries import Site
+from convoy.broker.directory.entries import Location
 from convoy.errors import Refused
 from convoy.fleet import configs, sites, systemd
 from convoy.fleet.configs import OPERATOR
@@ -26,14 +26,14 @@ class _Founding(Struct):
     """What every broker must agree on for as long as the cluster lives."""
 
     replicas: int
-    brokers: dict[str, Site]
+    brokers: dict[str, Location]
 
 
 class Deployment(Struct):
     """What was written, and what is left for the operator to do."""
 
     machines: dict[str, list[str]]  # each one's nodes
-    added: dict[str, Site]  # brokers that are not founders: the cluster must be told of them
+    added: dict[str, Location]  # brokers that are not founders: the cluster must be told of them
     left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched
 
 

@@ -5,7 +5,7 @@ import resource
 import socket
 from pathlib import Path
 
-from convoy.broker.directory.entries import Site
+from convoy.broker.directory.entries import Location
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
 from convoy.fleet.configs import OPERATOR
@@ -110,8 +110,8 @@ def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witne
         node_folder(folder, node.name),
         Authority.load(folder / AUTHORITY_FOLDER),
         Identity("broker", node.company, node.name),
-        Site(node.address, machine=node.name),
-        {name: Site(address, machine=name) for name, address in founders},
+        Location(node.address, machine=node.name),
+        {name: Location(address, machine=name) for name, address in founders},
         {
             "listen": node.address,
             "data": "data",

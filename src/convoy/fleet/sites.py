@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from convoy.broker.directory.entries import Site
+from convoy.broker.directory.entries import Location
 from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.text import quoted
@@ -49,12 +49,12 @@ class BrokerMachine(Struct):
         except Refused as error:
             raise ValueError(str(error)) from None
 
-    def peers(self, machine: str) -> list[Site]:
+    def peers(self, machine: str) -> list[Location]:
         own = self._each("address", self.address)
         if self.public_address is None:
-            return [Site(address, machine) for address in own]
+            return [Location(address, machine) for address in own]
         public = self._each("public_address", self.public_address)
-        return [Site(address, machine, other) for address, other in zip(own, public, strict=True)]
+        return [Location(address, machine, other) for address, other in zip(own, public, strict=True)]
 
     def listeners(self) -> list[str]:
         """All interfaces, unless processes share a port and so are told apart by address."""
@@ -121,7 +121,7 @@ class Sites(Struct, kw_only=True):
                 "add machines, or set replicas = 1 for a trial that survives no loss"
             )
 
-    def peers(self) -> dict[str, Site]:
+    def peers(self) -> dict[str, Location]:
         """Every broker process, by name."""
         return {
             broker_name(machine, index): peer

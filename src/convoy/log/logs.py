@@ -130,6 +130,22 @@ class Logs(Engine):
         replica = self._held(log)
         return replica.members.now if replica and replica.members else ()
 
+    def member_sets(self, log: str) -> tuple[tuple[str, ...], ...]:
+        """Each set of which the log may need a majority, the newest last. Only a change makes several."""
+        if (replica := self._held(log)) is None:
+            return ()
+        sets: list[tuple[str, ...]] = []
+        for index, members in reversed(replica.head.members):
+            sets += members.sets
+            if index <= replica.head.saved:
+                break
+        return tuple(reversed(dict.fromkeys(sets)))
+
+    def founders(self, log: str) -> tuple[str, ...]:
+        """The members that it was created with, if this broker knows."""
+        replica = self._held(log)
+        return next((each.now for index, each in replica.head.members if not index), ()) if replica else ()
+
     def changing(self, log: str) -> bool:
         """Whether `members` are not yet saved as the only ones, so that their predecessors may be needed."""
         replica = self._held(log)

@@ -4,7 +4,7 @@ import pytest
 from support.front import OPERATOR, ring
 from support.restores import back_up, cut, reboot, restore_past_later_runs, with_known_hosts
 
-from convoy.broker.directory.entries import Site, Stated
+from convoy.broker.directory.entries import Location, Stated
 from convoy.broker.upkeep import rereplication
 from convoy.host.links.receipts import KeptReceipts
 from convoy.log.model import DIRECTORY
@@ -279,7 +279,7 @@ def test_restored_brokers_also_dial_where_their_files_have_a_founder():  # bug 6
     cluster.run(2)
     backups = back_up(cluster)
     cluster.demand(rq.AddBroker("b2", "b2:8", "b2"), who=OPERATOR)
-    cluster.founders["b2"] = Site("b2:8", "b2")
+    cluster.founders["b2"] = Location("b2:8", "b2")
     reboot(cluster, list(backups), backups)
     cluster.run(5)
     addresses = cluster["b1"].broker.addresses

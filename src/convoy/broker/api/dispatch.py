@@ -15,6 +15,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Tickets
 from convoy.broker.directory import batches
 from convoy.broker.restore.probation import Probation
+from convoy.broker.runs import survival
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.submit.resolving import Order
@@ -155,7 +156,10 @@ class Desk:
             case rq.GetHosts():
                 return customers.hosts(customer)
             case rq.GetBrokers():
-                return self.operators.brokers(current=doubt is None)
+                listing = self.operators.brokers(current=doubt is None)
+                if request.survival and doubt is None:
+                    listing.survives = await survival.survey(self._cluster)
+                return listing
             case rq.Cancel():
                 await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
                 return await customers.cancelled(customer, request)

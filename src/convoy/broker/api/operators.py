@@ -7,19 +7,17 @@ from collections.abc import Callable
 
 from msgspec import Struct, structs
 
+from convoy.broker.api import broker_changes
 from convoy.broker.api.members import Membership, token_digest
 from convoy.broker.base import halt
-from convoy.broker.cluster.config import check_site
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal, Tickets
 from convoy.broker.directory import entries
-from convoy.broker.directory.entries import Site
 from convoy.broker.restore.probation import Probation
 from convoy.errors import Refused, Unavailable
 from convoy.log import forks
 from convoy.log.model import DIRECTORY
-from convoy.text import listed, quoted, suggestion
-from convoy.wire.link.route import split_address
+from convoy.text import listed
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import AtRisk, Doomed, FindDoomed, GetHistory, Risks
 from convoy.wire.trust import override_code
@@ -63,9 +61,9 @@ class OperatorRequests:
 
     def brokers(self, current: bool) -> rq.BrokerList:
         rows = []
-        for name, site in sorted(self._directory.brokers.items()):
-            row = rq.BrokerStatus(name, site.public_address or site.address, site.machine, "down")
-            row.leaving = name in self._directory.leaving
+        for name, location in sorted(self._directory.brokers.items()):
+            row = rq.BrokerStatus(name, location.public_address or location.address, location.machine, "down")
+            row.site, row.leaving = location.site, name in self._directory.leaving
             if beat := self._cluster.peers.beats.get(name):
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes = beat.free_bytes
@@ -123,9 +121,13 @@ class OperatorRequests:
     async def _prepare(self, operator: Identity, request: rq.Change) -> Proposal:
         match request:
             case rq.AddBroker():
-                return self._add(request)
+                return broker_changes.add(self._cluster, request)
             case rq.RemoveBroker():
-                return self._remove(request.name)
+                return broker_changes.remove(self._cluster, request.name)
+            case rq.RetireSite():
+                return broker_changes.retire(self._cluster, request.site)
+            case rq.SetSites():
+                return broker_changes.set_sites(self._cluster, request.sites)
             case rq.SetRetention():
                 return self._set_retention(request.days)
             case rq.Invite():
@@ -138,56 +140,7 @@ class OperatorRequests:
         assert isinstance(request, rq.SetMetricsToken)
         return Proposal(entries.MetricsToken(token_digest(request.token_sha256)))
 
-    # Brokers
-
-    def _site(self, request: rq.AddBroker) -> Site:
-        """A new broker is taken to be on the machine of those that have its HOST."""
-        sites, host = self._directory.brokers, split_address(request.address)[0]
-        beside = {each.machine for each in sites.values() if split_address(each.address)[0] == host}
-        guess = Site(request.address, beside.pop() if len(beside) == 1 else host.replace(":", "_"))
-        before = sites.get(request.name, guess)
-        public_address = request.public_address or before.public_address
-        return Site(request.address, request.machine or before.machine, public_address)
-
-    def _add(self, request: rq.AddBroker) -> Proposal:
-        name, site = request.name, self._site(request)
-        check_site(name, site)
-        if name in self._directory.removed | self._directory.leaving | self._cluster.logs.written_off():
-            raise Refused(f"{name} was removed, and a broker's name is never used again; choose a new one")
-        for other, known in self._directory.brokers.items():
-            if other != name and known.address == site.address and other not in self._directory.leaving:
-                raise Refused(f"{other} has the address {site.address}; remove it first, or choose another")
-        if request.replaces:
-            self._require_enough_without(request.replaces, self._directory.machines() | {name: site.machine})
-        known_before = name in self._directory.brokers
-        text = f"{name} is {'now' if known_before else 'added,'} at {site.address}"
-        text += f", on the machine {site.machine}"
-        if site.public_address:
-            text += f"; hosts and customers reach it at {site.public_address}"
-        return Proposal(entries.BrokerAdded(name, site), text)
-
-    def _require_broker(self, name: str) -> None:
-        if name not in self._directory.brokers:
-            raise Refused(f"there is no broker {quoted(name)}{suggestion(name, self._directory.brokers)}")
-
-    def _remove(self, name: str) -> Proposal:
-        if name in self._directory.removed:
-            return Proposal(None, f"{name} is removed")
-        self._require_broker(name)
-        self._require_enough_without(name, self._directory.machines())
-        text = f"the logs of {name} are moving; `convoy broker list` drops it when the others hold them all"
-        return Proposal(entries.BrokerLeaving(name), text)
-
-    def _require_enough_without(self, name: str, before: dict[str, str]) -> None:
-        """`before` has the machine of each broker that is not leaving."""
-        after = {other: machine for other, machine in before.items() if other != name}
-        replicas = self._cluster.replicas
-        machines = min(replicas, len(set(before.values())))
-        if name in before and (len(after) < replicas or len(set(after.values())) < machines):
-            raise Refused(
-                f"without {name}, too few brokers or machines are left for {replicas} replicas of each log; "
-                "add another first, with `convoy broker add`"
-            )
+    # Overrides
 
     def at_risk(self, question: AtRisk) -> Risks:
         heard = [name for name in question.lost if name in self._cluster.peers.beats]
@@ -199,7 +152,9 @@ class OperatorRequests:
 
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Gives the action. Until that is called, nothing is given up and no doubt ends."""
-        cluster, lost = self._cluster, sorted(set(request.lost))
+        cluster, sites = self._cluster, self._directory.sites()
+        meanings = sites | {name: [name] for name in (*self._directory.brokers, *self._directory.removed)}
+        lost = sorted({name for each in request.lost for name in meanings.get(each, [each])})
         if request.accept_loss:
             self._require_code(request.code)
         if not lost:
@@ -209,7 +164,7 @@ class OperatorRequests:
             return lambda: f"{listed(lost)}: written off"
         for name in lost:
             if name not in cluster.logs.known_brokers():
-                self._require_broker(name)
+                broker_changes.require_broker(cluster, name)
         asked = {
             peer: cluster.tasks.spawn(cluster.peers.ask(peer, AtRisk(lost), Risks, 5.0))
             for peer in cluster.peers.beats

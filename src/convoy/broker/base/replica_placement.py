@@ -2,8 +2,9 @@
 
 import hashlib
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 
+from convoy.broker.base.topology import Topology
 from convoy.errors import Refused, Unavailable
 
 
@@ -12,20 +13,6 @@ def ranked(log_id: str, brokers: Collection[str]) -> list[str]:
     return sorted(
         brokers, key=lambda name: hashlib.blake2b(f"{log_id} {name}".encode(), digest_size=8).digest()
     )
-
-
-def fill(
-    chosen: Sequence[str], candidates: Sequence[str], machines: Mapping[str, str], count: int
-) -> list[str]:
-    """Add the best candidates until there are `count`, sharing a machine only when all are taken."""
-    members = list(chosen)
-    rest = [name for name in candidates if name not in members]
-    while rest and len(members) < count:
-        taken = [machines.get(name) for name in members]
-        best = min(rest, key=lambda name: taken.count(machines[name]))
-        members.append(best)
-        rest.remove(best)
-    return members
 
 
 def majority(members: Collection[str]) -> int:
@@ -37,15 +24,16 @@ class Placer:
 
     def __init__(
         self,
-        machines: Mapping[str, str],
-        replicas: int,
+        topology: Topology,
         masters: Mapping[str, int],
+        caught_up: Collection[str],
         fit_to_lead: Collection[str],
         room_bytes: Mapping[str, int],
     ) -> None:
         """`masters` has the live brokers, with the runs that each leads. `room_bytes` is by machine."""
-        self._machines = machines
-        self._replicas = min(replicas, len(machines))
+        self._topology = topology
+        self._machines = topology.machines
+        self._caught_up = masters.keys() & caught_up
         self._masters = Counter(masters)
         self._fit_to_lead = fit_to_lead
         self._room_bytes = dict(room_bytes)
@@ -53,12 +41,12 @@ class Placer:
 
     def place(self, run_id: str, size_bytes: int) -> tuple[str, ...]:
         """The run's replicas. The first is its master: the live broker that leads the fewest runs."""
-        order = ranked(run_id, self._machines)
-        order.sort(key=lambda name: (not self._has_room(name, size_bytes), name not in self._masters))
-        live = [name for name in order if name in self._masters]
-        live.sort(key=self._masters.__getitem__)
-        live.sort(key=lambda name: (not self._has_room(name, size_bytes), name not in self._fit_to_lead))
-        members = fill(live[:1], order, self._machines, self._replicas)
+        members = self._choose(run_id, size_bytes, self._masters)
+        if not self._masters.keys() >= set(members):
+            # A broker that restarted while a member was down may have no vote until that one is back.
+            surer = self._choose(run_id, size_bytes, self._caught_up)
+            if len(self._caught_up.intersection(surer)) >= majority(surer):
+                members = surer
         missing = sorted(name for name in members if name not in self._masters)
         if len(members) - len(missing) < majority(members):
             raise Unavailable(
@@ -68,6 +56,14 @@ class Placer:
         for name in members:
             self._take(name, size_bytes)
         return tuple(members)
+
+    def _choose(self, run_id: str, size_bytes: int, preferred: Collection[str]) -> list[str]:
+        order = ranked(run_id, self._machines)
+        order.sort(key=lambda name: (not self._has_room(name, size_bytes), name not in preferred))
+        live = [name for name in order if name in preferred]
+        live.sort(key=self._masters.__getitem__)
+        live.sort(key=lambda name: (not self._has_room(name, size_bytes), name not in self._fit_to_lead))
+        return self._topology.fill(live[:1], order)
 
     def use_bytes(self) -> tuple[int, int]:
         """The most that the batch takes on a machine, and the least that it leaves on one that it uses."""

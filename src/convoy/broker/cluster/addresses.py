@@ -24,9 +24,10 @@ class Addresses:
         self._heard: dict[str, tuple[Rank, dict[str, str]]] = {}  # by the peer that lists them
         self._readmitted: set[str] = set()
         self._last: object = None
+        self._last_sources: object = None  # what `_last` was worked out from; None after news from a peer
 
     def own(self) -> dict[str, str]:
-        return {name: site.address for name, site in self._directory.brokers.items()}
+        return {name: each.address for name, each in self._directory.brokers.items()}
 
     def rank(self) -> Rank:
         return self._directory.settled_overrides, *self._directory_log.brokers_position
@@ -45,7 +46,7 @@ class Addresses:
 
         The broker's file counts too, as it alone outlasts a restore of every directory.
         """
-        in_file = {name: site.address for name, site in self._directory.founders.items()}
+        in_file = {name: each.address for name, each in self._directory.founders.items()}
         lists = [in_file, self.own(), *(listed for _, listed in self._heard.values())]
         return {
             name: sorted({each[name] for each in lists if name in each} - {newest})
@@ -62,12 +63,18 @@ class Addresses:
     def readmit(self, peer: str) -> None:
         """For as long as the directory that has it as removed may be undone."""
         self._readmitted.add(peer)
+        self._last_sources = None
 
     def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> None:
-        self._heard[peer] = rank, listed
+        if self._heard.get(peer) != (rank, listed):
+            self._heard[peer], self._last_sources = (rank, listed), None
 
     def have_changed(self) -> bool:
-        """Since the last call."""
-        before = self._last
+        """Since the last call. Every heartbeat asks, so the lists are merged only if one of them is new."""
+        directory = self._directory
+        sources = self.rank(), {**directory.brokers}, {*directory.removed}, self._logs.directory_may_be_undone
+        if sources == self._last_sources:
+            return False
+        before, self._last_sources = self._last, sources
         self._last = self.all(), self.others(), {*self.removed()}, self._logs.directory_may_be_undone
         return self._last != before

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from convoy.broker.directory.entries import Site
+from convoy.broker.directory.entries import Location, topology_of
 from convoy.errors import Refused
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.definition import at
@@ -20,7 +20,7 @@ class BrokerConfig(Struct, frozen=True):
     listen: str
     data: Path
     credentials: Path
-    brokers: dict[str, Site]  # the founders: the same on every broker, for ever
+    brokers: dict[str, Location]  # the founders: the same on every broker, for ever
     authority: Path | None = None
     # Lets a restarted broker vote at once, even beside a dead peer; the time that it saves was not measured
     # apart. Off here, as no folder is on tmpfs on every machine, but `convoy deploy` and fleets set it. Set
@@ -33,10 +33,12 @@ class BrokerConfig(Struct, frozen=True):
     tls: PublicTls | None = None  # served in place of the cluster's certificate
 
 
-def check_site(name: str, site: Site) -> None:
+def check_location(name: str, location: Location) -> None:
     check_name(name, "broker")
-    check_name(site.machine, "machine")
-    for address in (site.address, site.public_address):
+    check_name(location.machine, "machine")
+    if location.site is not None:
+        check_name(location.site, "site")
+    for address in (location.address, location.public_address):
         if address is not None and not split_address(address)[1]:
             raise Refused(f"{address} has port 0, which nobody can dial")
 
@@ -52,9 +54,11 @@ def load(path: Path) -> BrokerConfig:
         if not config.brokers:
             raise Refused("brokers: is empty; list the founding brokers, each as [brokers.NAME]")
         owners: dict[str, str] = {}
-        for name, site in config.brokers.items():
+        for name, location in config.brokers.items():
             with at(f"brokers.{name}"):
-                check_site(name, site)
-                if owners.setdefault(site.address, name) != name:
-                    raise Refused(f"has the same address as {owners[site.address]}")
+                check_location(name, location)
+                if owners.setdefault(location.address, name) != name:
+                    raise Refused(f"has the same address as {owners[location.address]}")
+        with at("brokers"):
+            topology_of(config.brokers, config.replicas).check()
     return config

@@ -1,12 +1,15 @@
 """What all parts of a broker share."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Tasks
+from convoy.broker.base.topology import Topology
 from convoy.broker.cluster.clock import Clock
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.directory_log import DirectoryLog
+from convoy.broker.directory.entries import Location, topology_of
 from convoy.broker.directory.state import Directory
 from convoy.log.logs import Logs
 from convoy.master.masters import Masters
@@ -39,6 +42,11 @@ class Cluster:
         """Whether no broker hears it."""
         heard = any(supplier in beat.heard_suppliers for beat in self.peers.beats.values())
         return not heard and not self.masters.hosts.reachable(supplier)
+
+    def topology(self, brokers: Mapping[str, Location] | None = None) -> Topology:
+        """Of the brokers that stay, or of these, less any that are written off."""
+        written_off, brokers = self.logs.written_off(), brokers or self.directory.staying()
+        return topology_of({n: each for n, each in brokers.items() if n not in written_off}, self.replicas)
 
     def machines(self) -> dict[str, str]:
         """The machine of each broker that logs may be placed on."""

@@ -121,7 +121,7 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
             batch = batches.split(request.target)[0]
             company = known[batch].customer if who.role == "operator" and batch in known else who.company
             return f"{company}: batch {batch}"
-        case rq.AddBroker() | rq.RemoveBroker():
+        case rq.AddBroker() | rq.RemoveBroker() | rq.SetSites() | rq.RetireSite():
             return "brokers"
         case rq.Invite() | rq.Revoke():
             return f"members of {request.company}"

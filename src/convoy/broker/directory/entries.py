@@ -4,8 +4,11 @@ They are stored under their classes' names, so none may be renamed. A field may 
 or removed.
 """
 
-from msgspec import Struct
+from collections.abc import Mapping
 
+from msgspec import Struct, field
+
+from convoy.broker.base.topology import Topology
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
 from convoy.wire.messages.access_policy import Statement
@@ -14,12 +17,18 @@ from convoy.wire.trust.identity import Identity, InvitedRole
 from convoy.wire.trust.revocation import Holder, Revocation
 
 
-class Site(Struct, frozen=True):
+class Location(Struct, frozen=True):
     """Where a broker is."""
 
     address: str
     machine: str
     public_address: str | None = None  # for hosts and customers, where it differs
+    site: str | None = None  # machines that can be lost together, such as those of a data centre
+
+
+def topology_of(brokers: Mapping[str, Location], replicas: int) -> Topology:
+    machines = {name: each.machine for name, each in brokers.items()}
+    return Topology(machines, {name: each.site for name, each in brokers.items()}, replicas)
 
 
 class Entry(Struct, frozen=True, tag=True):
@@ -30,13 +39,20 @@ class BrokerAdded(Entry, frozen=True):
     """A broker joins, or has a new address."""
 
     name: str
-    site: Site
+    location: Location = field(name="site")  # as it was stored before there were sites
+
+
+class SitesSet(Entry, frozen=True):
+    """The brokers on these machines are in these sites."""
+
+    sites: dict[str, str]  # by machine
 
 
 class BrokerLeaving(Entry, frozen=True):
     """A broker's logs are to move to the others."""
 
     name: str
+    others: tuple[str, ...] = ()  # that leave with it, as their site is retired
 
 
 class BrokerRemoved(Entry, frozen=True):
@@ -178,7 +194,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut | Met | RevokedAgain | Counted | Vouched
+    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet
 )  # fmt: skip
 
 

@@ -26,6 +26,7 @@ from convoy.broker.directory.entries import (
     Effect,
     Enrolled,
     Invited,
+    Location,
     LossesSettled,
     Met,
     MetricsToken,
@@ -34,7 +35,7 @@ from convoy.broker.directory.entries import (
     Revoked,
     RevokedAgain,
     SignedOut,
-    Site,
+    SitesSet,
     Stated,
     Vouched,
     Withdrawn,
@@ -61,7 +62,7 @@ def _first_act(acts: dict[str, dict[int | None, Act]], target: str) -> Act | Non
 class Directory:
     """The batches, brokers, models, members and settings, after the entries applied so far."""
 
-    def __init__(self, founders: Mapping[str, Site]) -> None:
+    def __init__(self, founders: Mapping[str, Location]) -> None:
         self.founders = founders  # as this broker's file has them
         self.clear()
 
@@ -145,7 +146,7 @@ class Directory:
                 self.counted_s = max(self.counted_s, entry.total_s)
                 for batch in entry.ended:
                     self.ended_by_count_s.setdefault(batch, self.counted_s)
-            case BrokerAdded() | BrokerLeaving() | BrokerRemoved():
+            case BrokerAdded() | BrokerLeaving() | BrokerRemoved() | SitesSet():
                 self._change_brokers(entry)
             case LossesSettled():
                 self.settled_overrides = max(self.settled_overrides, entry.overrides)
@@ -257,18 +258,34 @@ class Directory:
 
     # Brokers
 
+    def staying(self) -> dict[str, Location]:
+        """The brokers that are to hold logs."""
+        return {name: each for name, each in self.brokers.items() if name not in self.leaving}
+
+    def sites(self) -> dict[str, list[str]]:
+        """The brokers of each, with those that are leaving."""
+        sites: dict[str, list[str]] = {}
+        for name, each in sorted(self.brokers.items()):
+            if each.site:
+                sites.setdefault(each.site, []).append(name)
+        return sites
+
     def machines(self) -> dict[str, str]:
         """The machine of each broker that is to hold logs."""
-        return {name: site.machine for name, site in self.brokers.items() if name not in self.leaving}
+        return {name: each.machine for name, each in self.staying().items()}
 
-    def _change_brokers(self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved) -> None:
+    def _change_brokers(self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved | SitesSet) -> None:
         self.brokers_version = self.version
         if isinstance(entry, BrokerAdded):
             if entry.name not in self.removed | self.leaving:
-                self.brokers[entry.name] = entry.site
+                self.brokers[entry.name] = entry.location
         elif isinstance(entry, BrokerLeaving):
-            if entry.name in self.brokers and len(self.machines()) > 1:
-                self.leaving.add(entry.name)
+            for name in entry.name, *entry.others:
+                if name in self.brokers and len(self.staying()) > 1:
+                    self.leaving.add(name)
+        elif isinstance(entry, SitesSet):
+            for name, each in self.brokers.items():
+                self.brokers[name] = structs.replace(each, site=entry.sites.get(each.machine, each.site))
         elif entry.name in self.leaving and entry.counted_batches in (None, len(self.batches)):
             if entry.counted_batches is not None:
                 self.counted_out.add(entry.name)

@@ -284,7 +284,8 @@ class Submissions:
 
     async def _place(self, batch: str, runs: list[Resolved]) -> tuple[list[Slot], DiskUse]:
         cluster = self._cluster
-        machines = cluster.machines()
+        topology = cluster.topology()
+        machines = topology.machines
         if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
             await cluster.peers.changed.until(lambda: machines.keys() <= cluster.peers.beats.keys(), 1.0)
         await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
@@ -303,7 +304,7 @@ class Submissions:
             for machine, free in free_bytes.items()
         }
         masters = {name: beat.masters for name, beat in cluster.peers.willing().items() if name in machines}
-        placer = Placer(machines, cluster.replicas, masters, cluster.peers.fit_to_lead(), room_bytes)
+        placer = Placer(topology, masters, cluster.peers.ready(), cluster.peers.fit_to_lead(), room_bytes)
         slots: list[Slot] = []
 
         def place(run: Resolved) -> None:

@@ -4,7 +4,7 @@ import logging
 from collections import deque
 from collections.abc import Sequence, Set
 
-from convoy.broker.base.replica_placement import fill, ranked
+from convoy.broker.base.replica_placement import ranked
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.upkeep.rereplication import Rehoming
@@ -166,25 +166,27 @@ class Balancer:
             return None
         run = candidates[-1]  # the youngest has the least to copy
         members = self._with(to, logs.members(run))
+        if len(members) < len(logs.members(run)):
+            return None  # it is misplaced, and must first be moved for that
         self._moves[run] = (members, to, self._cluster.tasks.now_s + _GIVE_UP_S)
         logs.change_members(run, members)
         return run
 
     def _with(self, newcomer: str, members: Sequence[str]) -> list[str]:
-        """The members with one swapped: one on the newcomer's machine, or down, or holding the most."""
+        """The members with one swapped: one of the newcomer's site or machine, or down, or the fullest."""
         cluster = self._cluster
-        beats, machines = cluster.peers.beats, cluster.machines()
-        stay = [name for name in members if name in machines]
+        beats, topology = cluster.peers.beats, cluster.topology()
+        stay = [name for name in members if name in topology.machines]
         stay.sort(
             key=lambda name: (name not in beats, name != cluster.name, name in beats and beats[name].logs)
         )
-        return fill([newcomer], stay, machines, len(members))
+        return topology.fill([newcomer], stay)
 
     def _continue_moves(self) -> None:
-        logs, machines = self._cluster.logs, self._cluster.machines()
+        logs, topology = self._cluster.logs, self._cluster.topology()
         for run, (members, to, deadline_s) in list(self._moves.items()):
             given_up = run not in self._held.epochs or self._cluster.tasks.now_s > deadline_s
-            given_up |= not machines.keys() >= set(members)  # one of them is leaving now
+            given_up |= not topology.allows(members)  # one of them is leaving now, or is in another site
             if given_up or (logs.change_members(run, members) and logs.hand_over(run, to)):
                 del self._moves[run]
                 if given_up:

@@ -1,11 +1,11 @@
-"""Keeping all replicas of every log on the directory's brokers, and on different machines."""
+"""Keeping all replicas of every log on the directory's brokers, and apart as `topology` requires."""
 
 import logging
 from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from itertools import islice
 
-from convoy.broker.base.replica_placement import fill, ranked
+from convoy.broker.base.replica_placement import ranked
 from convoy.broker.cluster.context import Cluster
 from convoy.log.model import DIRECTORY
 
@@ -22,14 +22,15 @@ _LEAST_BYTES, _MOST_BYTES = 128 << 10, 2 << 20
 
 
 class Rehoming:
-    """Moves logs off brokers that are leaving or long down. Every replica goes through them in one order."""
+    """Moves the logs that are misplaced, or on brokers that are leaving or long down."""
 
     def __init__(self, cluster: Cluster, exempt: Container[str]) -> None:
         """`exempt` stays up to date with the logs whose members somebody else is changing."""
         self.settled_version = -1  # the list of brokers that every log here was last found to agree with
         self._cluster = cluster
         self._exempt = exempt
-        self._machines: dict[str, str] = {}  # of the brokers that are to hold logs
+        self._topology = cluster.topology()
+        self._well_placed: set[frozenset[str]] = set()  # sets of members, as found since the last look
         self._up_at_s: dict[str, float] = {}  # when each broker was last heard
         self._lost: set[str] = set()
         self._willing: set[str] = set()
@@ -55,7 +56,7 @@ class Rehoming:
         """Returns once no log is on its way."""
         cluster = self._cluster
         while True:
-            self._choose_machines()
+            self._look_at_brokers()
             version = cluster.directory.brokers_version
             last_version = self._audited_version if self.busy else self.settled_version
             if last_version != version or cluster.tasks.now_s >= self._audit_s:
@@ -94,25 +95,21 @@ class Rehoming:
             return _MOST_BYTES
         return min(max(directory.slot(name)[1].size_bytes, _LEAST_BYTES), _MOST_BYTES)
 
-    def _choose_machines(self) -> None:
-        """A broker counts as lost only while the others have a machine for every replica."""
+    def _look_at_brokers(self) -> None:
         cluster, now_s = self._cluster, self._cluster.tasks.now_s
-        machines, before = cluster.machines(), self._up_at_s
-        up = cluster.peers.beats
+        self._topology, self._well_placed = cluster.topology(), set()
+        machines, before, up = self._topology.machines, self._up_at_s, cluster.peers.beats
         self._up_at_s = {name: now_s if name in up else before.get(name, now_s) for name in machines}
         lost = {name for name, up_at_s in self._up_at_s.items() if now_s - up_at_s >= _LOST_S}
-        needed = min(cluster.replicas, len(set(machines.values())))
-        left = [machine for name, machine in machines.items() if name not in lost]
-        if len(left) < cluster.replicas or len(set(left)) < needed:
-            lost = set()
         if lost - self._lost:
-            log.warning("copying the logs of brokers that stay down", extra={"brokers": sorted(lost)})
+            log.warning(
+                "brokers stay down; their logs move if others may hold them", extra={"brokers": sorted(lost)}
+            )
             self._audit_s = 0.0
         willing = cluster.peers.willing().keys() & machines.keys()
         if willing - self._willing:
             self._audit_s = 0.0  # a log may have been waiting for its machine
         self._lost, self._willing = lost, willing
-        self._machines = {name: machine for name, machine in machines.items() if name not in lost}
 
     async def _audit(self, version: int) -> None:
         cluster = self._cluster
@@ -135,24 +132,26 @@ class Rehoming:
     def _wanted(self, name: str) -> list[str] | None:
         """The members that a log should have, unless it has them and no change is under way."""
         cluster = self._cluster
-        members, machines = cluster.logs.members(name), self._machines
-        if not members or not machines or name in self._exempt:
+        members, brokers = cluster.logs.members(name), self._topology.machines
+        if not members or not brokers or name in self._exempt:
             return None
-        count = min(cluster.replicas, len(machines))
-        if len(members) == count and all(member in machines for member in members):
-            return self._spread(name, members) or (list(members) if cluster.logs.changing(name) else None)
-        if set(members) - cluster.directory.brokers.keys() - cluster.directory.removed:
+        # Whether a log must move depends on its members alone, which many logs share.
+        if (key := frozenset(members)) in self._well_placed or key == {*self._best(members, list(brokers))}:
+            self._well_placed.add(key)
+            return list(members) if cluster.logs.changing(name) else None
+        if key - cluster.directory.brokers.keys() - cluster.directory.removed:
             return None  # this broker's directory is behind
-        willing = cluster.peers.willing()
-        order = sorted(ranked(name, machines), key=lambda each: each not in willing)
-        staying = fill([], [member for member in order if member in members], machines, count)
-        return fill(staying, order, machines, count)
+        return self._best(members, ranked(name, brokers))
 
-    def _spread(self, name: str, members: tuple[str, ...]) -> list[str] | None:
-        """Members that share machines less, if brokers that are up allow it."""
-        machines = self._machines
-        if len({machines[member] for member in members}) == len(members):
-            return None
-        others = ranked(name, (self._willing & machines.keys()) - {*members})
-        spread = fill([], [*members, *others], machines, len(members))
-        return None if set(spread) == set(members) else spread
+    def _best(self, members: Sequence[str], order: list[str]) -> list[str]:
+        """A lost member stays unless a live broker can take its place without crowding a site or a machine.
+
+        A broker that is down is chosen only for a place that is vacant, and the move then waits for it.
+        """
+        topology, lost, willing = self._topology, self._lost, self._willing
+        staying = sorted((each for each in members if each in order), key=lambda each: each not in willing)
+        candidates = [each for each in staying if each not in lost]
+        candidates += [each for each in order if each in willing] + staying
+        if not topology.allows(members):
+            candidates += sorted(order, key=lambda each: each in lost)
+        return topology.fill([], candidates)

@@ -21,7 +21,7 @@ class Beat(Part):
     It is the first message on every link, so that no other is taken from a broker of another founding.
     """
 
-    founding: str  # the directory's first members and the number of replicas, as its file gives them
+    founding: str  # the directory's first members, the replicas and the sites, as its file gives them
     state: State
     masters: int
     logs: int
@@ -154,6 +154,21 @@ class Census(Part):
     logs: list[str]
 
 
+class FindExposure(Part):
+    """Answer: Exposure, or None if the directory has not reached this version."""
+
+    version: int
+    up: frozenset[str]  # the brokers that count as replicas
+
+
+class Exposure(Struct, array_like=True):
+    """Which losses would cost one of a broker's logs its majority."""
+
+    spare_machines: int  # any so many would not
+    vital_sites: set[str]
+    logs_to_move: int
+
+
 class Vouch(Part):
     """Answer: the broker's Footing. See `broker.restore.probation`."""
 
@@ -172,6 +187,7 @@ Question = (
     | AtRisk
     | FindDoomed
     | Census
+    | FindExposure
     | GetHistory
 )
 

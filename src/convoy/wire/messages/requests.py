@@ -15,6 +15,7 @@ from convoy.wire.formats.records import Job
 from convoy.wire.formats.shared_tables import Numbers
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.status import HostStatus, RunStatus
+from convoy.wire.messages.survival import Survival
 from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import InvitedRole
 
@@ -237,6 +238,7 @@ class GetBrokers(Request):
     """Reply: BrokerList."""
 
     current: bool = False  # fail rather than give a stale answer
+    survival: bool = False  # also find out which losses the cluster survives, by a look at every log
 
 
 class BrokerStatus(Struct):
@@ -251,6 +253,7 @@ class BrokerStatus(Struct):
     logs: int | None = None
     free_bytes: int | None = None
     waits_because: str | None = None  # why it is still leaving
+    site: str | None = None
 
 
 class BrokerList(Reply):
@@ -262,6 +265,7 @@ class BrokerList(Reply):
     doubt: str | None = None  # why it serves no customer, though it has not halted
     suspended_retention_days: float | None = None  # the setting, if an override has put it out of force
     removed: list[str] = []
+    survives: Survival | None = None  # if it was asked for, and the brokers can tell
 
 
 class GetJob(Request):
@@ -357,6 +361,19 @@ class AddBroker(Change):
     machine: str | None = None
     public_address: str | None = None  # where hosts and customers reach it, if not at `address`
     replaces: str | None = None  # refuse unless this broker could then be removed
+    site: str | None = None
+
+
+class SetSites(Change):
+    """Put machines in sites. The others keep theirs. Reply: Done, once logs have begun to move."""
+
+    sites: dict[str, str]  # by machine
+
+
+class RetireSite(Change):
+    """Remove all the brokers of a site. Reply: Done, once logs have begun to move."""
+
+    site: str
 
 
 class RemoveBroker(Change):
@@ -456,7 +473,7 @@ CustomerRequest = (
 )  # fmt: skip
 OperatorRequest = (
     AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
-    | SetMetricsToken
+    | SetMetricsToken | SetSites | RetireSite
 )  # fmt: skip
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (

@@ -1,0 +1,65 @@
+"""Which losses the cluster would survive now, judged by where each log is and not by where it should be."""
+
+from collections import Counter
+from itertools import accumulate
+
+from convoy.broker.base.replica_placement import majority
+from convoy.broker.cluster.context import Cluster
+from convoy.wire.messages.peers import Exposure, FindExposure
+from convoy.wire.messages.survival import Survival
+
+_LOGS_A_SLICE = 1000
+_ANSWER_S = 5.0
+
+
+async def survey(cluster: Cluster) -> Survival | None:
+    """None unless every broker that is heard answers.
+
+    Only those in the state `up` count as replicas: one that is starting may not have a vote yet.
+    """
+    directory, peers = cluster.directory, cluster.peers
+    listed = directory.brokers.keys() - cluster.logs.written_off()
+    question = FindExposure(directory.version, frozenset(listed & peers.ready().keys()))
+    heard = sorted(listed & peers.beats.keys())
+    asked = [cluster.tasks.spawn(peers.ask(name, question, Exposure, _ANSWER_S)) for name in heard]
+    answers = [await each for each in asked]
+    if not answers or None in answers:
+        return None
+    vital = set[str]().union(*(each.vital_sites for each in answers))
+    return Survival(
+        machines=min(each.spare_machines for each in answers),
+        sites={site: site not in vital for site in cluster.topology().site_names},
+        logs_to_move=sum(each.logs_to_move for each in answers),
+        not_up=sorted(listed - question.up),
+        sees_all_logs=len(listed) - len(heard) < cluster.replicas,
+    )
+
+
+async def answer(cluster: Cluster, question: FindExposure) -> Exposure | None:
+    """For the logs that this broker holds."""
+    if not await cluster.directory_log.reach(question.version, 1.0):
+        return None
+    held: Counter[tuple[tuple[str, ...], ...]] = Counter()
+    await cluster.tasks.sliced(
+        cluster.logs.names(), _LOGS_A_SLICE, lambda log: held.update([cluster.logs.member_sets(log)])
+    )
+    brokers, topology = dict(cluster.directory.brokers), cluster.topology()
+    exposure = Exposure(cluster.replicas // 2, set(), 0)
+
+    def judge(sets: tuple[tuple[str, ...], ...]) -> None:
+        for members in sets:
+            up = [brokers[name] for name in members if name in question.up and name in brokers]
+            spare = len(up) - majority(members)
+            worst_first = sorted(Counter(each.machine for each in up).values(), reverse=True)
+            spare_machines = sum(lost <= spare for lost in accumulate(worst_first))
+            exposure.spare_machines = min(exposure.spare_machines, spare_machines)
+            # A broker that was leaving when the cluster gained sites has none, and may be in any.
+            sites = Counter(each.site for each in up)
+            exposure.vital_sites.update(s for s in topology.site_names if sites[s] + sites[None] > spare)
+        newest = sets[-1]
+        is_placed = len(sets) == 1 and topology.allows(newest)
+        if not is_placed and cluster.name == min(question.up & {*newest}, default=None):
+            exposure.logs_to_move += held[sets]  # each log is counted by one of its members
+
+    await cluster.tasks.sliced([sets for sets in held if sets], _LOGS_A_SLICE // 10, judge)
+    return exposure
