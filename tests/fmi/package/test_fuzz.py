@@ -10,6 +10,7 @@ from convoy.errors import Refused
 from convoy.fmi import _native
 from convoy.fmi.package.cell_layout import Batch
 from convoy.fmi.run.group import Group, ModelError
+from convoy.fmi.run.loop import Loop
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 
 WILD = [-(2**63), -1, 0, 1, 2, 33, 2**24, 2**24 + 1, 2**31, 2**32, 2**61, 2**63 - 1, 2**64]
@@ -101,7 +102,7 @@ def test_a_random_spec_runs_or_is_refused(bench, version):
 )
 def test_the_native_loop_checks_a_batch_itself(bench, batch):
     model = bench.model("echo", 3)
-    loop = _native.Loop(4, 4, 4, 4, -1)
+    loop = Loop(_native.Resident(), 4, 4, 4, 4)
     library = f"{model.folder}/{model.binary.path}".encode()
     loop.add_unit(
         b"",

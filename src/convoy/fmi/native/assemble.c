@@ -1,50 +1,47 @@
 /* Puts a loop together. A group's layout comes from the network, so every offset is checked here. */
-#include "module.h"
+#include "call.h"
 
 #include <math.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-static bool within(Py_ssize_t first, Py_ssize_t count, size_t cells) {
+static bool within(int64_t first, int64_t count, size_t cells) {
     return first >= 0 && count >= 0 && (size_t)first <= cells && (size_t)count <= cells - (size_t)first;
 }
 
-static bool share_progress(Loop *loop, int fd) {
-    struct stat file;
-    if (fstat(fd, &file) || file.st_size < (off_t)sizeof(Progress)) return invalid("not a progress file");
-    void *shared = mmap(NULL, sizeof(Progress), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
-    if (shared == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
-    loop->progress = shared;
-    return true;
-}
-
-PyObject *assemble_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    Py_ssize_t input, output, reading, staged;
-    int progress_fd, first_index = 0;
-    if (!PyArg_ParseTuple(args, "nnnni|i", &input, &output, &reading, &staged, &progress_fd, &first_index)) return NULL;
+bool create(Call *call) {
+    Loop *loop = call->loop;
+    int64_t input, output, reading, staged;
+    int first_index;
+    if (!take(call, "nnnni", &input, &output, &reading, &staged, &first_index)) return false;
     if (!within(0, input, MOST_ROW_CELLS) || !within(0, reading, MOST_ROW_CELLS) ||
         !within(0, staged, MOST_ROW_CELLS) || !within(0, output, (size_t)reading))
-        return invalid("a row's width is out of range");
-    LoopObject *self = (LoopObject *)type->tp_alloc(type, 0);
-    if (!self) return NULL;
-    Loop *loop = &self->loop;
+        return invalid(call, "a row's width is out of range");
     *loop = (Loop){.first_index = first_index,
                    .input_cells = input, .output_cells = output, .reading_cells = reading,
                    .staged_cells = staged, .reading = calloc(reading + 1, sizeof(Cell)),
                    .staged = calloc(staged + 1, sizeof(Cell)), .progress = &loop->unshared_progress};
-    if (!loop->reading || !loop->staged) PyErr_NoMemory();
-    else if (progress_fd < 0 || share_progress(loop, progress_fd)) {
-        loop->progress->unit_index = -1;
-        loop->progress->step = 0;
-        return (PyObject *)self;
-    }
-    Py_DECREF(self);
-    return NULL;
+    return (loop->reading && loop->staged) || system_failed(call);
+}
+
+/* At that address, if one is given. */
+bool share_progress(Call *call) {
+    struct stat file;
+    int64_t address;
+    if (!take(call, "n", &address)) return false;
+    if (fstat(call->fds[0], &file) || file.st_size < (off_t)sizeof(Progress)) return invalid(call, "not a progress file");
+    Progress *shared = mmap((void *)address, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, call->fds[0], 0);
+    if (shared == MAP_FAILED) return system_failed(call);
+    shared->unit_index = -1, shared->step = call->loop->step;
+    call->loop->progress = shared;
+    return true;
 }
 
 /* Runs no model code. A unit that was not closed stays allocated, as its instance points into it. */
-void assemble_free(LoopObject *self) {
-    Loop *loop = &self->loop;
+void loop_free(Loop *loop) {
     for (size_t i = 0; i < loop->unit_count; i++) {
         Unit *unit = loop->units[i];
         batch_free(unit->inputs);
@@ -59,7 +56,7 @@ void assemble_free(LoopObject *self) {
         free(unit->resources);
         free(unit);
     }
-    if (loop->progress != &loop->unshared_progress) munmap((void *)loop->progress, sizeof(Progress));
+    if (loop->progress && loop->progress != &loop->unshared_progress) munmap((void *)loop->progress, sizeof(Progress));
     free(loop->units);
     for (size_t i = 0; i < loop->feed_count; i++) free(loop->feeds[i].map);
     free(loop->feeds);
@@ -67,35 +64,34 @@ void assemble_free(LoopObject *self) {
     free(loop->staged);
     free(loop->applied);
     free(loop->history);
-    Py_TYPE(self)->tp_free(self);
 }
 
 static bool remember_inputs(Loop *loop) {
     return loop->applied || (loop->applied = calloc(loop->staged_cells + 1, sizeof(Cell)));
 }
 
-PyObject *add_unit(LoopObject *self, PyObject *args) {
-    Loop *loop = &self->loop;
+bool add_unit(Call *call) {
+    Loop *loop = call->loop;
     const char *folder, *library, *prefix, *name, *token, *resources;
     int version, uses_events, varies_steps;
     double step, internal_step, start, stop, tolerance;
-    long long last_step;
-    Py_ssize_t ended_cell;
-    if (!PyArg_ParseTuple(args, "yysisszp(ddpdddLn)", &folder, &library, &prefix,
+    int64_t last_step;
+    int64_t ended_cell;
+    if (!take(call, "sssissziddidddnn", &folder, &library, &prefix,
                           &version, &name, &token, &resources,
                           &uses_events, &step, &internal_step, &varies_steps,
                           &start, &stop, &tolerance, &last_step, &ended_cell) ||
-        !ready(self, ASSEMBLING))
-        return NULL;
-    if (version != 2 && version != 3) return invalid("the FMI version must be 2 or 3");
-    if (!(isfinite(step) && step > 0)) return invalid("the step must be a positive time");
-    if (ended_cell >= (Py_ssize_t)loop->reading_cells) return invalid("a variable lies outside its row");
-    if (uses_events && !remember_inputs(loop)) return PyErr_NoMemory();
+        !ready(call, ASSEMBLING))
+        return false;
+    if (version != 2 && version != 3) return invalid(call, "the FMI version must be 2 or 3");
+    if (!(isfinite(step) && step > 0)) return invalid(call, "the step must be a positive time");
+    if (ended_cell >= (int64_t)loop->reading_cells) return invalid(call, "a variable lies outside its row");
+    if (uses_events && !remember_inputs(loop)) return system_failed(call);
     Unit **units = realloc(loop->units, (loop->unit_count + 1) * sizeof *units);
-    if (!units) return PyErr_NoMemory();
+    if (!units) return system_failed(call);
     loop->units = units;
     Unit *unit = malloc(sizeof *unit);
-    if (!unit) return PyErr_NoMemory();
+    if (!unit) return system_failed(call);
     *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events && version == 3,
                    .prefix = strdup(prefix), .name = strdup(name),
                    .token = strdup(token), .step = step, .internal_step = internal_step,
@@ -104,152 +100,151 @@ PyObject *add_unit(LoopObject *self, PyObject *args) {
                    .ended_cell = ended_cell,
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
-    if (!place_new(folder, &unit->place)) return PyErr_SetFromErrno(PyExc_OSError);
-    return outcome(self, unit_instantiate(loop, unit, library));
+    if (!place_new(folder, &unit->place)) return system_failed(call);
+    return unit_instantiate(loop, unit, library);
 }
 
 /* From layout.Batch: its type, its value references and its values' cells (UInt32), and the cells of a value. */
-static Batch *parse_batch(PyObject *fields, size_t row_cells) {
+static Batch *take_batch(Call *call, size_t row_cells) {
     int type;
     const char *references, *cells;
-    Py_ssize_t references_size, cells_size, value_cells;
-    if (!PyArg_Parse(fields, "(iy#y#n)", &type, &references, &references_size, &cells, &cells_size, &value_cells))
-        return NULL;
+    int64_t references_size, cells_size, value_cells;
+    if (!take(call, "iyyn", &type, &references, &references_size, &cells, &cells_size, &value_cells)) return NULL;
     size_t reference_count = references_size / sizeof(uint32_t), value_count = cells_size / sizeof(uint32_t);
     if (type < 0 || type >= TYPE_COUNT || value_cells < 1 || value_cells > (type < STRING ? 1 : MOST_ROW_CELLS) ||
         reference_count > value_count || value_count > row_cells / value_cells)
-        return (Batch *)invalid("a batch of variables has a wrong type or size");
+        return invalid(call, "a batch of variables has a wrong type or size"), NULL;
     Batch *batch = batch_new(type, reference_count, value_count, value_cells);
-    if (!batch) return (Batch *)PyErr_NoMemory();
+    if (!batch) return system_failed(call), NULL;
     memcpy(batch->references, references, reference_count * sizeof(uint32_t));
     memcpy(batch->cells, cells, value_count * sizeof(uint32_t));
     for (size_t i = 0; i < value_count; i++) {
         if (within(batch->cells[i], value_cells, row_cells)) continue;
         batch_free(batch);
-        return (Batch *)invalid("a variable lies outside its row");
+        return invalid(call, "a variable lies outside its row"), NULL;
     }
     for (size_t i = value_count; i--;)
         batch->runs[i] = 1 + (batch->cells[i + 1] == batch->cells[i] + 1 ? batch->runs[i + 1] : 0);
     return batch;
 }
 
-PyObject *add_batch(LoopObject *self, PyObject *args) {
-    Loop *loop = &self->loop;
-    Py_ssize_t index;
+bool add_batch(Call *call) {
+    Loop *loop = call->loop;
+    int64_t index;
     int gets, guarded, discrete;
-    PyObject *fields;
     Unit *unit;
     Batch *batch;
-    if (!PyArg_ParseTuple(args, "nOppp", &index, &fields, &gets, &guarded, &discrete) || !ready(self, ASSEMBLING) ||
-        !(unit = unit_at(self, index)) ||
-        !(batch = parse_batch(fields, gets ? loop->reading_cells : loop->staged_cells)))
-        return NULL;
+    if (!take(call, "niii", &index, &gets, &guarded, &discrete) || !ready(call, ASSEMBLING) ||
+        !(unit = unit_at(call, index)) ||
+        !(batch = take_batch(call, gets ? loop->reading_cells : loop->staged_cells)))
+        return false;
     batch->kept = batch->cells[0] < loop->output_cells;
     batch->guarded = guarded;
     batch->discrete = discrete;
     Batch **end = gets ? &unit->outputs : &unit->inputs;
     while (*end) end = &(*end)->next;
     *end = batch;
-    if (discrete && !remember_inputs(loop)) return PyErr_NoMemory();
-    return outcome(self, batch_bind(loop, unit, batch, gets ? "Get" : "Set"));
+    if (discrete && !remember_inputs(loop)) return system_failed(call);
+    return batch_bind(loop, unit, batch, gets ? "Get" : "Set");
 }
 
-PyObject *add_range(LoopObject *self, PyObject *args) {
-    Py_ssize_t index, feed, size;
+bool add_range(Call *call) {
+    int64_t index, feed, size;
     int type;
     const char *name, *ends;
     Unit *unit;
-    if (!PyArg_ParseTuple(args, "nnisy#", &index, &feed, &type, &name, &ends, &size) || !ready(self, ASSEMBLING) ||
-        !(unit = unit_at(self, index)))
-        return NULL;
-    if (!within(feed, 1, self->loop.feed_count) || type < 0 || type >= BOOLEAN)
-        return invalid("a range has a wrong feed or type");
+    if (!take(call, "nnisy", &index, &feed, &type, &name, &ends, &size) || !ready(call, ASSEMBLING) ||
+        !(unit = unit_at(call, index)))
+        return false;
+    if (!within(feed, 1, call->loop->feed_count) || type < 0 || type >= BOOLEAN)
+        return invalid(call, "a range has a wrong feed or type");
     Range *range = malloc(sizeof *range + size);
-    if (!range) return PyErr_NoMemory();
+    if (!range) return system_failed(call);
     *range = (Range){.next = unit->ranges, .feed = feed, .type = type, .span_count = size / (2 * sizeof(Cell))};
     snprintf(range->name, sizeof range->name, "%s", name);
     memcpy(range->ends, ends, size);
     unit->ranges = range;
-    Py_RETURN_NONE;
+    return true;
 }
 
-PyObject *assign(LoopObject *self, PyObject *args) {
-    Loop *loop = &self->loop;
-    Py_ssize_t index;
-    PyObject *fields, *row;
+bool assign(Call *call) {
+    Loop *loop = call->loop;
+    int64_t index;
+    const Cell *row;
+    size_t size;
     Unit *unit;
     Batch *batch;
     int repeats;
-    if (!PyArg_ParseTuple(args, "nOSp", &index, &fields, &row, &repeats) ||
-        !ready(self, loop->phase == INITIALISING ? INITIALISING : ASSEMBLING) ||
-        !(unit = unit_at(self, index)) || !(batch = parse_batch(fields, PyBytes_GET_SIZE(row) / sizeof(Cell))))
-        return NULL;
+    if (!take(call, "nyi", &index, &row, &size, &repeats) ||
+        !ready(call, loop->phase == INITIALISING ? INITIALISING : ASSEMBLING) ||
+        !(unit = unit_at(call, index)) || !(batch = take_batch(call, size / sizeof(Cell))))
+        return false;
     unit_enter(loop, unit);
-    bool ok = batch_bind(loop, unit, batch, "Set") && batch_set(loop, unit, batch, (Cell *)PyBytes_AS_STRING(row));
+    bool ok = batch_bind(loop, unit, batch, "Set") && batch_set(loop, unit, batch, row);
     unit_leave(loop, unit);
     batch_free(batch);
     if (repeats && !loop->failure.fatal) loop->failure.kind = NULL, ok = true;
-    return outcome(self, ok);
+    return ok;
 }
 
-PyObject *set_up(LoopObject *self, PyObject *args) {
-    Py_ssize_t index;
+bool set_up(Call *call) {
+    int64_t index;
     Unit *unit;
-    if (!PyArg_ParseTuple(args, "n", &index) || !ready(self, ASSEMBLING) || !(unit = unit_at(self, index))) return NULL;
-    unit_enter(&self->loop, unit);
-    bool ok = unit_set_up(&self->loop, unit);
-    unit_leave(&self->loop, unit);
-    return outcome(self, ok);
+    if (!take(call, "n", &index) || !ready(call, ASSEMBLING) || !(unit = unit_at(call, index))) return false;
+    unit_enter(call->loop, unit);
+    bool ok = unit_set_up(call->loop, unit);
+    unit_leave(call->loop, unit);
+    return ok;
 }
 
-PyObject *configure(LoopObject *self, PyObject *args) {
-    Py_ssize_t index;
+bool configure(Call *call) {
+    int64_t index;
     int enters;
     Unit *unit;
-    if (!PyArg_ParseTuple(args, "np", &index, &enters) || !ready(self, ASSEMBLING) || !(unit = unit_at(self, index)))
-        return NULL;
-    unit_enter(&self->loop, unit);
-    bool ok = unit_call(&self->loop, unit, enters ? "EnterConfigurationMode" : "ExitConfigurationMode");
-    unit_leave(&self->loop, unit);
-    return outcome(self, ok);
+    if (!take(call, "ni", &index, &enters) || !ready(call, ASSEMBLING) || !(unit = unit_at(call, index)))
+        return false;
+    unit_enter(call->loop, unit);
+    bool ok = unit_call(call->loop, unit, enters ? "EnterConfigurationMode" : "ExitConfigurationMode");
+    unit_leave(call->loop, unit);
+    return ok;
 }
 
-PyObject *add_feed(LoopObject *self, PyObject *args) {
-    Loop *loop = &self->loop;
-    Py_ssize_t from, to, cells, map_bytes;
+bool add_feed(Call *call) {
+    Loop *loop = call->loop;
+    int64_t from, to, cells, map_bytes;
     const char *pairs;
-    long long delay, sample;
+    int64_t delay, sample;
     int inside, type, converts;
     double factor, offset, resolution;
-    if (!PyArg_ParseTuple(args, "pnnnLLipdddy#", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
+    if (!take(call, "innnnniidddy", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
                           &offset, &resolution, &pairs, &map_bytes) ||
-        !ready(self, ASSEMBLING))
-        return NULL;
+        !ready(call, ASSEMBLING))
+        return false;
     if (!within(from, cells, inside ? loop->output_cells : loop->input_cells) || !within(to, cells, loop->staged_cells))
-        return invalid("a connection lies outside its row");
-    if (delay < 1 || sample < 1) return invalid("a delay or a sampling period is less than one step");
-    if (converts && type != FLOAT64 && type != FLOAT32) return invalid("only floats can be converted");
+        return invalid(call, "a connection lies outside its row");
+    if (delay < 1 || sample < 1) return invalid(call, "a delay or a sampling period is less than one step");
+    if (converts && type != FLOAT64 && type != FLOAT32) return invalid(call, "only floats can be converted");
     size_t depth = inside && cells && (delay > 1 || sample > 1) ? (size_t)((delay - 1) / sample) + 2 : 0;
     if (depth && depth > (MOST_HISTORY_CELLS - loop->history_cells) / cells)
-        return invalid("the delays inside the group hold more than 512 MiB of values");
+        return invalid(call, "the delays inside the group hold more than 512 MiB of values");
     Feed *feeds = realloc(loop->feeds, (loop->feed_count + 1) * sizeof *feeds);
-    if (!feeds) return PyErr_NoMemory();
+    if (!feeds) return system_failed(call);
     loop->feeds = feeds;
     size_t map_cells = map_bytes / (2 * sizeof(Cell)) * 2;
     Cell *map = map_cells ? malloc(map_cells * sizeof(Cell)) : NULL;
-    if (map_cells && !map) return PyErr_NoMemory();
+    if (map_cells && !map) return system_failed(call);
     if (map) memcpy(map, pairs, map_cells * sizeof(Cell));
     Conversion conversion = {factor, offset, resolution, type == FLOAT32};
     feeds[loop->feed_count++] =
         (Feed){from, to, cells, inside, converts, conversion, delay, sample, loop->history_cells, depth, map, map_cells};
     loop->history_cells += depth * cells;
-    Py_RETURN_NONE;
+    return true;
 }
 
-PyObject *initialise(LoopObject *self, PyObject *unused) {
-    Loop *loop = &self->loop;
-    if (!ready(self, ASSEMBLING)) return NULL;
-    if (!(loop->history = calloc(loop->history_cells + 1, sizeof(Cell)))) return PyErr_NoMemory();
+bool initialise(Call *call) {
+    Loop *loop = call->loop;
+    if (!ready(call, ASSEMBLING)) return false;
+    if (!(loop->history = calloc(loop->history_cells + 1, sizeof(Cell)))) return system_failed(call);
     loop->phase = INITIALISING;
-    return outcome(self, loop_initialise(loop));
+    return loop_initialise(loop);
 }

@@ -7,10 +7,19 @@
 #include <structmember.h>
 #include <sys/mman.h>
 #include <sys/param.h>
+#include <sys/syscall.h>
 
 static const double SHARE_BEFORE_KILL = 0.9; /* of the time allowed: a scout that is only slow stops itself */
 
 static int64_t within(int64_t value, int64_t low, int64_t high) { return MAX(low, MIN(value, high)); }
+
+/* The last that the real units have taken, or -1 with an exception. */
+static int64_t real_step(const Line *line) {
+    PyObject *step = PyObject_GetAttrString(line->loop, "step");
+    int64_t number = step ? PyLong_AsLongLong(step) : -1;
+    Py_XDECREF(step);
+    return number;
+}
 
 /* Copies the rows from a step on into a ring, or out of it. */
 static void copy_ring(const Line *line, Cell *ring, size_t cells, int64_t step, int64_t count, char *rows, bool out) {
@@ -29,14 +38,14 @@ static PyObject *rows_of(const Line *line, Cell *ring, size_t cells, int64_t ste
 
 /* The rows follow step `after`. Gives the last step, `most` at most, up to which the scout has the same. */
 static int64_t agreed(const Line *line, const char *rows, int64_t after, int64_t most) {
-    size_t size = line->scout.loop->input_cells * sizeof(Cell);
+    size_t size = line->scout.input_cells * sizeof(Cell);
     for (; after < most && !memcmp(scout_inputs(&line->scout, after + 1), rows, size); rows += size) after++;
     return MIN(after, most);
 }
 
 /* The rows follow step `after`. Gives the scout those after step `kept`. */
 static void put_inputs(Line *line, char *rows, int64_t after, int64_t last, int64_t kept) {
-    size_t cells = line->scout.loop->input_cells;
+    size_t cells = line->scout.input_cells;
     kept = within(kept, after, last);
     copy_ring(line, line->scout.inputs, cells, kept + 1, last - kept, rows + (kept - after) * cells * sizeof(Cell), false);
 }
@@ -63,17 +72,18 @@ PyObject *line_begin(Line *line, PyObject *window) {
     Request request = {0};
     int64_t count, exact_count;
     double timeout_s;
-    if (!line->scout.board || line->asked || !PyTuple_Check(window)) return invalid("the scout can take no window now");
+    if (!line->scout.board || line->asked || !PyTuple_Check(window)) return PyErr_Format(PyExc_ValueError, "the scout can take no window now");
     if (!PyArg_ParseTuple(window, "SLdSSLdLSS", &inputs, &count, &timeout_s, &signals, &pins, &exact_count,
                           &request.nudge, &request.probe_blocks, &echoes, &expected))
         return NULL;
     const Scout *scout = &line->scout;
     const Board *board = &line->board;
-    int64_t before = line->start_step, step = scout->loop->step, size = scout->loop->input_cells * sizeof(Cell);
+    int64_t before = line->start_step, step = real_step(line), size = scout->input_cells * sizeof(Cell);
+    if (step < 0) return NULL;
     if (count > (int64_t)scout->capacity_rows) Py_RETURN_FALSE;
     if (exact_count < 0 || exact_count > count || PyBytes_GET_SIZE(inputs) != count * size || step < before ||
         PyByteArray_GET_SIZE(line->taken) != (step - before) * size)
-        return invalid("the window's rows, or those of the real steps, have the wrong size");
+        return PyErr_Format(PyExc_ValueError, "the window's rows, or those of the real steps, have the wrong size");
     int64_t last = step + count, oldest = scout->rewinds ? MIN(board->base, before) : before;
     if (!is_same(signals, line->signals) || !is_same(pins, line->pins) || last - oldest > (int64_t)scout->capacity_rows)
         Py_RETURN_FALSE;
@@ -104,7 +114,7 @@ static double cpu_s(const Line *line) {
 }
 
 PyObject *line_answer(Line *line, PyObject *unused) {
-    if (!line->window) return invalid("no window has been begun");
+    if (!line->window) return PyErr_Format(PyExc_ValueError, "no window has been begun");
     const Scout *scout = &line->scout;
     Board *board = &line->board;
     bool asked = line->asked;
@@ -123,7 +133,7 @@ PyObject *line_answer(Line *line, PyObject *unused) {
     return Py_BuildValue(
         "LNNy#dLO", (long long)count,
         rows_of(line, scout->outputs, scout->signal_count, first + line->exact_count, count - line->exact_count),
-        rows_of(line, scout->inputs, scout->loop->input_cells, first, line->gives_inputs ? count : 0), scout->models,
+        rows_of(line, scout->inputs, scout->input_cells, first, line->gives_inputs ? count : 0), scout->models,
         (Py_ssize_t)(asked ? within(board->model_bytes, 0, MODELS_BYTES) : 0), used_s,
         (long long)(asked ? MAX(board->steps, 0) : 0), asked && (board->failed || line->ending) ? Py_True : Py_False);
 }
@@ -149,44 +159,51 @@ static bool open_pipe(int *reading, int *writing) {
     return !pipe2(fds, O_CLOEXEC) && (*reading = fds[0], *writing = fds[1], true);
 }
 
-/* Both ends of the requests' pipe stay open here, so that a write to a dead scout raises no SIGPIPE. */
-static bool start(Line *line) {
+static bool share(Line *line, int shared_fd) {
     Scout *scout = &line->scout;
     line->shared_bytes = scout_lay_out(scout, NULL);
-    void *shared = mmap(NULL, line->shared_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (shared_fd < 0 || ftruncate(shared_fd, line->shared_bytes)) return false;
+    void *shared = mmap(NULL, line->shared_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, shared_fd, 0);
     if (shared == MAP_FAILED) return false;
     scout_lay_out(scout, shared);
     memcpy((void *)scout->signals, PyBytes_AS_STRING(line->signals), scout->signal_count * sizeof(int32_t));
     memcpy((void *)scout->pins, PyBytes_AS_STRING(line->pins), scout->pin_count * sizeof(int32_t));
-    line->start_step = scout->loop->step;
     *scout->board = line->board = (Board){.done = line->start_step, .base = line->start_step};
-    if (!open_pipe(&scout->request_fd, &line->requests_fd) || !open_pipe(&line->replies_fd, &scout->reply_fd) ||
-        (line->pid = scout_fork(*scout, line->replies_fd)) < 0)
-        return false;
-    scout->reply_fd = -1;
+    return open_pipe(&scout->request_fd, &line->requests_fd) && open_pipe(&line->replies_fd, &scout->reply_fd);
+}
+
+/* Both ends of the requests' pipe stay open here, so that a write to a dead scout raises no SIGPIPE. */
+static bool start(Line *line) {
+    Scout *scout = &line->scout;
+    if ((line->start_step = real_step(line)) < 0) return false;
+    int shared_fd = syscall(SYS_memfd_create, "convoy-scout", MFD_CLOEXEC);
+    PyObject *pid = !share(line, shared_fd)
+                        ? PyErr_SetFromErrno(PyExc_OSError)
+                        : PyObject_CallMethod(line->loop, "fork_scout", "Onni(iii)", line->signals, scout->pin_count,
+                                              scout->capacity_rows, scout->rewinds, shared_fd, scout->request_fd, scout->reply_fd);
+    if (shared_fd >= 0) close(shared_fd);
+    if (!pid) return false;
+    line->pid = PyLong_AsLong(pid);
+    Py_DECREF(pid);
+    close(scout->reply_fd), scout->reply_fd = -1;
     fcntl(line->replies_fd, F_SETFL, O_NONBLOCK);
     return true;
 }
 
 static PyObject *line_new(PyTypeObject *type, PyObject *args, PyObject *unused) {
-    LoopObject *loop;
-    PyObject *signals, *pins;
-    Py_ssize_t capacity;
+    PyObject *loop, *signals, *pins;
+    Py_ssize_t input_cells, capacity;
     int rewinds;
-    if (!PyArg_ParseTuple(args, "O!SSnp", &LoopType, &loop, &signals, &pins, &capacity, &rewinds) || !ready(loop, STEPPING))
-        return NULL;
+    if (!PyArg_ParseTuple(args, "OnSSnp", &loop, &input_cells, &signals, &pins, &capacity, &rewinds)) return NULL;
     size_t signal_count = PyBytes_GET_SIZE(signals) / sizeof(int32_t), pin_count = PyBytes_GET_SIZE(pins) / sizeof(int32_t);
-    bool fits = capacity > 0 && capacity <= MOST_BLOCK_BYTES && MAX(signal_count, pin_count) <= MOST_ROW_CELLS;
-    for (size_t i = 0; fits && i < signal_count; i++)
-        fits = (size_t)((const int32_t *)PyBytes_AS_STRING(signals))[i] < loop->loop.output_cells;
-    if (!fits) return invalid("the window does not fit the group");
+    if (capacity < 1 || capacity > MOST_BLOCK_BYTES || MAX(MAX(signal_count, pin_count), (size_t)input_cells) > MOST_ROW_CELLS)
+        return PyErr_Format(PyExc_ValueError, "the window does not fit the group");
     Line *line = (Line *)type->tp_alloc(type, 0);
     if (!line) return NULL;
-    line->scout = (Scout){&loop->loop, NULL, capacity, signal_count, pin_count, -1, -1, rewinds};
+    line->scout = (Scout){NULL, NULL, capacity, input_cells, signal_count, pin_count, -1, -1, rewinds};
     line->requests_fd = line->replies_fd = -1;
     line->loop = Py_NewRef(loop), line->signals = Py_NewRef(signals), line->pins = Py_NewRef(pins);
-    if ((line->taken = PyByteArray_FromStringAndSize(NULL, 0)) && (start(line) || PyErr_SetFromErrno(PyExc_OSError)))
-        return (PyObject *)line;
+    if ((line->taken = PyByteArray_FromStringAndSize(NULL, 0)) && start(line)) return (PyObject *)line;
     Py_DECREF(line);
     return NULL;
 }

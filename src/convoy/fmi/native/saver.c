@@ -1,12 +1,15 @@
 /* Serialises a unit in a sealed copy of this process, as a model's state may change by being asked for. */
-#include "module.h"
+#define _GNU_SOURCE
+#include "call.h"
 
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/mman.h>
-#include <sys/param.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include "scout.h"
 
@@ -32,50 +35,52 @@ static __attribute__((noreturn)) void serialize_and_end(const Scout *copy, Unit 
     _exit(!(write_all(copy->reply_fd, (char *)&head, sizeof head) && ok && write_all(copy->reply_fd, bytes, head.size)));
 }
 
-/* NULL, with no exception, if the copy ended without a word. */
-static PyObject *receive(int fd) {
+/* False, with no refusal, if the copy ended without a word. */
+static bool receive(Call *call, int fd) {
     Head head;
-    if (!read_all(fd, &head, sizeof head)) return NULL;
-    if (*head.problem) return PyErr_Format(PyExc_ValueError, "%s", head.problem);
-    PyObject *state = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)MIN(head.size, PY_SSIZE_T_MAX));
-    if (state && !read_all(fd, PyBytes_AS_STRING(state), head.size)) Py_CLEAR(state);
-    return state;
+    if (!read_all(fd, &head, sizeof head)) return false;
+    if (*head.problem) return invalid(call, head.problem);
+    char *state = give_room(call, head.size);
+    return state && read_all(fd, state, head.size);
 }
 
-static void explain(Board board) {
+static bool explain(Call *call, Board board) {
+    char text[200] = "it exited, or was killed";
     int detail = (int)board.detail;
-    if (board.ending == CRASHED) PyErr_Format(PyExc_ValueError, "it crashed (%s)", strsignal(detail));
-    else if (board.ending == FORBIDDEN_CALL)
-        PyErr_Format(PyExc_ValueError, "it uses files, threads or other processes (system call %d)", detail);
-    else if (board.ending == NOT_SEALED)
-        PyErr_Format(PyExc_ValueError, "this host cannot seal a copy of a process (%s)", strerror(detail));
-    else invalid("it exited, or was killed");
+    if (board.ending == CRASHED) snprintf(text, sizeof text, "it crashed (%s)", strsignal(detail));
+    if (board.ending == FORBIDDEN_CALL)
+        snprintf(text, sizeof text, "it uses files, threads or other processes (system call %d)", detail);
+    if (board.ending == NOT_SEALED)
+        snprintf(text, sizeof text, "this host cannot seal a copy of a process (%s)", strerror(detail));
+    return invalid(call, text);
 }
 
-static PyObject *through(int pipe_fds[2], Loop *loop, Unit *unit, Board *board) {
+static bool through(Call *call, int pipe_fds[2], Unit *unit, Board *board) {
+    Loop *loop = call->loop;
     Scout copy = {.loop = loop, .board = board, .request_fd = pipe_fds[1], .reply_fd = pipe_fds[1]};
-    pid_t pid = scout_clone(&copy, pipe_fds[0]);
+    pid_t pid = scout_clone(&copy, false);
     if (!pid) serialize_and_end(&copy, unit);
-    if (pid < 0) return PyErr_SetFromErrno(PyExc_OSError), close(pipe_fds[1]), NULL;
+    if (pid < 0) system_failed(call);
+    close(pipe_fds[1]);
+    if (pid < 0) return false;
     loop->progress->calls++, loop->progress->unit_index = loop->first_index + unit->index; /* a hang shows */
-    PyObject *state = receive(pipe_fds[0]);
+    bool ok = receive(call, pipe_fds[0]);
     loop->progress->unit_index = -1;
     kill(pid, SIGKILL);
     while (waitpid(pid, NULL, __WALL) < 0 && errno == EINTR) {}
-    if (!state && !PyErr_Occurred()) explain(*board);
-    return state;
+    return ok || explain(call, *board);
 }
 
-PyObject *serialize(LoopObject *self, PyObject *args) {
-    Py_ssize_t index;
+bool serialize(Call *call) {
+    int64_t index;
     Unit *unit;
-    if (!PyArg_ParseTuple(args, "n", &index) || !ready(self, STEPPING) || !(unit = unit_at(self, index))) return NULL;
+    if (!take(call, "n", &index) || !ready(call, STEPPING) || !(unit = unit_at(call, index))) return false;
     Board *board = mmap(NULL, sizeof *board, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (board == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
+    if (board == MAP_FAILED) return system_failed(call);
     int pipe_fds[2];
-    PyObject *state = NULL;
-    if (pipe2(pipe_fds, O_CLOEXEC)) PyErr_SetFromErrno(PyExc_OSError);
-    else state = through(pipe_fds, &self->loop, unit, board), close(pipe_fds[0]);
+    bool ok = false;
+    if (pipe2(pipe_fds, O_CLOEXEC)) system_failed(call);
+    else ok = through(call, pipe_fds, unit, board), close(pipe_fds[0]);
     munmap(board, sizeof *board);
-    return state;
+    return ok;
 }

@@ -1,9 +1,11 @@
 /* A scout's life. It never returns to Python. */
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <math.h>
 #include <sched.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -171,7 +173,7 @@ static __attribute__((noinline, noreturn)) void live(Scout scout) {
 
 size_t scout_lay_out(Scout *scout, char *shared) {
     size_t head_bytes = sizeof(Board) + ECHOES_BYTES + MODELS_BYTES, numbers = (scout->signal_count + scout->pin_count + 1) / 2;
-    size_t inputs = scout->capacity_rows * scout->loop->input_cells, signals = scout->capacity_rows * scout->signal_count;
+    size_t inputs = scout->capacity_rows * scout->input_cells, signals = scout->capacity_rows * scout->signal_count;
     if (shared) {
         scout->board = (Board *)shared;
         scout->echoes = (const Echo *)(shared + sizeof(Board));
@@ -197,22 +199,32 @@ bool read_all(int fd, void *buffer, size_t size) {
 /* A fork would show: it runs the models' fork handlers here, and its end sends SIGCHLD and answers their wait().
  * A clone with no exit signal does none of that. This waits until the copy has let go of the models' files, as a lock
  * or a pipe that one of them closes must be free at once. */
-pid_t scout_clone(const Scout *scout, int replies_fd) {
-    pid_t worker = getpid(), thread = syscall(SYS_gettid), child = syscall(SYS_clone, 0L, 0L, 0L, 0L, 0L);
-    char ready = 0;
-    if (child > 0) close(scout->reply_fd), read_all(replies_fd, &ready, 1);
-    if (child) return child;
+pid_t scout_clone(const Scout *scout, bool as_sibling) {
+    int ready[2];
+    if (pipe2(ready, O_CLOEXEC)) return -1;
+    pid_t original = getpid(), thread = syscall(SYS_gettid), parent = as_sibling ? getppid() : original;
+    pid_t child = syscall(SYS_clone, as_sibling ? (long)CLONE_PARENT : 0L, 0L, 0L, 0L, 0L);
+    if (child) {
+        close(ready[1]), read_all(ready[0], &(char){0}, 1), close(ready[0]);
+        return child;
+    }
     board = scout->board;
-    if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != worker) scout_end(NOT_SEALED, errno);
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != parent) scout_end(NOT_SEALED, errno);
     replace_signal_handlers();
     scout->loop->progress = &scout->loop->unshared_progress;
-    seal_pass_for(worker, thread);
-    if (!seal_memory_and_files(scout) || write(scout->reply_fd, &ready, 1) != 1) scout_end(NOT_SEALED, errno);
+    seal_pass_for(original, thread);
+    if (!seal_memory_and_files(scout, ready[1])) scout_end(NOT_SEALED, errno);
+    if (write(ready[1], "", 1) != 1 || close(ready[1])) scout_end(NOT_SEALED, errno);
     return 0;
 }
 
-pid_t scout_fork(Scout scout, int replies_fd) {
-    pid_t child = scout_clone(&scout, replies_fd);
+pid_t scout_fork(Scout scout, int shared_fd) {
+    size_t size = scout_lay_out(&scout, NULL);
+    void *shared = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED, shared_fd, 0);
+    if (shared == MAP_FAILED) return -1;
+    scout_lay_out(&scout, shared);
+    pid_t child = scout_clone(&scout, false);
     if (child == 0) live(scout);
+    munmap(shared, size);
     return child;
 }

@@ -37,9 +37,9 @@ typedef struct {
 } Request;
 
 typedef struct {
-    Loop *loop;
+    Loop *loop; /* NULL at the worker's end */
     volatile Board *board;
-    size_t capacity_rows, signal_count, pin_count;
+    size_t capacity_rows, input_cells, signal_count, pin_count;
     int request_fd, reply_fd;
     bool rewinds;
     const Echo *echoes;
@@ -50,14 +50,13 @@ typedef struct {
 } Scout;
 
 static inline Cell *scout_inputs(const Scout *scout, int64_t step) {
-    return scout->inputs + step % scout->capacity_rows * scout->loop->input_cells;
+    return scout->inputs + step % scout->capacity_rows * scout->input_cells;
 }
 
 /* scout.c */
 size_t scout_lay_out(Scout *, char *shared); /* gives that memory's size, and sets the pointers into it if it is there */
-/* These two close this process's `reply_fd`, unless they fail. `replies_fd` is its other end, and must block. */
-pid_t scout_clone(const Scout *, int replies_fd); /* returns 0 in the copy, where seal_calls is still to come */
-pid_t scout_fork(Scout, int replies_fd);
+pid_t scout_clone(const Scout *, bool as_sibling); /* returns 0 in the copy, where seal_calls is still to come */
+pid_t scout_fork(Scout, int shared_fd);
 bool read_all(int fd, void *buffer, size_t size);
 void scout_end(Ending, int64_t detail) __attribute__((noreturn));
 
@@ -90,7 +89,7 @@ typedef struct {
 bool each_mapping(bool (*visit)(Mapping, void *), void *argument);
 bool protect(uintptr_t start, uintptr_t end, int protection); /* the only mprotect that the seal allows */
 void seal_pass_for(pid_t process, pid_t thread);
-bool seal_memory_and_files(const Scout *);
+bool seal_memory_and_files(const Scout *, int also_kept_fd);
 bool seal_calls(const Scout *);
 
 /* logs.c */

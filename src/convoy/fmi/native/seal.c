@@ -72,12 +72,13 @@ static bool freeze_if_shared(Mapping mapping, void *board) {
     return protect(mapping.start, mapping.end, mapping.protection & ~PROT_WRITE);
 }
 
-static bool close_files(const Scout *scout) {
+static bool close_files(const Scout *scout, int also_kept_fd) {
     DIR *folder = opendir("/proc/self/fd");
     if (!folder) return false;
     for (struct dirent *entry; (entry = readdir(folder));) {
         int fd = atoi(entry->d_name);
         if (fd <= STDERR_FILENO || fd == dirfd(folder) || fd == scout->request_fd || fd == scout->reply_fd) continue;
+        if (fd == also_kept_fd) continue;
         logs_note(fd);
         close(fd);
     }
@@ -86,13 +87,13 @@ static bool close_files(const Scout *scout) {
 }
 
 /* What a scout prints is dropped, so that a talkative model can have scouts too. */
-bool seal_memory_and_files(const Scout *scout) {
+bool seal_memory_and_files(const Scout *scout, int also_kept_fd) {
     if (scout->request_fd <= STDERR_FILENO || scout->reply_fd <= STDERR_FILENO) return errno = EBADF, false;
     int null = open("/dev/null", O_WRONLY);
     if (null < 0 || dup2(null, STDOUT_FILENO) < 0 || dup2(null, STDERR_FILENO) < 0) return false;
     places_seal();
     if (null > STDERR_FILENO) close(null);
-    return close_files(scout) && each_mapping(freeze_if_shared, (void *)scout->board);
+    return close_files(scout, also_kept_fd) && each_mapping(freeze_if_shared, (void *)scout->board);
 }
 
 static bool map_is_fixed;

@@ -6,12 +6,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from convoy.fmi._native import Loop
+from convoy.fmi._native import Resident
 from convoy.fmi.package import cell_layout
 from convoy.fmi.package.cell_layout import Placed
 from convoy.fmi.package.model import Model, Pace
 from convoy.fmi.run import ranges
 from convoy.fmi.run.deferred_init import Member
+from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.progress import noting_full_disk
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import quarters
@@ -38,7 +39,9 @@ def assemble(
     inputs, staged_cells = _place_each(_connected(u, m) for u, m in pairs)
     members = [Member(*pair, *placed) for pair, *placed in zip(pairs, inputs, kept, others, strict=True)]
 
-    loop = Loop(spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index)
+    loop = Loop(
+        Resident(), spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index
+    )
     for member in members:
         _add_feeds(loop, member.unit, member.model, member.fed())
     for index, member in enumerate(members):

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from convoy.fmi._native import Loop
 from convoy.fmi.package import cell_layout
 from convoy.fmi.package.cell_layout import Placed
 from convoy.fmi.package.model import Model
+from convoy.fmi.run.loop import Loop
 from convoy.scenario.model import elements
 from convoy.scenario.model.interface import CELL_BYTES, Value, Variable
 from convoy.scenario.model.plan import UnitSpec

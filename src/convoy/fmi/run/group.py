@@ -6,11 +6,12 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi import _native
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import state
 from convoy.fmi.run.assemble import assemble
 from convoy.fmi.run.deferred_init import Waking
+from convoy.fmi.run.loop import Failure
+from convoy.fmi.run.loop import Rows as Rows
 from convoy.fmi.run.scout_process import ScoutProcess, Window
 from convoy.fmi.run.scouts import Answer, Scouts, thread_ids
 from convoy.fmi.sandbox import host_libraries, switchboard
@@ -19,8 +20,6 @@ from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
-
-Rows = bytes | bytearray | memoryview
 
 
 class ModelError(ConvoyError):
@@ -216,7 +215,7 @@ class Group:
     def _naming_failures(self) -> Iterator[None]:
         try:
             yield
-        except _native.Failure as failure:
+        except Failure as failure:
             self._watch.check(has_failed=True)
             raise self._fail(*failure.args) from None
         self._watch.check(has_failed=False)

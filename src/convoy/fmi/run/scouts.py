@@ -11,7 +11,7 @@ import os
 import time
 from typing import NamedTuple
 
-from convoy.fmi._native import Loop
+from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.scout_process import Ending, ScoutProcess, Window
 from convoy.scenario.model.interface import CELL_BYTES, USES_THE_SYSTEM
 
@@ -136,7 +136,9 @@ class Scouts:
         capacity = max(min(RING_STEPS, RING_BYTES // row_bytes), 4 * window.count)
         began_s, began_cpu_s = time.monotonic(), time.thread_time()
         try:
-            self.process = ScoutProcess(self._loop, window.signals, window.pins, capacity, rewinds)
+            self.process = ScoutProcess(
+                self._loop, self._input_cells, window.signals, window.pins, capacity, rewinds
+            )
         except OSError:  # out of processes or memory just now: this window is empty
             return
         now_s, cpu_s = time.monotonic(), time.thread_time() - began_cpu_s

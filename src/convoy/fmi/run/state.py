@@ -12,7 +12,7 @@ from typing import BinaryIO
 import msgspec
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi._native import Loop
+from convoy.fmi.run.loop import Loop
 from convoy.scenario.model.plan import GroupSpec
 
 _MAGIC = b"convoy-state-2\0\0"

@@ -1,0 +1,197 @@
+"""The commands of the native block loop. native/call.h has their format, and native/commands.c obeys them.
+
+A size or offset that is out of range raises ValueError.
+"""
+
+import math
+import struct
+from typing import Any, Protocol
+
+from convoy.fmi.package.cell_layout import Batch
+from convoy.fmi.package.model import Pace
+
+Rows = bytes | bytearray | memoryview
+_Value = Rows | str | int | float | None
+
+_INTEGER, _REAL, _NOTHING = -1, -2, -3
+_KIND, _AN_INTEGER, _A_REAL = struct.Struct("<q"), struct.Struct("<qq"), struct.Struct("<qd")
+_FEW_INPUT_BYTES = 64 << 10  # these are sent even if their steps will not all be taken
+
+
+class Failure(Exception):
+    """A model failed. The arguments are those that `Loop.failure` gives."""
+
+
+_ERRORS = (None, Failure, ValueError, RuntimeError, OSError)
+
+
+class Process(Protocol):
+    """Where a loop lives."""
+
+    def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes: ...
+
+
+def _encode(values: tuple[_Value, ...]) -> bytes:
+    parts: list[Rows] = []
+    for value in values:
+        if isinstance(value, int):
+            parts += _KIND.pack(_INTEGER), value.to_bytes(8, "little", signed=True)
+        elif isinstance(value, float):
+            parts.append(_A_REAL.pack(_REAL, value))
+        elif value is None:
+            parts.append(_AN_INTEGER.pack(_NOTHING, 0))
+        else:
+            data = memoryview(value.encode() if isinstance(value, str) else value)
+            parts += _KIND.pack(data.nbytes), data, bytes(8 - data.nbytes % 8)
+    return b"".join(parts)
+
+
+def _decode(reply: bytes) -> list[Any]:
+    values, at = [], 0
+    while at < len(reply):
+        kind, value = _AN_INTEGER.unpack_from(reply, at)
+        if kind == _REAL:
+            value = _A_REAL.unpack_from(reply, at)[1]
+        values.append(reply[at + 8 : at + 8 + kind] if kind >= 0 else value)
+        at += 16 + max(kind, 0) // 8 * 8
+    return values
+
+
+def _with_texts(values: list[Any]) -> tuple[Any, ...]:
+    return tuple(each.decode(errors="replace") if isinstance(each, bytes) else each for each in values)
+
+
+class Loop:
+    """One group's units, first put together, then initialised, and then stepped."""
+
+    def __init__(
+        self,
+        process: Process,
+        input_cells: int,
+        output_cells: int,
+        reading_cells: int,
+        staged_cells: int,
+        progress_fd: int = -1,
+        first_index: int = 0,
+    ) -> None:
+        self.process = process
+        self.step = 0  # the last finished one
+        self._input_bytes = 8 * input_cells
+        self._likely_steps = 0  # twice as many as a budget last allowed; 0 until one has been spent
+        self.ask("create", input_cells, output_cells, reading_cells, staged_cells, first_index)
+        if progress_fd >= 0:
+            self.ask("share_progress", 0, fds=(progress_fd,))
+
+    def ask(self, name: str, *values: _Value, fds: tuple[int, ...] = ()) -> list[Any]:
+        verdict, *reply = _decode(self.process.ask(_encode((name, *values)), name == "advance", *fds))
+        if error := _ERRORS[verdict]:
+            raise error(*_with_texts(reply))
+        return reply
+
+    def _bytes(self, name: str, *values: _Value) -> bytes:
+        return bytes(self.ask(name, *values)[0])
+
+    @property
+    def has_ended(self) -> bool:
+        return bool(self.ask("has_ended")[0])
+
+    def add_unit(
+        self,
+        folder: bytes,
+        library: bytes,
+        prefix: str,
+        version: int,
+        name: str,
+        token: str,
+        resources: str | None,
+        uses_events: bool,
+        pace: Pace,
+    ) -> None:
+        self.ask("add_unit", folder, library, prefix, version, name, token, resources, uses_events, *pace)
+
+    def add_batch(self, unit: int, batch: Batch, gets: bool, guarded: bool, discrete: bool) -> None:
+        self.ask("add_batch", unit, gets, guarded, discrete, *batch)
+
+    def add_range(self, unit: int, feed: int, kind: int, name: str, spans: bytes) -> None:
+        self.ask("add_range", unit, feed, kind, name, spans)
+
+    def add_feed(self, *fields: _Value) -> None:
+        """In the order in which native/assemble.c takes them."""
+        self.ask("add_feed", *fields)
+
+    def assign(self, unit: int, batch: Batch, row: bytes, repeats: bool) -> None:
+        """A unit may refuse an assignment that `repeats` one which it has taken."""
+        self.ask("assign", unit, row, repeats, *batch)
+
+    def set_up(self, unit: int) -> None:
+        """FMI 2.0's SetupExperiment, which must come before `initialise`."""
+        self.ask("set_up", unit)
+
+    def configure(self, unit: int, enters: bool) -> None:
+        self.ask("configure", unit, enters)
+
+    def initialise(self) -> None:
+        self.ask("initialise")
+
+    def hold(self, asleep: bytes, held: bytes) -> None:
+        """A flag for each unit that is not to be set or read, and for each feed that keeps its value."""
+        self.ask("hold", asleep, held)
+
+    def preset(self, is_output: bool, cell: int, cells: bytes) -> None:
+        """Writes into the reading, or into the staged row."""
+        self.ask("preset", is_output, cell, cells)
+
+    def read(self) -> bytes:
+        """The output row, followed by the outputs that are not kept."""
+        return self._bytes("read")
+
+    def set(self, inputs: Rows) -> None:
+        self.ask("set", inputs)
+
+    def start(self) -> bytes:
+        return self._bytes("start")
+
+    def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
+        """The number of steps that it took, and their rows."""
+        if self._likely_steps and len(inputs) > _FEW_INPUT_BYTES and budget_s < math.inf:
+            count = min(count, max(self._likely_steps, _FEW_INPUT_BYTES // self._input_bytes))
+            inputs = inputs[: count * self._input_bytes]
+        rows, done = self.ask("advance", inputs, count, budget_s)
+        if done < count or 0 < self._likely_steps < 2 * done:
+            self._likely_steps = 2 * done
+        self.step += done
+        return done, rows
+
+    def failure(self) -> tuple[int, int, str, str] | None:
+        """The unit's index, the step, the kind and the detail."""
+        return _with_texts(self.ask("failure")) or None
+
+    def fork_scout(
+        self, signals: bytes, pin_count: int, capacity: int, rewinds: bool, fds: tuple[int, int, int]
+    ) -> int:
+        """For a `Line`, which gives its shared memory and its pipes. Gives the pid."""
+        return int(self.ask("fork_scout", signals, pin_count, capacity, rewinds, fds=fds)[0])
+
+    def serialize(self, unit: int) -> bytes:
+        """In a sealed copy of the process, so the unit is not disturbed. Raises ValueError and OSError."""
+        return self._bytes("serialize", unit)
+
+    def deserialize(self, unit: int, state: bytes) -> None:
+        self.ask("deserialize", unit, state)
+
+    def get_state(self) -> bytes:
+        """All that the loop holds outside its FMUs: the step, the history and each unit's surroundings."""
+        return self._bytes("get_state")
+
+    def set_state(self, state: bytes) -> None:
+        (self.step,) = self.ask("set_state", state)
+
+    def get_random48(self, unit: int) -> bytes:
+        """The state of its `drand48`. It is empty in a process that does not follow its units."""
+        return self._bytes("get_random48", unit)
+
+    def set_random48(self, unit: int, state: bytes) -> None:
+        self.ask("set_random48", unit, state)
+
+    def close(self) -> None:
+        self.ask("close")
