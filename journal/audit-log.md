@@ -35,3 +35,23 @@ worst 1.4 ms). A burst of 300 takes 4 ms, as they share their syncs. The fork of
 
 If all of a supplier's hosts log to one share and it hangs, nothing starts there, recoveries included. That is chosen: a
 stall is seen and ends, and an unrecorded run is neither.
+
+## CPU that outlives a kill
+
+CPU was written only when a copy ended, so a host that was killed at the end of a night billed nothing for it.
+
+| Option | Why, or why not |
+| --- | --- |
+| An entry for each copy every 2 s | 300 copies of about 350 bytes make 4.5 GB a day, in files that are never deleted. Every reader must know to take only the last. |
+| One entry of increments for the whole host | About a tenth of that, and still growing with time. |
+| Gaps that grow with a copy's age | The log stays small, but the longest copies lose the most. |
+| Ask the brokers | A bill would rest on the customer's side, and they hear nothing of a copy that is cut off. |
+| **One file of running copies, replaced every 2 s** | About 100 kB for 300 copies, however long they run. The log keeps one `ended` entry a copy, so existing sums stay right. |
+
+The file and the log cannot be written at once, so a copy may be in the file although its end is in the log. The file therefore
+names the log's file and size, and the next start reads on from there. It puts the missing ends into that same file, so a second kill
+repeats none. Searching "that day and later ones" would count twice when the clock steps back over midnight; instead
+the note is rewritten before the log turns to another file. The test copies the folder at every sync, with a date that jumps both ways.
+
+A worker reports CPU with its rows, which would still lose all of a step or a start that takes a minute. The agent already samples a worker
+that stays in one call, to tell a hang from a busy host, and now counts those samples until the worker reports.

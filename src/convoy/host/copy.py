@@ -105,6 +105,10 @@ class Tenant:
         self._answered_s = shell.now_s()
         self._guessed_s = 0.0  # when the latest guess came
         self._initialising_s = self._step_cpu_s = self._scout_cpu_s = 0.0
+        self._unreported_cpu_s = 0.0  # of long calls, until the worker's next answer accounts for them
+        self._call_cpu_s: float | None = (
+            None  # the worker's CPU time when it was last seen in its present call
+        )
         self._outlook_s = shell.now_s()  # when its master last heard its cost
         self.burden = Burden(Gauge(start.cores, place.cores), start.beginning is None, place.second)
         self._reference: str | None = None
@@ -149,14 +153,24 @@ class Tenant:
             self._shell.send(self.master, message)
 
     def record(self, event: str, **fields: object) -> str:
-        units = self.place.spec.units
-        names, models = [unit.name for unit in units], [unit.model for unit in units]
-        who = {"customer": self.place.customer, "run": self.place.run}
-        if event != "started":
-            fields["cpu_s"] = round(self._initialising_s + self._step_cpu_s + self._scout_cpu_s, 6)
-            fields["scout_cpu_s"] = round(self._scout_cpu_s, 6)
-        hashes = [unit.sha256 for unit in units]
-        return self._shell.record(event, **who, units=names, models=models, sha256=hashes, **fields)
+        about = self.usage() if event in ("ended", "failed") else self._identity()
+        return self._shell.record(event, **about, **fields)
+
+    def _identity(self) -> dict[str, object]:
+        place, units = self.place, self.place.spec.units
+        return {
+            "customer": place.customer,
+            "run": place.run,
+            "copy": place.copy,
+            "units": [unit.name for unit in units],
+            "models": [unit.model for unit in units],
+            "sha256": [unit.sha256 for unit in units],
+        }
+
+    def usage(self) -> dict[str, object]:
+        """Whose copy it is, and the CPU that it has used so far."""
+        cpu_s = self._initialising_s + self._step_cpu_s + self._scout_cpu_s + self._unreported_cpu_s
+        return self._identity() | {"cpu_s": round(cpu_s, 6), "scout_cpu_s": round(self._scout_cpu_s, 6)}
 
     def receive(self, message: Inputs | Guess | Exchange | Attach | Resume) -> None:
         if isinstance(message, Exchange | Resume):
@@ -229,6 +243,7 @@ class Tenant:
                 if message.brief:
                     message.rows = fingerprint(message.rows)
                 if message.cpu_s:
+                    self._unreported_cpu_s = 0.0
                     self.snapshotting.cost.note_steps(message.first_step, message.count, message.cpu_s)
             elif type(message) is Scouted:
                 message.held_s = now_s - self._guessed_s
@@ -243,7 +258,7 @@ class Tenant:
                 self.snapshotting.note_written(message)
                 continue
             elif type(message) is Initialised:
-                self._initialising_s = message.cpu_s
+                self._initialising_s, self._unreported_cpu_s = message.cpu_s, 0.0
                 continue
             elif type(message) is Attached and self._restoring:
                 self._restoring = False
@@ -317,6 +332,7 @@ class Tenant:
         still, self._calls = calls == self._calls, calls
         due = still and (unit >= 0 or self._dues.owed)
         cpu_s = self._worker.runnable_cpu_s() if due else None
+        self._follow_call(still and unit >= 0 and not self.snapshotting.writing, cpu_s)
         self.standstill.tick(
             elapsed_s, due and cpu_s is None and not self._waits_for_link, self._agent.disk_hangs
         )
@@ -339,6 +355,14 @@ class Tenant:
         else:
             return False
         return True
+
+    def _follow_call(self, is_same: bool, cpu_s: float | None) -> None:
+        """One step, or an initialisation, may take a minute, and a kill must not lose all of that."""
+        if not is_same:
+            self._call_cpu_s = None
+        elif cpu_s is not None:
+            self._unreported_cpu_s += max(cpu_s - (self._call_cpu_s or cpu_s), 0.0)
+            self._call_cpu_s = cpu_s
 
     def close(self, gone: Callable[[], None]) -> None:
         self._worker.stop(gone)

@@ -30,7 +30,7 @@ from convoy.host.links.brokers import BrokerBook, BrokerFile
 from convoy.host.links.receipts import ReceiptFile
 from convoy.host.models.library import Library
 from convoy.host.owner import status_file
-from convoy.host.owner.access_log import Audit
+from convoy.host.owner.access_log import USAGE_GAP_S, Audit
 from convoy.host.owner.config import HostConfig
 from convoy.host.policy_watcher import Rulebook
 from convoy.host.probe_seats import ProbeSeats
@@ -253,7 +253,7 @@ class Service:
             await _persist(self._broker_file.load)
             self._follow_brokers()
             gc.freeze()
-            jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy
+            jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy, self._note_usage
             await asyncio.gather(self._beat(), *map(_persist, jobs))
         finally:
             self._agent.on_room = lambda: None
@@ -307,6 +307,11 @@ class Service:
             await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
             self._chore_beats = 0
             await asyncio.sleep(_CHORES_S)
+
+    async def _note_usage(self) -> None:
+        while True:
+            await asyncio.sleep(USAGE_GAP_S)
+            self._audit.note_running(tenant.usage() for tenant in self._agent.tenants.values())
 
     async def _watch_policy(self) -> None:
         if self._path:

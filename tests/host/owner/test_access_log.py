@@ -2,12 +2,17 @@
 
 import asyncio
 import errno
+import json
 import os
+import random
+import shutil
 import threading
 import time
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
+from support.lab import GAIN, Y
 
 from convoy.host.owner import access_log
 
@@ -108,3 +113,78 @@ def test_a_line_that_a_power_cut_tore_does_not_spoil_the_next(config):
     second = log.record("started")
     log.close()
     assert references(config) == [first, None, second]
+
+
+def billed(config, *events):
+    found = [entry for entry in access_log.entries(config) if entry["event"] in events]
+    cpu_s = {entry["copy"]: entry["cpu_s"] for entry in found}
+    assert len(cpu_s) == len(found)
+    return cpu_s
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_kill_at_any_write_counts_each_copys_noted_cpu_once(tmp_path, monkeypatch, seed):
+    """The folder is copied at each sync, as a kill would leave it. The date jumps both ways."""
+    draw, fsync, day = random.Random(seed), os.fsync, [1]
+    (live := tmp_path / "live").mkdir()
+    running, used, safe, kills = set(), {}, {}, []
+
+    def killing(descriptor):
+        kills.append((shutil.copytree(live, tmp_path / str(len(kills))), dict(safe), dict(used)))
+
+    monkeypatch.setattr(os, "fsync", killing)
+    clock = SimpleNamespace(now=lambda _: datetime(2030, 1, day[0], tzinfo=UTC))
+    monkeypatch.setattr(access_log, "datetime", clock)
+    log = access_log.Audit(SimpleNamespace(name="ash-1", audit=live))
+    for number in range(12):
+        running.add(f"c{number}")
+        used |= {copy: used.get(copy, 0) + 1 for copy in running}
+        log.note_running({"copy": copy, "cpu_s": used[copy]} for copy in running)
+        for copy in draw.sample(sorted(running), draw.randint(0, len(running))):
+            day[0], used[copy] = draw.randint(1, 3), used[copy] + 1
+            running.remove(copy)
+            log.record("ended", copy=copy, cpu_s=used[copy])
+        log.record("started")
+        assert asyncio.run(log.written())
+        safe |= used
+    log.close()
+    for live, safe, used in list(kills):  # noqa: B007  # The next life is killed too.
+        access_log.Audit(SimpleNamespace(name="ash-1", audit=live)).close()
+    monkeypatch.setattr(os, "fsync", fsync)
+    for folder, least, most in kills:
+        config = SimpleNamespace(name="ash-1", audit=folder)
+        while_dead = billed(config, "ended", "running")
+        access_log.Audit(config).close()
+        assert billed(config, "ended") == while_dead and not billed(config, "running")
+        assert all(least.get(copy, 0) <= while_dead.get(copy, 0) <= most[copy] for copy in most)
+
+
+def test_noting_cpu_does_not_make_the_folder_grow(config):
+    log, sizes = access_log.Audit(config), []
+    for cpu_s in range(10, 30):
+        log.note_running({"copy": f"c{number}", "cpu_s": cpu_s} for number in range(300))
+        log.record("started")
+        asyncio.run(log.written())
+        sizes.append(sum(file.stat().st_size for file in config.audit.iterdir()))
+    log.close()
+    assert sizes[-1] < 1.1 * sizes[0] and list(billed(config, "running").values()) == [29] * 300
+
+
+def test_a_killed_host_bills_what_it_had_used_even_inside_one_long_step(lab):
+    lab.fmu("m", [Y, GAIN], step="while (*(volatile double *)&R[3] > 1 && t > 0.25) {}")
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
+
+    def entries(event):
+        done = lab.convoy("host", "audit", run, "--json", "--config", next(lab.dir.rglob("host.toml")))
+        return [
+            each for each in json.loads(done.stdout or '{"entries": []}')["entries"] if each["event"] == event
+        ]
+
+    lab.wait(run, lambda _: any(each["cpu_s"] > 0.5 for each in entries("running")))
+    lab.fleet("kill", "s-1")
+    (noted,) = entries("running")
+    lab.convoy("cancel", run)
+    lab.fleet("start", "s-1")
+    assert lab.run({"a": "m"})
+    assert entries("ended") == [noted | {"event": "ended", "host_killed": True}] and not entries("running")

@@ -7,20 +7,25 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
+from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
+from convoy.host.owner import running_copies
 from convoy.host.owner.config import HostConfig
+from convoy.host.owner.running_copies import Entry
 
 logger = logging.getLogger(__name__)
 
 MAX_TEXT_CHARACTERS = 16_000  # of one field; the end is kept, where a log says what went wrong
+USAGE_GAP_S = 2.0  # a kill loses what copies have used in so long, and each note costs a synced file
 _STUCK_S = 10.0
 _STUCK_ENTRIES = 10_000
 _RETRY_S = 1.0
@@ -63,6 +68,10 @@ class Audit:
         self._host = config.name
         self._folder = folder(config)
         self._queue: deque[_Entry] = deque()  # an entry leaves it once it is on the disk
+        self._usage: list[Entry] = []  # the latest note of running copies, until the writer takes it
+        self._running_file = self._folder / f"{self._host}{running_copies.SUFFIX}"
+        self._running: dict[str, Entry] = {}  # the writer's: what that file holds of copies with no end yet
+        self._file_name = ""  # and the file of the log that it names
         self._changed = threading.Condition()
         self._refusals_left_out = 0
         self._error = _NO_ANSWER
@@ -75,23 +84,29 @@ class Audit:
 
         A field that must be read from a disk is given as a function, which the writing thread calls.
         """
-        now = datetime.now(UTC)
-        reference = f"{self._host}-{secrets.token_hex(5)}"
-        entry: dict[str, object] = {
-            "time": now.isoformat(timespec="milliseconds"),
-            "reference": reference,
-            "event": event,
-        }
-        for name, value in fields.items():
-            entry.setdefault(name, value)
+        entry = self._stamped(event, fields)
         with self._changed:
             if event == "refused" and len(self._queue) >= _STUCK_ENTRIES:
                 self._refusals_left_out += 1
             else:
-                name = f"{now:%Y-%m-%d}-{self._host}.jsonl"
-                self._queue.append(_Entry(name, entry, time.monotonic(), Future()))
+                self._queue.append(_Entry(self._file_of(entry), entry, time.monotonic(), Future()))
                 self._changed.notify()
-        return reference
+        return str(entry["reference"])
+
+    def note_running(self, copies: Iterable[Entry]) -> None:
+        """What each copy's `ended` entry would say now. It gets that, should this host be killed."""
+        usage = [self._stamped("running", fields) for fields in copies]
+        with self._changed:
+            self._usage = usage
+            self._changed.notify()
+
+    def _stamped(self, event: str, fields: Entry) -> Entry:
+        now = datetime.now(UTC).isoformat(timespec="milliseconds")
+        stamp = {"time": now, "reference": f"{self._host}-{secrets.token_hex(5)}", "event": event}
+        return stamp | fields | stamp
+
+    def _file_of(self, entry: Entry) -> str:
+        return f"{entry['time'].partition('T')[0]}-{self._host}.jsonl"
 
     async def written(self) -> bool:
         """True once every entry so far is on the disk, or False once there is a `problem`."""
@@ -121,26 +136,62 @@ class Audit:
             logger.error("not in the audit log: %s", line)
 
     def _keep_writing(self) -> None:
-        while batch := self._next_batch():
+        self._persist(self._end_killed_copies)
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._queue or self._usage or self._closing)
+                waiting, usage, self._usage = list(self._queue), self._usage, []
+            if not (waiting or usage):
+                return
+            if usage:  # first, as some of its copies may have ended since
+                self._persist(partial(self._write_usage, usage))
+            for _, day in groupby(waiting, lambda entry: entry.file_name):
+                self._persist(partial(self._write_entries, list(day)))
+
+    def _persist(self, write: Callable[[], None]) -> None:
+        while True:
             try:
-                self._append(batch[0].file_name, b"".join(entry.line() + b"\n" for entry in batch))
+                write()
+                self._error = _NO_ANSWER
+                return
             except OSError as error:
                 self._error = error.strerror or str(error)
                 time.sleep(_RETRY_S)
-                continue
-            with self._changed:
-                self._error = _NO_ANSWER
-                for _ in batch:
-                    self._queue.popleft().written.set_result(None)
-                if count := self._refusals_left_out:
-                    self._refusals_left_out = 0
-                    self.record("refusals left out", count=count)
 
-    def _next_batch(self) -> list[_Entry]:
-        """The waiting entries of one day. There are none only after `close`."""
+    def _end_killed_copies(self) -> None:
+        """Their ends go where `read` looks for them, so a further kill counts none of them twice."""
+        killed = running_copies.read(self._running_file)
+        ends = (entry | {"event": "ended", "host_killed": True} for entry in killed.copies.values())
+        if lines := msgspec.json.Encoder().encode_lines(ends):
+            self._append(killed.file_name, lines)
+        self._running_file.unlink(missing_ok=True)
+
+    def _write_usage(self, usage: list[Entry]) -> None:
+        known_s = {copy: entry["cpu_s"] for copy, entry in self._running.items()}
+        if changed := {each["copy"]: each for each in usage if each["cpu_s"] != known_s.get(each["copy"])}:
+            self._write_running(self._file_of(usage[0]), self._running | changed)
+
+    def _write_running(self, file_name: str, copies: dict[str, Entry]) -> None:
+        running_copies.write(self._running_file, file_name, copies)
+        if file_name != self._file_name and self._folder.exists():
+            _sync_folder(self._folder)  # or a power cut could bring back one that names the day before
+        self._file_name, self._running = file_name, copies
+
+    def _write_entries(self, batch: list[_Entry]) -> None:
+        """They are of one day."""
+        if batch[0].file_name != self._file_name:
+            self._write_running(batch[0].file_name, self._running)
+        self._append(self._file_name, b"".join(entry.line() + b"\n" for entry in batch))
+        ended = [str(entry.fields.get("copy")) for entry in batch if entry.fields["event"] == "ended"]
+        if [copy for copy in ended if self._running.pop(copy, None)] and not self._running:
+            with suppress(OSError):  # or they would seem to run again once the owner has moved the log away
+                self._running_file.unlink()
         with self._changed:
-            self._changed.wait_for(lambda: self._queue or self._closing)
-            return next((list(day) for _, day in groupby(self._queue, lambda entry: entry.file_name)), [])
+            for _ in batch:
+                self._queue.popleft().written.set_result(None)
+            if count := self._refusals_left_out:
+                self._refusals_left_out = 0
+                self.record("refusals left out", count=count)
 
     def _append(self, file_name: str, lines: bytes) -> None:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -167,18 +218,15 @@ def _sync_folder(path: Path) -> None:
         os.close(descriptor)
 
 
-def entries(config: HostConfig) -> Iterator[dict[str, Any]]:
-    """Day by day. A line that a crash tore is given as it is, as the event "unreadable"."""
+def entries(config: HostConfig) -> Iterator[Entry]:
+    """Day by day, and then a `running` entry for each copy that has no end yet."""
     for path in sorted(folder(config).glob("*.jsonl")):
-        with path.open("rb") as file:
-            for line in file:
-                try:
-                    yield msgspec.json.decode(line, type=dict[str, Any])
-                except (msgspec.DecodeError, UnicodeDecodeError):
-                    yield {"event": "unreadable", "line": line.decode(errors="replace")}
+        yield from running_copies.lines(path)
+    for path in sorted(folder(config).glob(f"*{running_copies.SUFFIX}")):
+        yield from running_copies.read(path).copies.values()
 
 
-def concerns(entry: dict[str, Any], text: str | None) -> bool:
+def concerns(entry: Entry, text: str | None) -> bool:
     """Whether one of the entry's fields is that text, or lists it. Every entry concerns None."""
     return text is None or any(
         text in value if isinstance(value, list | dict) else text == value for value in entry.values()
