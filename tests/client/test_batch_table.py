@@ -98,3 +98,13 @@ def test_a_wide_file_has_tall_row_groups_and_the_same_values(tmp_path, monkeypat
     assert [file.metadata.row_group(n).num_rows for n in range(file.num_row_groups)] == [300, 300, 100]
     assert file.read().to_pydict() == result.table().to_pydict()
     assert [path.name for path in tmp_path.iterdir()] == ["r.parquet"]
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_each_row_of_a_partial_table_has_its_runs_state(runs, tmp_path, suffix):
+    runs[1].state = "failed"
+    BatchTable(runs, partial=True).write(path := tmp_path / f"night.{suffix}")
+    states = duckdb.sql(f"select run_state from '{path}'").fetchall()
+    assert states == [("finished",)] * 2 + [("failed",)] * 2
+    manifests = json.loads(BatchTable(runs, partial=True).table().schema.metadata[b"convoy.manifests"])
+    assert [each["partial"] for each in manifests] == [False, True]

@@ -1,10 +1,13 @@
+import struct
+
 import pytest
 from msgspec.structs import replace
 from support.client import result_of, status_of, variable
 
 from convoy.client.comparison import Change, Difference, compare, paired
-from convoy.client.distances import Element
-from convoy.scenario.model.plan import Stated
+from convoy.client.distances import Element, Peak
+from convoy.scenario.model.definition import CONSTANTS
+from convoy.scenario.model.plan import Stated, Table
 
 X, COUNT, WORDS = variable("x"), variable("count", "Int64"), variable("words", "String", (2,))
 ROWS = [(float(k), k, ["a", "b"]) for k in range(10)]
@@ -55,9 +58,11 @@ def test_each_signals_first_difference_is_found_across_batches(monkeypatch):
     word = Element("u.words[2]", "b", "c")
     assert found.verdict == "different"
     assert found.differences == [
-        Difference("u.count", 5, 0.5, 5, -(2**63), 1, float(2**63 + 5), 1.0, 1, 5),
+        Difference(
+            "u.count", 5, 0.5, 5, -(2**63), 1, float(2**63 + 5), 1.0, 1, 5, peak=Peak("u.count", 5, 0.5)
+        ),
         Difference("u.words", 7, 7 * 0.1, ["a", "b"], ["a", "c"], 1, None, 1.0, 1, 7, None, word),
-        Difference("u.x", 8, 0.8, 8.0, 8.5, 2, 2.0, 2 / 9, 2, 8),
+        Difference("u.x", 8, 0.8, 8.0, 8.5, 2, 2.0, 2 / 9, 2, 8, peak=Peak("u.x", 9, 0.9)),
     ]
 
 
@@ -113,3 +118,29 @@ def test_batches_are_paired_by_name():
     after = [status_of(name, id=f"b2-{index}") for index, name in enumerate("caa")]
     ids = [tuple(run and run.id for run in pair) for pair in paired(before, after)]
     assert ids == [(None, "b2-0"), ("b1-0", "b2-1"), ("b1-1", "b2-2"), ("b1-2", None)]
+
+
+def test_runs_that_failed_alike_are_both_said_to_have_failed():
+    runs = [status_of(id=f"b{n}-0", state="failed", error="It broke.") for n in (1, 2)]
+    results = {"b1-0": result(), "b2-0": result([(3, 0, 0.5)])}
+    found = compare(*runs, lambda run: results[run.id])
+    assert found.caveats == ["b1-0 has failed: It broke.", "b2-0 has failed: It broke."]
+
+
+def test_changed_constants_files_and_parameters_show_their_values_and_units():
+    def fed(level):
+        made = result(parameters={"gain": level})
+        constants = Table(CONSTANTS, ("ambient", "same"), bytes(8), struct.pack("<2d", level, 1), "hold")
+        cycle = Table("cycle", ("speed",), struct.pack("<2d", 0, 9), struct.pack("<2d", 0, level), "hold")
+        stated = Stated(
+            column_units={f"{CONSTANTS}.ambient": "degC"},
+            parameter_units={"u.gain": variable("", unit="V")},
+            labels={"cycle.file": f"{level:g}.csv"},
+        )
+        made.plan = replace(made.plan, tables=(constants, cycle), stated=stated)
+        return made
+
+    gain, ambient, cycle = compared(fed(20.0), fed(30.0)).changes
+    assert gain == Change("parameter u.gain", "20.0 V", "30.0 V")
+    assert ambient == Change("constant ambient", "20.0 degC", "30.0 degC")
+    assert cycle.after.startswith("30.csv: speed: 2 values from 0 to 30, with a mean of 15, up to 9 s")

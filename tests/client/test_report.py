@@ -7,6 +7,7 @@ from bs4 import BeautifulSoup
 from support.client import status_of
 
 from convoy.client.report import assemble
+from convoy.wire.messages.status import Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement, Plot
 
 ODD = "=1+1 <script>alert(1)</script> & \x1b"
@@ -62,3 +63,25 @@ def test_columns_that_clash_or_mix_types_lose_nothing(tmp_path):
         "setting": ["1.5", "two"], "name~2": [1, 0.5], "peak": [2**64 - 1, None], "peak~2": [None, 7],
     }  # fmt: skip
     assert table.schema.field("peak~2").metadata == {b"unit": b"degC"}
+
+
+def test_a_page_calls_no_run_passed_that_had_no_checks(tmp_path):
+    report_of(Judgement(), Judgement(), judgement()).write(tmp_path / "r.html")
+    page = BeautifulSoup((tmp_path / "r.html").read_text(), "html.parser")
+    assert page.h1.text == "3 runs: 2 finished with no checks, 1 passed"
+    assert [cell.text for cell in page.select("td.passed")] == ["passed"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "text"),
+    [
+        ("html", "u warned in 5 steps, first in step 6"),
+        ("xml", "u warned in 5 steps, first in step 6"),
+        ("csv", "u.warnings,u.first_warning_step"),
+        ("json", '"first_step": 6'),
+    ],
+)
+def test_every_file_has_the_warnings_of_a_run_that_passed(tmp_path, kind, text):
+    report = report_of(judgement(), warnings={"u": Warnings(5, 6)})
+    report.write(path := tmp_path / f"r.{kind}")
+    assert report.passed and text in path.read_text()

@@ -9,13 +9,17 @@ import duckdb
 import mdfreader
 import numpy as np
 import pytest
+from asammdf import MDF
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.client import plan_of, result_of, variable
 
+from convoy.cli.results import report_written
+from convoy.client.folder import _manifest_text
 from convoy.client.result import Result
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.messages.status import Warnings
 
 TENTH_32 = struct.unpack("<f", struct.pack("<f", 0.1))[0]
 EVERY_TYPE = {
@@ -171,7 +175,7 @@ def test_a_selection_is_a_slice_of_the_whole(first, length, every, block_rows, b
     asked = [k for k in range(21) if first <= k <= first + length and k % every == 0]
     rows = [row for batch in result.batches(batch_rows) for row in batch.to_pylist()]
     assert rows == [{"time": k * 0.1, "u.x": k} for k in asked if k < saved_rows]
-    assert result.manifest().partial == (len(rows) < len(asked))
+    assert result.manifest().partial == (saved_rows < 21)
 
 
 def test_signals_are_chosen_by_name_or_pattern():
@@ -225,3 +229,21 @@ def test_memory_does_not_grow_with_the_run(monkeypatch, every):
         assert tracemalloc.get_traced_memory()[1] < 4 << 20
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "mf4"])
+def test_a_failed_run_that_has_all_its_rows_says_so_everywhere(tmp_path, suffix, capsys):
+    blocks, warnings = [(0, 2, bytes(16))], {"u": Warnings(1, 1)}
+    ending = {"state": "failed", "error": "<u> does not repeat itself", "warnings": warnings.copy}
+    result = Result(plan_of([X], 1), lambda _: blocks, 1, Selection(), "b1-1", **ending)
+    written = result.write(path := tmp_path / f"r.{suffix}")
+    for manifest in json.loads(_manifest_text(path)), result.dataframe().attrs["manifest"]:
+        assert (manifest["partial"], manifest["state"], manifest["error"]) == (True, "failed", result.error)
+        assert manifest["warnings"] == {"u": {"steps": 1, "first_step": 1}}
+    report_written([written], path, as_json=False)
+    texts = [capsys.readouterr().err]
+    if suffix == "mf4":
+        with MDF(path) as file:
+            texts.append(file.header.description)
+    assert all("has failed" in text and "u warned in 1 step" in text for text in texts)
+    assert "has failed" in repr(result)

@@ -63,7 +63,8 @@ def result_of(outputs, rows, *, block_rows=3, selection=None, steps=None, **plan
             some = encoded[first : first + block_rows]
             yield first, len(some), b"".join(some)
 
-    return Result(plan, blocks, len(rows) - 1, selection or Selection())
+    state = "finished" if len(rows) > plan.steps else "running"
+    return Result(plan, blocks, len(rows) - 1, selection or Selection(), state=state)
 
 
 def status_of(name="run", state="finished", saved_step=1000, *, id="b1-0", units=(), **more):

@@ -132,10 +132,13 @@ def test_counts_verdicts_and_figures_are_the_reports(page, fleet):
     with under_way(fleet, *cars) as batch:
         pass
     report = fleet.client.report(batch).runs
-    assert headline(report) == "6 runs: 2 passed, 2 broke a limit, 1 not judged, 1 did not finish"
+    assert (
+        headline(report)
+        == "6 runs: 2 broke a limit, 1 passed, 1 finished with no checks, 1 not judged, 1 did not finish"
+    )
     page.go(f"batch/{batch}")
     expect(page.locator(".figure", has_text="Passed")).to_have_text(
-        "Passed2 of 6 runs2 broke a limit, 1 not judged, 1 did not finish"
+        "Passed1 of 6 runs2 broke a limit, 1 finished with no checks, 1 not judged, 1 did not finish"
     )
     for run in report:
         expect(row(page, run.name).locator(".state")).to_have_text(run.verdict)

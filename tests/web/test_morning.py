@@ -6,10 +6,13 @@ from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
+from support.client import status_of
 from support.fleets import running
 from support.web import dashboard, opened
 
+from convoy.client.report import assemble
 from convoy.examples.write import make
+from convoy.wire.messages.verdicts import CheckResult, Judgement, Plot
 
 pytestmark = pytest.mark.xdist_group("web-morning")
 expect.set_options(timeout=60_000)
@@ -77,10 +80,15 @@ def test_a_run_is_compared_with_last_nights(page, nights):
     page.go(f"run/{nights.after}-1?s=west.x")
     page.get_by_role("button", name="Last night").click()
     shown = page.locator(".comparison")
-    expect(shown).to_contain_text("parameter east.decay 1.0 → 1.01")
+    expect(shown).to_contain_text("parameter east.decay 1.0 1/s → 1.01 1/s")
     expect(shown).to_contain_text("First difference: east.x at 0.01 s")
     shown.get_by_role("button", name="east.x").first.click()
     expect(page.locator(".legend", has_text="east.x")).to_contain_text("(baseline ")
+    expect(page.locator(".toolbar > .cut")).to_have_text("0.01 s · step 1")
+    expect(shown).to_contain_text(re.compile("moved most, by .* at 6.51 s"))
+    shown.get_by_role("button", name="east.x").last.click()
+    expect(page.locator(".toolbar > .cut")).to_have_text("6.51 s · step 651")
+    expect(page.locator(".legend > span").first).to_contain_text("east.x")
     page.go(f"run/{nights.after}-2")
     expect(shown).to_contain_text("Against sweep_gain=1.0")
     page.go(f"run/{nights.before}-2")
@@ -96,7 +104,7 @@ def test_the_baseline_holds_on_the_way_to_another_batch(page, nights):
     expect(page.locator("a.run-row").first).to_contain_text("broke a limit")  # after which no row moves
     page.locator(f"a.run-row[href$='{nights.after}-2']").click()
     expect(page.get_by_role("button", name="Baseline: sweep_gain=2.0")).to_be_visible()
-    expect(page.locator(".comparison")).to_contain_text("parameter east.gain 2.0 → 1.0")
+    expect(page.locator(".comparison")).to_contain_text("parameter east.gain 2.0 1/s → 1.0 1/s")
 
 
 def test_deleting_the_baseline_leaves_the_plot_working(page, nights):
@@ -143,6 +151,65 @@ def test_a_run_that_ended_early_says_why(page, nights):
     expect(page.locator("a.run-row .remark")).to_have_text(run.stopped_by)
     page.go(f"run/{run.id}")
     expect(page.locator(".notice.finished")).to_contain_text("enough")
+
+
+def test_the_first_page_never_turns_to_an_older_batch(page, nights):
+    nights.night.client.wait(batch := nights.submit("short-lived"))
+    page.reload()
+    expect(page.locator("a.run-row")).to_contain_text("short-lived")
+    nights.night.client.delete(batch)
+    expect(page.get_by_label("Batch")).not_to_contain_text(batch)
+    expect(page.locator("#view")).to_contain_text("was deleted")
+    expect(page.locator("h1")).to_have_text(f"Batch {batch}")
+    expect(page.locator("h1")).to_have_text(f"Batch {nights.submit('newer')}")
+
+
+def test_a_page_whose_answers_are_overdue_does_not_pass_for_live(page, nights):
+    page.go(f"batch/{nights.after}")
+    expect(page.locator("a.run-row")).to_have_count(3)
+    held = []
+    page.route("**/api/night?*", lambda route: held.append(route))
+    expect(page.locator("#trouble")).to_contain_text(re.compile("overdue.*how things stood at"))
+    held[0].continue_()
+    page.unroute("**/api/night?*")
+    expect(page.locator("#trouble")).to_be_hidden()
+
+
+def inside(inner, outer):
+    a, b = inner.bounding_box(), outer.bounding_box()
+    return all(
+        b[at] - 1 <= a[at] <= b[at] + b[size] - a[size] + 1 for at, size in (("x", "width"), ("y", "height"))
+    )
+
+
+def test_names_labels_and_the_header_stay_in_sight_on_a_phone(page, nights):
+    sheet = page.evaluate(f"fetch('/api/verdicts?id={nights.after}').then((answer) => answer.json())")
+    labels = [f"cycles/{name}_with_a_trailer.csv" for name in ("artemis", "nedc", "wltp")]
+    sheet["parameters"], sheet["unchecked"] = ["cycle.file"], 1
+    for run, label in zip(sheet["runs"].values(), labels, strict=True):
+        run["values"][-1] = label
+    page.route("**/api/verdicts?*", lambda route: route.fulfill(json=sheet))
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.go(f"batch/{nights.after}")
+    expect(page.locator(".figure", has_text="Passed")).to_contain_text(
+        re.compile("1 of 3.*1 finished with no")
+    )
+    plot, row = page.locator(".scatter"), page.locator("a.run-row").first
+    assert all(inside(plot.locator("text", has_text=label), plot) for label in labels)
+    assert inside(page.locator("#sign-out"), page.locator("body"))
+    scroller = row.locator("../..")
+    assert scroller.evaluate("(each) => (each.scrollLeft = 1e4, each.scrollLeft)") > 200
+    assert inside(row.locator(".name"), scroller)
+
+
+def test_a_reports_axis_keeps_its_minus_signs(browser, tmp_path):
+    plot = Plot(1, 1, [-1.23456e-5, -9.87654e-5], [-1.23456e-5, -9.87654e-5])
+    check = CheckResult("flow", False, -9.87654e-5, 1, 1, "u.x", "kg/(m2.s)", -5e-5, None, plot)
+    assemble([status_of()], lambda _: Judgement(0.1, {}, [check])).write(tmp_path / "r.html")
+    with browser.new_page() as page:
+        page.set_content((tmp_path / "r.html").read_text())
+        labels = page.locator("text", has_text="e-05").all()
+        assert len(labels) == 3 and all(inside(label, page.locator("svg")) for label in labels)
 
 
 def test_a_bookmark_outlives_signing_in(browser, nights):

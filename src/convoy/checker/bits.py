@@ -68,10 +68,12 @@ def results_say_what_they_are(record: Record) -> Iterator[str]:
         if fetch.whole and partial:
             yield f"{fetch.run}: {fetch.count} rows passed for its whole result, from {told(fetch)}"
         if fetch.manifest:
-            # Until a run has finished, no status says that a stop made its last saved row the last of all.
-            ended = (call.answered_s for call, r in sightings[fetch.run] if r.state == "finished")
-            if early and not fetch.whole and fetch.asked_s < min(ended):
-                partial |= fetch.manifest.partial
+            # A run has all its rows some time before it has finished, and may yet fail.
+            seen = sightings[fetch.run]
+            if any(r.state in ("failed", "cancelled") for _, r in seen):
+                partial = True
+            elif not any(r.state == "finished" and call.answered_s <= fetch.asked_s for call, r in seen):
+                partial |= fetch.manifest.partial and not fetch.whole
             digest = digests.setdefault((file, fetch.count), fetch.manifest.digest)
             if fetch.manifest != (true := Manifest(fetch.count, partial, digest, builds)):
                 yield f"{fetch.run}: {fetch.manifest} in place of {true}, from {told(fetch)}"

@@ -93,6 +93,8 @@ def _section(headings: Sequence[str], rows: Sequence[Sequence[object]]) -> None:
 
 def _show_pair(pair: "Comparison", tolerant: bool) -> None:
     say(f"{pair.name} ({pair.before} → {pair.after}): {pair.verdict}", bold=True)
+    for caveat in pair.caveats:
+        say(f"  {caveat}", colour="yellow")
     if pair.differences:
         first = pair.differences[0]
         name = first.element.name if first.element else first.signal
@@ -143,6 +145,7 @@ def _show_batches(comparisons: Sequence["Comparison"]) -> None:
         ["name", "before", "after", "result", ">moved", "most in", ">by", "first difference", "new models"],
         [_batch_row(each) for each in ranked(comparisons) if each.verdict != "identical"],
     )
+    _section(["name", "caveat"], [[each.name, text] for each in ranked(comparisons) for text in each.caveats])
 
 
 def _batch_row(pair: "Comparison") -> list[object]:

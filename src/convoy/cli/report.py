@@ -64,9 +64,9 @@ def _show_runs(found: Report) -> None:
         [
             [
                 run.name,
-                run.verdict,
+                run.label,
                 *(number(column.values[index]) for column in columns),
-                run.reason or run.stopped_by,
+                "; ".join(run.remarks),
             ]
             for index, run in sorted(enumerate(found.runs), key=lambda pair: not pair[1].passed)
         ],
@@ -90,11 +90,15 @@ def _show_run(found: Report) -> None:
         ],
     )
     table(["figure", ">value", "unit"], [[f.name, number(f.value) or "none", f.unit] for f in run.figures])
-    for remark in filter(None, (run.stopped_by, run.reason)):
+    for remark in run.remarks:
         say(f"{run.name}: {remark}")
     _show_headline(found)
 
 
 def _show_headline(found: Report) -> None:
-    note = ". There are no checks, so that only means finished." if found.is_unchecked else ""
-    say(headline(found.runs) + note, colour="green" if found.passed else "red", bold=True)
+    is_sure = not any(run.is_unchecked or run.warnings for run in found.runs)
+    say(
+        headline(found.runs),
+        colour="red" if not found.passed else "green" if is_sure else "yellow",
+        bold=True,
+    )

@@ -10,7 +10,7 @@ from convoy.cli import options
 from convoy.cli.output import complain, print_json, say
 from convoy.client.api import Client
 from convoy.client.files import Written
-from convoy.client.wording import count
+from convoy.client.wording import count, unfinished, warned
 
 
 def results(
@@ -50,12 +50,17 @@ def report_written(written: Sequence[Written], output: Path, as_json: bool) -> N
     if as_json:
         print_json({"results": written})
     elif len(written) == 1 and done:
-        partly = " so far" if done[0].partial else ""
-        say(f"Wrote {done[0].file}: {count(done[0].rows, 'row')}{partly}, {done[0].digest}")
+        say(f"Wrote {done[0].file}: {count(done[0].rows, 'row')}, {done[0].digest}")
     elif done:
         say(f"Wrote {count(len(done), 'result')} to {output}: {sum(each.rows for each in done):,} rows.")
     for each in written:
         if each.error is not None:
             complain(each.error)
+        elif each.partial and each.state:
+            caveat = f"{each.name} ({each.run}) {unfinished(each.state)}, so its result is partial."
+            say(caveat, err=True, colour="yellow")
+    if doubtful := [each for each in done if each.warnings]:
+        more = f" Units warned in {count(len(doubtful) - 1, 'other run')} too." if doubtful[1:] else ""
+        say(f"{doubtful[0].name}: {warned(doubtful[0].warnings)}.{more}", err=True, colour="yellow")
     if len(done) < len(written):
         raise typer.Exit(1)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from convoy.cli.output import say, table
 from convoy.client.advice import reason_of
 from convoy.client.overview import overview, times_left_s
-from convoy.client.wording import count, duration, moment, size
+from convoy.client.wording import count, duration, moment, size, warned
 from convoy.wire.messages.status import ENDED, LoopStatus, RunStatus
 
 _LISTED_RUNS = 25
@@ -25,6 +25,8 @@ def headline(runs: Sequence[RunStatus]) -> str:
         parts.append(f"waiting for {', '.join(lacking)}")
     if held_up := sum(bool(run.held_up) for run in runs):
         parts.append(f"{count(held_up, 'run')} held up")
+    if doubtful := sum(bool(run.warnings) for run in runs):
+        parts.append(f"{count(doubtful, 'run')} with warnings")
     if whole.recoveries:
         parts.append(count(whole.recoveries, "recovery", "recoveries"))
     return "; ".join(parts)
@@ -36,7 +38,14 @@ def share_saved(run: RunStatus) -> float:
 
 def by_urgency(runs: Sequence[RunStatus]) -> list[RunStatus]:
     return sorted(
-        runs, key=lambda run: (_URGENCY[run.state], not run.held_up, share_saved(run), -len(run.recoveries))
+        runs,
+        key=lambda run: (
+            _URGENCY[run.state],
+            not run.held_up,
+            not run.warnings,
+            share_saved(run),
+            -len(run.recoveries),
+        ),
     )
 
 
@@ -47,7 +56,7 @@ def remark(run: RunStatus) -> str:
     if run.cancelled_by:
         return _cancelled(run)
     if run.stopped_by:
-        return run.stopped_by
+        return "; ".join(filter(None, (warned(run.warnings), run.stopped_by)))
     if run.waiting_for:
         return f"waiting for {', '.join(run.waiting_for)}"
     if run.held_up:
@@ -56,6 +65,8 @@ def remark(run: RunStatus) -> str:
         return f"computing again, at step {run.repeated_step or 0:,}"
     if run.state == "stalled" and run.notes:
         return run.notes[-1]
+    if run.warnings:
+        return warned(run.warnings)
     return f"recovered {', '.join(dict.fromkeys(r.unit for r in run.recoveries))}" if run.recoveries else ""
 
 
@@ -122,6 +133,8 @@ def show_run(run: RunStatus) -> None:
         say(f"  {run.error}", colour="red")
     if run.waiting_for:
         say(f"  waiting for {', '.join(run.waiting_for)}", colour="yellow")
+    if run.warnings:
+        say(f"  {warned(run.warnings)}. Suppliers find the text under this run's id.", colour="yellow")
     for note in run.notes:
         say(f"  note: {note}")
     say()

@@ -32,11 +32,12 @@ _TEXT = pa.dictionary(pa.int32(), pa.string())
 class BatchTable:
     """`run`, `run_id`, the settings, `time` and the signals. What a run lacks is null in its rows."""
 
-    def __init__(self, results: Sequence[Result]) -> None:
+    def __init__(self, results: Sequence[Result], partial: bool = False) -> None:
+        """A `partial` one may hold runs that have not finished, so `run_state` follows `run_id`."""
         self.results = results
         self.unread: Result | None = None  # the one at which a read has failed
         self._signals = _signal_fields(results)
-        self._leading = _leading_columns(results, {name.casefold() for name in self._signals})
+        self._leading = _leading_columns(results, {name.casefold() for name in self._signals}, partial)
         leading = [
             pa.field(name, _TEXT if _is_text(values) else values.type)
             for name, values in self._leading.items()
@@ -59,8 +60,9 @@ class BatchTable:
                 yield pa.RecordBatch.from_arrays(arrays, schema=self.schema)
 
     def table(self) -> pa.Table:
-        """All the rows in memory."""
-        return pa.Table.from_batches(self.batches(), self.schema)
+        """All the rows in memory, with the manifests in the schema's metadata."""
+        table = pa.Table.from_batches(self.batches(), self.schema)
+        return table.replace_schema_metadata({MANIFESTS_KEY: self._manifests()})
 
     def dataframe(self) -> "pandas.DataFrame":
         """All the rows in memory, with each signal's unit in `attrs["units"]`."""
@@ -139,7 +141,7 @@ def _signal_fields(results: Sequence[Result]) -> dict[str, pa.Field]:
     return {f.name: f.with_nullable(0 < counts[f.name] < len(results)) for f in fields}
 
 
-def _leading_columns(results: Sequence[Result], taken: set[str]) -> dict[str, pa.Array]:
+def _leading_columns(results: Sequence[Result], taken: set[str], partial: bool) -> dict[str, pa.Array]:
     """A value for each run: its name, its labels, its parameters, and any other setting that varies."""
     runs = aligned([(settings(result.plan), basis(result.plan)) for result in results])
     wanted = set(varied(runs))
@@ -150,6 +152,8 @@ def _leading_columns(results: Sequence[Result], taken: set[str]) -> dict[str, pa
         "run": pa.array([result.plan.name for result in results], pa.string()),
         "run_id": pa.array([result.run for result in results], pa.string()),
     }
+    if partial:
+        columns["run_state"] = pa.array([result.state for result in results], pa.string())
     taken = taken | columns.keys()
     names = dict.fromkeys(name for run in runs for name in run)
     for name in (name for name in names if name in wanted or name.rpartition(" [")[0] in wanted):

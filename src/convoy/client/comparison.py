@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct
 
 from convoy.client.distances import Difference as Difference
@@ -11,11 +12,14 @@ from convoy.client.distances import differences
 from convoy.client.manifest import ConnectionManifest, ScenarioManifest, describe
 from convoy.client.result import Result
 from convoy.client.tolerances import Tolerances
+from convoy.client.wording import count, unfinished, warned
 from convoy.errors import Refused
 from convoy.scenario.model import measures, patterns
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.interface import Variable
+from convoy.scenario.model.plan import Plan, Table
 from convoy.scenario.model.platforms import agree
+from convoy.scenario.resolve.settings import basis, settings
 from convoy.text import listed
 from convoy.wire.messages.status import RunStatus
 
@@ -47,6 +51,7 @@ class Comparison(Struct):
     redefined: list[
         str
     ] = []  # signals with another type, shape, unit or items, whose values are not compared
+    caveats: list[str] = []  # a sentence for each of the two that has not finished, or whose units warned
 
     @property
     def furthest(self) -> Difference | None:
@@ -99,15 +104,15 @@ def compare(
         run = before or after
         assert run is not None
         ids = before.id if before else None, after.id if after else None
-        return Comparison(run.name, *ids, "only before" if before else "only after")
+        return Comparison(run.name, *ids, "only before" if before else "only after", caveats=_caveats(run))
     old, new = result_of(before), result_of(after)
     scenarios = describe(old.plan), describe(new.plan)
-    found = Comparison(after.name, before.id, after.id, "not comparable")
+    found = Comparison(after.name, before.id, after.id, "not comparable", caveats=_caveats(before, after))
     first, last = (scenario.units for scenario in scenarios)
     moved = {n for n in first.keys() & last.keys() if not agree(first[n].platform, last[n].platform)}
     versioned = bool(old.plan.stated.versions and new.plan.stated.versions)  # 0.1.0 stored none
     found.models = _changes(*(_builds(scenario, moved, versioned) for scenario in scenarios))
-    found.changes = _changes(*map(_settings, scenarios))
+    found.changes = _changes(*map(_settings, (old.plan, new.plan), scenarios))
     if before.state != after.state:
         found.changes.append(Change("state", before.state, after.state))
     was, now = ({column.name: column.variable for column in result.columns} for result in (old, new))
@@ -144,6 +149,16 @@ def compare(
         found.verdict = (
             "incomplete" if not whole else "within tolerance" if found.differences else "identical"
         )
+    return found
+
+
+def _caveats(*runs: RunStatus) -> list[str]:
+    found = []
+    for run in runs:
+        if run.state != "finished":
+            found.append(f"{run.id} {unfinished(run.state, run.error)}")
+        if run.warnings:
+            found.append(f"In {run.id}, {warned(run.warnings)}")
     return found
 
 
@@ -184,12 +199,24 @@ def _builds(scenario: ScenarioManifest, with_platforms: set[str], with_versions:
     }
 
 
-def _settings(scenario: ScenarioManifest) -> dict[str, str]:
+def _settings(plan: Plan, scenario: ScenarioManifest) -> dict[str, str]:
+    measured = basis(plan).units | plan.stated.parameter_units
+
+    def quantity(name: str, value: object) -> str:
+        return f"{value!r} {measured[name].unit or ''}".rstrip() if name in measured else repr(value)
+
+    tables, given = {}, settings(plan)
+    for table in plan.tables:
+        if f"{table.name}.file" in given:
+            tables[f"table {table.name}"] = _table(plan, table, scenario.tables[table.name])
+        else:
+            names = {f"constant {column}": f"{table.name}.{column}" for column in table.columns}
+            tables |= {what: quantity(name, given[name]) for what, name in names.items()}
     return {
         "step": f"{scenario.step_s!r} s",
         "steps": f"{scenario.steps:,}",
         **{
-            f"parameter {name}.{key}": repr(value)
+            f"parameter {name}.{key}": quantity(f"{name}.{key}", value)
             for name, unit in scenario.units.items()
             for key, value in unit.parameters.items()
         },
@@ -197,8 +224,20 @@ def _settings(scenario: ScenarioManifest) -> dict[str, str]:
         **{f"tolerance of {name}": repr(u.tolerance) for name, u in scenario.units.items() if u.tolerance},
         "endings": "; ".join(scenario.endings) or "none",
         **{f"connection to {c.target}": _wiring(c) for c in scenario.connections},
-        **{f"table {name}": sha256[:12] for name, sha256 in scenario.tables.items()},
+        **tables,
     }
+
+
+def _table(plan: Plan, table: Table, sha256: str) -> str:
+    """Its file's name is known only if a sweep chose it. The hash tells apart tables that look alike."""
+    times_s, values = np.frombuffer(table.times_s, "<f8"), np.frombuffer(table.values, "<f8")
+    parts = [plan.stated.labels.get(f"{table.name}.file"), listed(table.columns, 3)]
+    if len(values):
+        parts.append(
+            f"{count(len(values), 'value')} from {values.min():g} to {values.max():g}, "
+            f"with a mean of {values.mean():g}, up to {times_s.max():g} s"
+        )
+    return f"{': '.join(filter(None, parts))} ({sha256[:12]})"
 
 
 def _wiring(connection: ConnectionManifest) -> str:

@@ -30,6 +30,14 @@ class Element(Struct):
     after: Any
 
 
+class Peak(Struct):
+    """Where a signal first differs by its largest distance."""
+
+    name: str  # of the signal, or of the array's element
+    step: int
+    time_s: float
+
+
 class Difference(Struct):
     """Where one signal first differs, and by how much at most."""
 
@@ -45,6 +53,7 @@ class Difference(Struct):
     step_outside: int | None = None  # the first of them
     unit: str | None = None
     element: Element | None = None  # if it is an array
+    peak: Peak | None = None  # None for text
 
 
 def differences(old: Result, new: Result, tolerances: Mapping[str, Tolerance | None]) -> list[Difference]:
@@ -112,8 +121,10 @@ class _Signal:
         found, outside = self._found, unequal.any(axis=1)
         found.rows += int(outside.sum())
         apart = _distance(before, after)
-        if not self._is_text:
-            found.largest = max(found.largest or 0.0, float(apart.max()))
+        if not self._is_text and (found.largest is None or apart.max() > found.largest):
+            row, element = divmod(int((apart if apart.any() else unequal).argmax()), apart.shape[1])
+            found.largest, step = float(apart[row, element]), first_step + row
+            found.peak = Peak(self._named(element), step, step * self._step_s)
         if (tolerance := self._tolerance) is not None:
             if is_end and tolerance.steps and not (self._is_text or self._variable.items):
                 new_values = _continued(new_values, old_values[-1], tolerance.steps)
@@ -128,10 +139,14 @@ class _Signal:
 
     def _first(self, step: int, element: int, before: Any, after: Any) -> Difference:
         found = Difference(self.name, step, step * self._step_s, before, after, unit=self._variable.unit)
-        if shape := self._variable.shape:
-            index = tuple(int(each) + 1 for each in np.unravel_index(element, shape))
-            found.element = Element(elements.named(self.name, index), before[element], after[element])
+        if self._variable.shape:
+            found.element = Element(self._named(element), before[element], after[element])
         return found
+
+    def _named(self, element: int) -> str:
+        if not (shape := self._variable.shape):
+            return self.name
+        return elements.named(self.name, tuple(int(each) + 1 for each in np.unravel_index(element, shape)))
 
     def _outside(
         self, tolerance: Tolerance, own: slice, old: Values, new: Values, apart: NDArray[np.float64]

@@ -15,9 +15,11 @@ from numpy.typing import NDArray
 from convoy.client import columns
 from convoy.client.files import FORMULA, atomic, format_of, manifest_beside
 from convoy.client.manifest import MANIFEST_KEY, Manifest
+from convoy.client.wording import unfinished, warned
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.plan import Column, Plan
+from convoy.text import printable
 
 _TIME = Variable("time", unit="s")
 
@@ -135,8 +137,12 @@ def _write_mdf(result: Exported, path: Path) -> None:
             if not signals:
                 raise Refused(f"{result.plan.name}: an MDF file needs at least one signal besides time")
             mdf.append(signals, acq_name=result.plan.name, comment="", common_timebase=True)
+        manifest = result.manifest()
+        caveat = f"The run {unfinished(manifest.state, manifest.error)}" if manifest.partial else ""
+        # Viewers show a file's comment, and few its attachments.
+        mdf.header.description = "\n".join(map(printable, filter(None, (caveat, warned(manifest.warnings)))))
         mdf.attach(
-            result.manifest().to_json(),
+            manifest.to_json(),
             "manifest.json",
             MANIFEST_KEY,
             compression=False,

@@ -11,6 +11,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused
+from convoy.wire.messages.status import State, Warnings
 
 Format = Literal["parquet", "csv", "mf4"]
 FORMATS: tuple[Format, ...] = get_args(Format)
@@ -30,6 +31,8 @@ class Written(Struct):
     partial: bool = False
     digest: str | None = None
     error: str | None = None
+    state: State | None = None  # of the run whose rows the file has
+    warnings: dict[str, Warnings] = {}
 
 
 def format_of(path: Path) -> Format | None:

@@ -11,6 +11,7 @@ from msgspec import Struct
 from convoy.client.columns import flat, is_text, numbers
 from convoy.client.selection import Selection
 from convoy.scenario.model.plan import Column, Plan
+from convoy.wire.messages.status import State, Warnings
 
 MANIFEST_KEY = "convoy.manifest"
 
@@ -60,9 +61,12 @@ class Manifest(Struct, kw_only=True):
     scenario: ScenarioManifest
     selection: Selection
     rows: int
-    partial: bool  # rows of the selection are missing, as the run had not saved them
+    partial: bool  # the run has not finished: rows may be missing, and none need have been computed twice
     digest: str
     stopped_by: str | None = None  # why the run finished early
+    state: State = "finished"
+    error: str | None = None
+    warnings: dict[str, Warnings] = {}  # by unit, over the whole run and not only the selection
 
     def to_json(self) -> bytes:
         return msgspec.json.format(msgspec.json.encode(self))

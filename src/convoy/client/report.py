@@ -26,11 +26,6 @@ class Report(Struct):
     def passed(self) -> bool:
         return all(run.passed for run in self.runs)
 
-    @property
-    def is_unchecked(self) -> bool:
-        """All passed, but only because they finished."""
-        return self.passed and not any(run.checks for run in self.runs)
-
     def table(self) -> "pa.Table":
         """A row for each run. A field's metadata has its unit."""
         from convoy.client.report_files import table

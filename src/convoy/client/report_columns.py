@@ -21,8 +21,12 @@ class Column(NamedTuple):
         return f"{self.name} [{self.unit}]" if self.unit else self.name
 
 
-def parameters(runs: Sequence[RunReport]) -> list[Column]:
-    return _columns(runs, lambda run: ((name, None, value) for name, value in run.parameters.items()))
+def parameters(runs: Sequence[RunReport], with_units: bool = True) -> list[Column]:
+    def cells(run: RunReport) -> _Cells:
+        for name, value in run.parameters.items():
+            yield name, run.parameter_units.get(name) if with_units else None, value
+
+    return _columns(runs, cells)
 
 
 def figures(runs: Sequence[RunReport]) -> list[Column]:
@@ -35,6 +39,15 @@ def checks(runs: Sequence[RunReport]) -> list[Column]:
             yield f"{check.name}.passed", None, check.passed
             yield f"{check.name}.worst", check.unit, check.worst
             yield f"{check.name}.first_step", None, check.first_step
+
+    return _columns(runs, cells)
+
+
+def warnings(runs: Sequence[RunReport]) -> list[Column]:
+    def cells(run: RunReport) -> _Cells:
+        for unit, each in run.warnings.items():
+            yield f"{unit}.warnings", None, each.steps
+            yield f"{unit}.first_warning_step", None, each.first_step
 
     return _columns(runs, cells)
 

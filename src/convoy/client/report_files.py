@@ -15,6 +15,7 @@ from convoy.client.files import FORMULA, atomic
 from convoy.client.report_columns import Column
 from convoy.client.report_page import page
 from convoy.client.verdict import RunReport, number
+from convoy.client.wording import warned
 from convoy.errors import Refused
 from convoy.scenario.resolve.settings import Setting
 from convoy.text import printable
@@ -50,9 +51,10 @@ def _columns(runs: Sequence[RunReport]) -> list[Column]:
         Column(key, None, [getattr(run, key) for run in runs])
         for key in ("name", "id", "state", "passed", "verdict", "reason", "stopped_by")
     ]
-    others = report_columns.parameters(runs), report_columns.figures(runs), report_columns.checks(runs)
+    parameters = report_columns.parameters(runs, with_units=False)  # programs know them by a sweep's names
+    others = report_columns.figures(runs), report_columns.checks(runs), report_columns.warnings(runs)
     named: dict[str, Column] = {}
-    for column in itertools.chain(own, *others):
+    for column in itertools.chain(own, parameters, *others):
         names = itertools.chain([column.name], (f"{column.name}~{copy}" for copy in itertools.count(2)))
         name = next(name for name in names if name.casefold() not in named)
         named[name.casefold()] = column._replace(name=name)
@@ -120,5 +122,7 @@ def _write_junit(runs: Sequence[RunReport], path: Path) -> None:
             *(f"{each.name}.worst = {number(each.worst) or 'none'} {each.unit or ''}" for each in run.checks),
         ]
         add(case, "system-out").text = "\n".join(printable(line.strip()) for line in lines)
+        if run.warnings:
+            add(case, "system-err").text = printable(warned(run.warnings))
     ElementTree.indent(root)
     ElementTree.ElementTree(root).write(path, "utf-8", xml_declaration=True)

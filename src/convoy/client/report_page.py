@@ -9,7 +9,8 @@ from convoy.client.verdict import RunReport, breach, headline, number
 from convoy.text import printable
 from convoy.wire.messages.verdicts import CheckResult, Plot
 
-_WIDTH, _HEIGHT, _LEFT, _BOTTOM, _MARGIN = 760, 200, 84, 24, 10
+_PLOT_WIDTH, _HEIGHT, _BOTTOM, _MARGIN = 666, 200, 24, 10
+_CHARACTER_WIDTH = 8  # at most, in a label's font
 _HEAD = """<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -21,8 +22,9 @@ table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
 th, td { padding: 4px 10px; border-bottom: 1px solid #dfe3e9; text-align: left; white-space: nowrap; }
 td:last-child { min-width: 30em; white-space: normal; }
 th { position: sticky; top: 0; background: #fff; }
-.passed { color: #2b8560; } .failed { color: #cb2f36; }
+.passed { color: #2b8560; } .failed { color: #cb2f36; } .unsure { color: #b36b00; }
 figure { margin: 8px 0 20px; } figcaption, text { color: #5f6b7c; fill: #5f6b7c; font-size: 12px; }
+text { font-family: monospace; }
 svg { max-width: 100%; } rect { fill: none; stroke: #dfe3e9; }
 polygon { fill: #2563c9; stroke: #2563c9; stroke-width: 1.2; stroke-linejoin: round; }
 line { stroke: #cb2f36; } line.limit { stroke-dasharray: 5 4; }
@@ -38,11 +40,12 @@ def page(runs: Sequence[RunReport]) -> str:
     headings = ["run", "id", "verdict", *(column.heading for column in columns), "reason"]
     parts.append(f"<table><tr>{''.join(_tag('th', heading) for heading in headings)}</tr>")
     linked = {run.id for run in plotted}
-    for index, run in sorted(enumerate(runs), key=lambda pair: pair[1].passed):
+    for index, run in sorted(enumerate(runs), key=lambda pair: (pair[1].passed, not pair[1].warnings)):
         name = _tag("a", run.name, href=f"#{run.id}") if run.id in linked else _text(run.name)
-        verdict = _tag("td", run.verdict, **{"class": "passed" if run.passed else "failed"})
+        tone = "failed" if not run.passed else "unsure" if run.is_unchecked or run.warnings else "passed"
+        verdict = _tag("td", run.label, **{"class": tone})
         values = "".join(_tag("td", number(column.values[index])) for column in columns)
-        reason = _tag("td", run.reason or run.stopped_by or "")
+        reason = _tag("td", "; ".join(run.remarks))
         parts.append(f"<tr><td>{name}</td>{_tag('td', run.id)}{verdict}{values}{reason}</tr>")
     parts.append("</table>")
     for run in plotted:
@@ -76,10 +79,13 @@ def _plot(check: CheckResult, plot: Plot, step_s: float) -> str:
     limits = [limit for limit in (check.min, check.max) if limit is not None]
     finite = [value for value in (*plot.low, *plot.high, *limits) if math.isfinite(value)]
     low, high, last_step = min(finite), max(finite), max(plot.last_step, 1)
-    right, bottom = _WIDTH - _MARGIN, _HEIGHT - _BOTTOM
+    labels = {value: f"{number(value)} {check.unit or ''}".strip() for value in (*limits, high, low)}
+    left = _MARGIN + _CHARACTER_WIDTH * max(map(len, labels.values()))
+    right, bottom = left + _PLOT_WIDTH, _HEIGHT - _BOTTOM
+    width = right + _MARGIN
 
     def x(step: float) -> float:
-        return round(_LEFT + (right - _LEFT) * min(step / last_step, 1), 1)
+        return round(left + (right - left) * min(step / last_step, 1), 1)
 
     def y(value: float) -> float:
         share = (min(max(value, low), high) / 2 - low / 2) / (high / 2 - low / 2 or 1)
@@ -89,18 +95,17 @@ def _plot(check: CheckResult, plot: Plot, step_s: float) -> str:
     outline = [*zip(middles, plot.high, strict=True), *zip(middles[::-1], plot.low[::-1], strict=True)]
     broken_at = x(check.first_step or 0)
     shapes = [
-        _tag("rect", x=_LEFT, y=_MARGIN, width=right - _LEFT, height=bottom - _MARGIN),
+        _tag("rect", x=left, y=_MARGIN, width=right - left, height=bottom - _MARGIN),
         _tag("polygon", points=" ".join(f"{at},{y(value)}" for at, value in outline)),
         _tag("line", x1=broken_at, x2=broken_at, y1=_MARGIN, y2=bottom),
-        *(_tag("line", x1=_LEFT, x2=right, y1=y(each), y2=y(each), **{"class": "limit"}) for each in limits),
+        *(_tag("line", x1=left, x2=right, y1=y(each), y2=y(each), **{"class": "limit"}) for each in limits),
     ]
     labelled: list[float] = []
-    for value in (*limits, high, low):
+    for value, label in labels.items():
         if all(abs(y(value) - other) > 12 for other in labelled):
             labelled.append(y(value))
-            label = f"{number(value)} {check.unit or ''}"
-            shapes.append(_tag("text", label, x=_LEFT - 6, y=y(value) + 4, text_anchor="end"))
+            shapes.append(_tag("text", label, x=left - 6, y=y(value) + 4, text_anchor="end"))
     for share, anchor in ((0, "start"), (0.25, "middle"), (0.5, "middle"), (0.75, "middle"), (1, "end")):
         label = f"{share * last_step * step_s:g} s"
         shapes.append(_tag("text", label, x=x(share * last_step), y=_HEIGHT - 6, text_anchor=anchor))
-    return f'<svg role="img" width="{_WIDTH}" viewBox="0 0 {_WIDTH} {_HEIGHT}">{"".join(shapes)}</svg>'
+    return f'<svg role="img" width="{width}" viewBox="0 0 {width} {_HEIGHT}">{"".join(shapes)}</svg>'

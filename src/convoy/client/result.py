@@ -5,6 +5,7 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -13,10 +14,12 @@ from convoy.client.columns import Cells
 from convoy.client.files import Written, stopping
 from convoy.client.manifest import MANIFEST_KEY, Digest, Manifest, describe
 from convoy.client.selection import Selection
+from convoy.client.wording import unfinished
 from convoy.errors import ConvoyError
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.table_sampling import all_rows
+from convoy.wire.messages.status import State, Warnings
 
 if TYPE_CHECKING:
     import pandas
@@ -45,7 +48,13 @@ class Result:
         run: str | None = None,
         batch: str | None = None,
         stopped_by: str | None = None,
+        state: State = "finished",
+        error: str | None = None,
+        warnings: Callable[[], dict[str, Warnings]] = dict,
     ) -> None:
+        """`warnings` is asked once the rows have been read, as a reference result is computed only then."""
+        self.state, self.error = state, error  # of its run
+        self._warnings = warnings
         self.plan = plan
         self.run = run
         self.batch = batch
@@ -61,7 +70,8 @@ class Result:
         self._digest: str | None = None
 
     def __repr__(self) -> str:
-        return f"<Result {self.plan.name!r}: {len(self.steps):,} rows of {len(self.columns)} signals>"
+        caveat = "" if self.state == "finished" else f"; the run {unfinished(self.state)}"
+        return f"<Result {self.plan.name!r}: {len(self.steps):,} rows of {len(self.columns)} signals{caveat}>"
 
     def batches(self, batch_rows: int | None = None) -> Iterator[pa.RecordBatch]:
         """The rows in batches of `batch_rows`, or of about 16 MB."""
@@ -96,9 +106,12 @@ class Result:
             scenario=describe(self.plan),
             selection=self.selection,
             rows=len(self.steps),
-            partial=not self.stopped_by and self.steps != self.selection.steps(self.plan, self.plan.steps),
+            partial=self.state != "finished",
             digest=self._digest,
             stopped_by=self.stopped_by,
+            state=self.state,
+            error=self.error,
+            warnings=self._warnings(),
         )
 
     def table(self) -> pa.Table:
@@ -107,8 +120,9 @@ class Result:
         return table.replace_schema_metadata({MANIFEST_KEY: self.manifest().to_json()})
 
     def dataframe(self) -> "pandas.DataFrame":
-        """All the rows in memory, with each column's unit in `attrs["units"]`."""
+        """All the rows in memory, with the columns' units in `attrs["units"]`, and `attrs["manifest"]`."""
         frame = self.table().to_pandas()
+        frame.attrs["manifest"] = msgspec.json.decode(self.manifest().to_json())
         frame.attrs["units"] = {"time": "s"} | {
             c.name: c.variable.unit for c in self.columns if c.variable.unit
         }
@@ -121,7 +135,8 @@ class Result:
 
     def written(self, path: str | PathLike[str]) -> Written:
         manifest = self.manifest()
-        return Written(self.plan.name, self.run, str(path), manifest.rows, manifest.partial, manifest.digest)
+        content = manifest.rows, manifest.partial, manifest.digest
+        return Written(self.plan.name, self.run, str(path), *content, None, self.state, manifest.warnings)
 
     def cells(self, batch_rows: int) -> Iterator[Cells]:
         """The wanted rows as they were saved, cut into equal batches whatever blocks they came in."""

@@ -6,9 +6,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from convoy.client.wording import count
+from convoy.client.wording import count, unfinished, warned
 from convoy.scenario.resolve.settings import Setting
-from convoy.wire.messages.status import RunStatus, State
+from convoy.wire.messages.status import RunStatus, State, Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
 
 Verdict = Literal["passed", "broke a limit", "did not finish", "not judged"]
@@ -28,6 +28,22 @@ class RunReport(Struct):
     figures: list[FigureResult]
     step_s: float
     stopped_by: str | None  # why it finished early
+    warnings: dict[str, Warnings] = {}  # by unit
+    parameter_units: dict[str, str] = {}  # of those that have one, and do not name it
+
+    @property
+    def is_unchecked(self) -> bool:
+        """It passed only because it finished."""
+        return self.passed and not self.checks
+
+    @property
+    def label(self) -> str:
+        """The verdict for people, who take "passed" to mean that something was checked."""
+        return "finished with no checks" if self.is_unchecked else self.verdict
+
+    @property
+    def remarks(self) -> list[str]:
+        return list(filter(None, (self.reason, self.stopped_by, warned(self.warnings))))
 
 
 def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> RunReport:
@@ -38,7 +54,7 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
     reasons = [breach(check, judgement.step_s) for check in judgement.checks if check.passed is False]
     verdict: Verdict = "broke a limit" if reasons else "passed" if whole else "did not finish"
     if not whole:
-        reasons.append(run.error or f"it {'was' if run.state == 'cancelled' else 'is'} {run.state}")
+        reasons.append(f"it {unfinished(run.state, run.error)}" if reasons or not run.error else run.error)
     elif not reasons:
         empty = (check.name for check in judgement.checks if check.passed is None)
         reasons = [f"{name}: the run ended before its span began" for name in empty]
@@ -46,9 +62,11 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
             verdict = "not judged"
     reason = "; ".join(filter(None, [*reasons, judgement.error])) or None
     parameters = {name: judgement.settings[name] for name in shown if name in judgement.settings}
+    measured = judgement.basis.units
+    units = {name: unit for name in parameters if name in measured and (unit := measured[name].unit)}
     return RunReport(
         run.name, run.id, run.state, verdict == "passed", verdict, reason, parameters,
-        judgement.checks, judgement.figures, judgement.step_s, run.stopped_by,
+        judgement.checks, judgement.figures, judgement.step_s, run.stopped_by, run.warnings, units,
     )  # fmt: skip
 
 
@@ -58,8 +76,10 @@ def counts(runs: Sequence[RunReport]) -> dict[Verdict, int]:
 
 
 def headline(runs: Sequence[RunReport]) -> str:
-    verdicts = counts(runs).items()
-    return f"{count(len(runs), 'run')}: " + ", ".join(f"{number:,} {verdict}" for verdict, number in verdicts)
+    labels = Counter(run.label for run in runs).most_common()
+    text = f"{count(len(runs), 'run')}: " + ", ".join(f"{number:,} {label}" for label, number in labels)
+    doubtful = sum(bool(run.warnings) for run in runs)
+    return f"{text}; {doubtful:,} with warnings" if doubtful else text
 
 
 def breach(check: CheckResult, step_s: float) -> str:

@@ -1,6 +1,9 @@
 """Quantities in words."""
 
 import time
+from collections.abc import Mapping
+
+from convoy.wire.messages.status import State, Warnings
 
 
 def duration(seconds: float) -> str:
@@ -32,3 +35,20 @@ def size(size_bytes: float) -> str:
 
 def count(number: int, noun: str, plural: str | None = None) -> str:
     return f"1 {noun}" if number == 1 else f"{number:,} {plural or noun + 's'}"
+
+
+def unfinished(state: State, error: str | None = None) -> str:
+    """What follows the name of a run that has not finished."""
+    how = {"failed": "has failed", "cancelled": "was cancelled"}.get(state, f"is {state}")
+    return f"{how}: {error}" if error else how
+
+
+def warned(warnings: Mapping[str, Warnings]) -> str:
+    """Empty if no unit did."""
+
+    def when(steps: int, first_step: int) -> str:
+        if first_step:
+            return f"in {count(steps, 'step')}, first in step {first_step:,}"
+        return "while initialising" + (f" and in {count(steps, 'step')}" if steps else "")
+
+    return "; ".join(f"{unit} warned {when(each.steps, each.first_step)}" for unit, each in warnings.items())

@@ -18,6 +18,7 @@ from convoy.client.files import Format
 from convoy.client.folder import stem_of
 from convoy.client.forecast import forecast, rivals
 from convoy.client.pace import Conditions
+from convoy.client.wording import warned
 from convoy.errors import Refused, Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.model.interface import CELL_BYTES
@@ -149,7 +150,7 @@ class Api:
             conditions = Conditions.of(client.hosts(), Models([], {}) if measured else client.models())
             others = rivals(status, lambda batch: self._nights.statuses(client, batch))
             outlook = forecast([self._job(client, status)], [status], conditions, others=others).runs[0]
-        return {"now": time.time(), "status": status, "forecast": outlook}
+        return {"now": time.time(), "status": status, "forecast": outlook, "warned": warned(status.warnings)}
 
     def _verdict(self, client: Client, status: RunStatus) -> dict[str, object]:
         (report,) = self._verdicts.report(client, [status]).runs

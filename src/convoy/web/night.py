@@ -11,6 +11,7 @@ from msgspec import Struct
 from convoy.client.api import Client
 from convoy.client.overview import Overview, overview, times_left_s
 from convoy.client.parallel import in_parallel
+from convoy.client.wording import warned
 from convoy.wire.formats.cache import Cache
 from convoy.wire.messages.requests import GetRunIds, RunIds
 from convoy.wire.messages.status import ENDED, RunStatus, State
@@ -47,6 +48,7 @@ class Row(Struct, omit_defaults=True):
     stopped_by: str | None = None
     cancelled_by: str | None = None
     cancelled_at: float | None = None
+    warned: str = ""
 
 
 class Rebuild(Struct):
@@ -150,6 +152,7 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         stopped_by=run.stopped_by,
         cancelled_by=run.cancelled_by,
         cancelled_at=run.cancelled_at,
+        warned=warned(run.warnings),
     )
 
 

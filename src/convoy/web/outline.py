@@ -5,7 +5,7 @@ import itertools
 from msgspec import Struct
 
 from convoy.scenario.model.interface import Value, VariableType
-from convoy.scenario.model.plan import Connection, Plan
+from convoy.scenario.model.plan import Connection, Plan, UnitSpec
 from convoy.scenario.resolve.table_columns import table_columns
 
 _SHOWN_CHARACTERS = 200
@@ -77,12 +77,19 @@ def _shown(value: Value) -> str:
     return text if len(text) <= _SHOWN_CHARACTERS else f"{text[:_SHOWN_CHARACTERS]}…"
 
 
+def _parameters(plan: Plan, unit: UnitSpec) -> dict[str, str]:
+    found = {}
+    for name, value in unit.parameters.items():
+        measure = plan.stated.parameter_units.get(f"{unit.name}.{name}")
+        found[name] = _shown(value) + (f" {measure.unit}" if measure and measure.unit else "")
+    return found
+
+
 def outline(plan: Plan) -> Outline:
     nodes = [Box(None, None, [Unit(table.name, "", "", {})]) for table in plan.tables]
     for group in plan.groups:
         units = [
-            Unit(unit.name, unit.model, unit.sha256, {k: _shown(v) for k, v in unit.parameters.items()})
-            for unit in group.spec.units
+            Unit(unit.name, unit.model, unit.sha256, _parameters(plan, unit)) for unit in group.spec.units
         ]
         nodes.append(Box(group.supplier, group.stage, units))
     return Outline(plan.step_s, plan.steps, signals(plan), nodes, plan.connections)

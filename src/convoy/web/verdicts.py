@@ -36,6 +36,7 @@ class Row(Struct, omit_defaults=True):
     reason: str | None
     broken: list[str]  # the names of checks
     values: list[object]  # the figures, then the parameters
+    is_unchecked: bool = False
 
 
 class Sheet(Struct):
@@ -46,7 +47,7 @@ class Sheet(Struct):
     left_out: int  # columns
     runs: dict[str, Row]
     counts: dict[Verdict, int]
-    is_unchecked: bool
+    unchecked: int  # of the runs that passed
     ended: int  # runs
 
 
@@ -97,6 +98,7 @@ class Verdicts:
                 run.reason,
                 [check.name for check in run.checks if check.passed is False],
                 [column.values[index] for column in (*figures, *parameters)],
+                run.is_unchecked,
             )
             for index, run in enumerate(report.runs)
         }
@@ -106,7 +108,7 @@ class Verdicts:
             len(all_figures[most:]) + len(all_parameters[most:]),
             rows,
             counts(report.runs),
-            report.is_unchecked,
+            sum(run.is_unchecked for run in report.runs),
             sum(run.state in ENDED for run in runs),
         )
 

@@ -51,7 +51,7 @@ class Exporting(Reading):
             ),
         )
         if is_one_table(output, len(runs), format):
-            return _as_table(attempts, output)
+            return _as_table(attempts, output, partial)
         paths = destinations(output, [Owner(run.name, run.id, run.batch) for run in runs], format)
         return _as_files(attempts, paths, is_folder=paths != [output])
 
@@ -119,7 +119,7 @@ def _unreadable(runs: Sequence[RunStatus]) -> dict[str, str]:
     return {run.id: unreadable(run) for run in runs if run.is_out_of_reach}
 
 
-def _as_table(attempts: _Attempts, output: Path) -> list[Written]:
+def _as_table(attempts: _Attempts, output: Path, partial: bool) -> list[Written]:
     from convoy.client.batch_table import BatchTable
 
     runs, done = attempts.runs, {}
@@ -127,7 +127,7 @@ def _as_table(attempts: _Attempts, output: Path) -> list[Written]:
         found = in_parallel(lambda run: attempts.attempt(run, lambda made: made), left, at_once=JOBS_AT_ONCE)
         if not (results := [each for each in found if each]):
             break
-        table = BatchTable(results)
+        table = BatchTable(results, partial)
         try:
             done = {each.run: each for each in table.write(output)}
             break

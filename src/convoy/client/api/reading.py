@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target, unreadable
 from convoy.client.parallel import in_parallel
+from convoy.client.wording import unfinished
 from convoy.errors import Refused, Unavailable
 from convoy.wire.messages import requests
 from convoy.wire.messages.status import RunStatus
@@ -67,6 +68,9 @@ class Reading(Following):
             status.id,
             status.batch,
             status.stopped_by,
+            status.state,
+            status.error,
+            status.warnings.copy,
         )
 
     def _confirmed(self, status: RunStatus, saved_step: int) -> int:
@@ -98,7 +102,7 @@ class Reading(Following):
                 run, signals=wanted, start_s=start_s, stop_s=stop_s, every=every, partial=partial
             )
 
-        return BatchTable(in_parallel(result, self.status(target), at_once=JOBS_AT_ONCE))
+        return BatchTable(in_parallel(result, self.status(target), at_once=JOBS_AT_ONCE), partial)
 
     def blocks_of(self, run_id: str) -> Callable[[int], Iterator[tuple[int, int, bytes]]]:
         """A function that, given a step, streams the run's saved rows from there: see `result.Blocks`."""
@@ -115,8 +119,7 @@ def patterns_of(signals: str | Iterable[str]) -> tuple[str, ...]:
 
 def _unfinished(run: RunStatus) -> str:
     """Why a run has no whole result."""
-    how = {"failed": "has failed", "cancelled": "was cancelled"}.get(run.state, f"is {run.state}")
     rows = "" if run.saved_step is None else f", with {run.saved_step + 1:,} of {run.steps + 1:,} rows saved"
     if run.confirmed_step is not None:
         rows += f" and {run.confirmed_step + 1:,} confirmed"
-    return f"{run.name} ({run.id}) {how}{rows}"
+    return f"{run.name} ({run.id}) {unfinished(run.state)}{rows}"

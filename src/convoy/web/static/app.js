@@ -1,6 +1,6 @@
 // The frame around the pages, and the way from an address to a page.
 
-import { address, get, poll } from "./data.js";
+import { address, poll, session } from "./data.js";
 import { onKeys } from "./dom.js";
 import { loadPage } from "./load.js";
 import { post, spendLink } from "./login.js";
@@ -62,7 +62,7 @@ addEventListener("hashchange", route);
 if (localStorage.leaving && !location.hash.startsWith("#login=")) signOut();
 else route();
 poll(forever, 20_000, async () => {
-  const { user, broker } = await get("session", {}, forever);
+  const { user, broker } = await session(forever);
   byId("who").textContent =
     `${user.name} · ${user.role === "operator" ? "all companies" : user.company} · ${broker}`;
 });

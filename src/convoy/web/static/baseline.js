@@ -35,19 +35,25 @@ function differenceItems({ comparison, signals, furthest }) {
         ? `The ${count(comparison.rows, "row")} that both have are the same, bit for bit.`
         : "They have no rows in common.")
     );
-  const button = ({ element, signal, step }, label) =>
-    h("button.link", { "data-difference": JSON.stringify([element?.name ?? signal, step]), title: "Plot it" }, label);
+  const button = (name, step) =>
+    h("button.link", { "data-difference": JSON.stringify([name, step]), title: "Plot it" }, name);
   const size = furthest.largest === null ? "" : `, by ${value(furthest.largest)} ${furthest.unit ?? ""}`;
+  const peak = furthest.peak ?? { ...furthest, name: furthest.signal };
   const { name = first.signal, before, after } = first.element ?? first;
   return [
     redefined,
     h(
       "span",
       "First difference: ",
-      button(first, name),
+      button(name, first.step),
       ` at ${+first.time_s.toPrecision(12)} s, ${spelt(before)} → ${spelt(after)}`,
     ),
-    h("span", `Of ${count(signals, "signal")}, `, button(furthest, furthest.signal), ` moved most${size}`),
+    h(
+      "span",
+      `Of ${count(signals, "signal")}, `,
+      button(peak.name, peak.step),
+      ` moved most${size.trimEnd()} at ${+peak.time_s.toPrecision(12)} s`,
+    ),
   ];
 }
 
@@ -105,11 +111,15 @@ export function baselineOf(signal, id, settings, changed, point) {
       found.status = await get("baseline", { id: base, base }, stop); // it may have gone on, or been deleted
       if (found.status.saved_step !== saved_step) changed();
       const title = h("b", `Against ${name} of ${moment(submitted_at, true)}: ${result.comparison.verdict}`);
-      say(h(".changes", title, changeItems(result.comparison)), h(".changes", differenceItems(result)));
+      say(
+        h(".changes", title, changeItems(result.comparison)),
+        h(".changes", differenceItems(result)),
+        result.comparison.caveats.map((caveat) => h("p.toned.stalled", caveat)),
+      );
       return !result.final;
     }
 
-    poll(stop, 10_000, compare, lose);
+    poll(stop, 10_000, compare, { refused: lose, isSlow: true });
   }
 
   function pin() {

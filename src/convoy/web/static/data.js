@@ -4,6 +4,8 @@ import { moment } from "./words.js";
 
 const PATIENCE_MS = 60_000;
 const SETTLED_MS = 5000;
+const OVERDUE_MS = 3000; // by then, what a page shows no longer passes for live
+const PROBE_MS = 8000; // enough for `convoy dashboard` to turn to another broker
 
 /** Asking again will not help. */
 export class Refusal extends Error {}
@@ -22,10 +24,29 @@ export async function ask(path, query, signal, patience_ms = PATIENCE_MS) {
   throw new (response.status === 400 ? Refusal : Error)(error);
 }
 
+let serving = null;
+
+/** The user, and the broker that now takes this page's requests. */
+export async function session(signal) {
+  const found = await (await ask("session", {}, signal, PROBE_MS)).json();
+  serving = found.broker;
+  return found;
+}
+
+/** An answer may take long, so it is given up early only once another broker has taken over. */
 export async function get(path, query, signal) {
-  const document = await (await ask(path, query, signal)).json();
-  signal.throwIfAborted();
-  return document;
+  const [asked, moved] = [serving, new AbortController()];
+  const check = ({ broker }) => asked && broker !== asked && moved.abort();
+  const watch = setInterval(() => session(signal).then(check, () => {}), OVERDUE_MS);
+  try {
+    const document = await (await ask(path, query, AbortSignal.any([signal, moved.signal]))).json();
+    signal.throwIfAborted();
+    return document;
+  } catch (error) {
+    throw moved.signal.aborted ? new Error(`${asked} stopped answering`) : error;
+  } finally {
+    clearInterval(watch);
+  }
 }
 
 const troubles = new Map();
@@ -48,25 +69,33 @@ function rest(milliseconds) {
 
 /**
  * Does `work` again and again while the page is seen, until `signal` aborts. It gives false once all that
- * can still happen is a deletion, and is then done less often. While it fails, a banner says so, and since
- * when. A refusal ends it, and goes to `refused`.
+ * can still happen is a deletion, and is then done less often. While it fails or is overdue, a banner
+ * says so, and since when. Work that `isSlow` is never overdue. A refusal ends it, and goes to `refused`.
  */
-export async function poll(signal, period_ms, work, refused) {
-  let fresh_s = null;
+export async function poll(signal, period_ms, work, { refused, isSlow } = {}) {
+  let [fresh_s, usual_ms] = [null, 0];
   const key = Symbol();
   signal.addEventListener("abort", () => report(key, null));
+  function outdated(reason) {
+    const age = fresh_s ? ` This is how things stood at ${moment(fresh_s)}.` : "";
+    if (!signal.aborted) report(key, `Not up to date: ${reason.replace(/[^?]$/, "$&.")}${age} Trying again…`);
+  }
   while (!signal.aborted) {
+    const isLive = fresh_s && !isSlow && !troubles.has(key);
+    const overdue = isLive && setTimeout(outdated, OVERDUE_MS + usual_ms, "the broker's answer is overdue");
     const began = performance.now();
     let again;
     try {
       again = await work();
       report(key, null);
       fresh_s = Date.now() / 1000;
+      usual_ms = Math.min(performance.now() - began, 10_000); // a large batch takes seconds
     } catch (error) {
       if (signal.aborted) return;
       if (error instanceof Refusal && refused) return (report(key, null), refused(error.message));
-      const age = fresh_s ? ` This is how things stood at ${moment(fresh_s)}.` : "";
-      report(key, `Not up to date: ${error.message.replace(/[^?]$/, "$&.")}${age} Trying again…`);
+      outdated(error.message);
+    } finally {
+      clearTimeout(overdue);
     }
     const least_ms = again === false ? SETTLED_MS : period_ms;
     await rest(

@@ -1,15 +1,13 @@
 // Fetching a file. A broker may take minutes to make one, so silence alone does not show that it is gone.
 
-import { Refusal, ask } from "./data.js";
+import { Refusal, ask, session } from "./data.js";
 
 const PREPARING_MS = 600_000;
 const QUIET_MS = 2000;
 const STALLED_MS = 20_000;
-const PROBE_MS = 8000;
 const TRIES = 3;
 
-/** The name of the broker that now takes this page's requests. */
-const broker = async (signal) => (await (await ask("session", {}, signal, PROBE_MS)).json()).broker;
+const broker = async (signal) => (await session(signal)).broker;
 
 async function attempt(query, signal) {
   const first = await broker(signal);

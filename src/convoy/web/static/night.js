@@ -36,18 +36,17 @@ function finish({ now, started_at, ended_at, overview, others_remaining_s: other
 }
 
 /** As the last line of `convoy report`. */
-function passed({ counts, is_unchecked }) {
+function passed({ counts, unchecked }) {
   if (!counts) return figure("Passed", "–", "judging…");
   const { passed = 0, "broke a limit": broken, ...others } = counts;
   const notes = [
     `${broken ? whole(broken) : "none"} broke a limit`,
+    ...(unchecked ? [`${whole(unchecked)} finished with no checks`] : []),
     ...Object.entries(others).map(([verdict, number]) => `${whole(number)} ${verdict}`),
   ];
-  return figure(
-    "Passed",
-    `${whole(passed)} of ${count(total(Object.values(counts), Number), "run")}`,
-    is_unchecked ? "there are no checks" : notes.join(", "),
-  );
+  const runs = total(Object.values(counts), Number);
+  if (unchecked === runs) return figure("Passed", "–", "there are no checks");
+  return figure("Passed", `${whole(passed - unchecked)} of ${count(runs, "run")}`, notes.join(", "));
 }
 
 function figures(night, sheet) {
@@ -130,8 +129,16 @@ function attention({ runs, overview }, batch) {
       return h(".item", state(check ? "failed" : "stalled", h("span", runLink(run), more, what)), h("p.dim", run.reason));
     });
   const others = checks.length > LISTED && h(".item.dim", `and ${count(checks.length - LISTED, "other check")}`);
-  return stalls.length || failures.length || limits.length
-    ? [stalls, failures, rest, limits, others]
+  const [warned, ...alsoWarned] = runs.filter((run) => run.warned);
+  const more = alsoWarned.length > 0 && [
+    " and ",
+    h("a", { href: link("batch", batch, { only: "warned:" }) }, `${whole(alsoWarned.length)} more`),
+  ];
+  const warnings =
+    warned &&
+    h(".item", state("stalled", h("span", runLink(warned), more, " had warnings")), h("p.dim", warned.warned));
+  return stalls.length || failures.length || limits.length || warnings
+    ? [stalls, failures, rest, limits, others, warnings]
     : h(".item", state("finished", "Nothing is stalled, and nothing has failed."));
 }
 
@@ -184,7 +191,7 @@ function batchPage(view, signal, batch, given, picker) {
   function drawRuns() {
     for (const run of night.runs) Object.assign(run, sheet.runs[run.id]);
     const { failed, stalled } = night.overview.states;
-    const warning = failed || stalled || night.runs.some(isFlagged) ? "⚠ " : "";
+    const warning = failed || stalled || night.runs.some((run) => isFlagged(run) || run.warned) ? "⚠ " : "";
     document.title = `${warning}${percent(night.overview.done)} · ${batch} · Convoy`;
     show(top, figures(night, sheet));
     show(needs, attention(night, batch));
@@ -239,16 +246,21 @@ function batchPage(view, signal, batch, given, picker) {
     drawRuns();
   }
 
-  poll(signal, 1500, judge, () => {});
-  poll(signal, 1500, refresh, (reason) => view.replaceChildren(title, empty("No such batch", reason)));
+  poll(signal, 1500, judge, { refused() {}, isSlow: true });
+  poll(signal, 1500, refresh, {
+    refused(reason) {
+      document.title = "No such batch · Convoy";
+      view.replaceChildren(title, empty("No such batch", reason));
+    },
+  });
   poll(signal, 3000, async () => show(load, loadSummary((await get("load", {}, signal)).hosts)));
 }
 
-/** Without an id it shows the newest batch, and turns to a newer one when that comes. */
+/** Without an id it shows the newest batch, and turns to a newer one when that comes, but never to an older one. */
 export function nightPage(view, signal, id, settings) {
   const onchange = () => (location.hash = link("batch", picker.value));
   const picker = h("select.push", { "aria-label": "Batch", onchange });
-  let [shown, leave] = [null, new AbortController()];
+  let [shown, leave, known] = [null, new AbortController(), null];
 
   function open(batch) {
     leave.abort();
@@ -271,8 +283,11 @@ export function nightPage(view, signal, id, settings) {
         { value: b.id },
         `${moment(b.submitted_at, true)} · ${count(b.runs, "run")} · ${several ? `${b.customer} · ` : ""}${b.id}`,
       );
-    if (!location.hash.startsWith("#/batch/") && shown !== batches[0]?.id) open(batches[0]?.id);
-    show(picker, batches.map(option));
+    const newest = batches[0]?.id;
+    if (!location.hash.startsWith("#/batch/") && (!known || (newest && !known.has(newest)))) open(newest);
+    known = new Set(batches.map((batch) => batch.id));
+    const blank = !known.has(shown) && h("option", { value: shown, disabled: true }, "Choose a batch");
+    show(picker, blank, batches.map(option));
     picker.value = shown;
   });
 }

@@ -173,7 +173,7 @@ function figures(run) {
   ];
 }
 
-function notices({ status, report }) {
+function notices({ status, report, warned }) {
   const { cancelled_by, cancelled_at, ended_at } = status;
   const when = cancelled_at ?? ended_at;
   const cancelled =
@@ -187,6 +187,7 @@ function notices({ status, report }) {
     status.stopped_by && h("p.notice.finished", `Finished early. ${status.stopped_by}.`),
     cancelled && h("p.notice.cancelled", cancelled),
     report && isFlagged(report) && h("p.notice", { class: toneOf(report) }, report.reason),
+    warned && h("p.notice.stalled", `${warned}. Suppliers find the text under this run's id.`),
     waiting && h("p.notice.stalled", waiting),
     status.notes.map((note) => h("p.notice.queued", note)),
   ];
@@ -288,11 +289,13 @@ export function runPage(view, left, id = "", settings) {
     content?.update(run);
   }
 
-  poll(signal, 1500, judge, () => {});
-  poll(signal, 1500, refresh, (reason) => {
-    clearTimeout(slow);
-    gone.abort();
-    view.replaceChildren(head, empty("No such run", reason));
+  poll(signal, 1500, judge, { refused() {}, isSlow: true });
+  poll(signal, 1500, refresh, {
+    refused(reason) {
+      clearTimeout(slow);
+      gone.abort();
+      view.replaceChildren(head, empty("No such run", reason));
+    },
   });
   if (listing.batch !== batch) {
     const adopt = ({ runs }) => (

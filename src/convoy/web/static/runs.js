@@ -50,6 +50,7 @@ export function groupOf(only, runs) {
   const [, kind, name] = only.match(/^(\w+):(.*)/s) ?? [];
   if (kind === "broke") return [`broke ${name}`, (run) => run.broken?.includes(name)];
   if (kind === "waits") return [`waiting for ${name}`, (run) => run.waiting_for?.includes(name)];
+  if (kind === "warned") return ["had warnings", (run) => Boolean(run.warned)];
   if (kind !== "like") return [null, () => true];
   const first = runs.find((run) => run.id === name) ?? { name };
   return [`failed like ${first.name}`, (run) => run.state === "failed" && causeOf(run) === causeOf(first)];
@@ -65,7 +66,7 @@ function remark(run) {
   if (run.waiting_for) return `waiting for ${run.waiting_for.join(", ")}`;
   if (run.repeated_step != null) return `computing again, at step ${run.repeated_step.toLocaleString("en")}`;
   if (run.cancelled_by) return `by ${run.cancelled_by}, ${moment(run.cancelled_at)}`;
-  if (run.stopped_by) return run.stopped_by;
+  if (run.warned || run.stopped_by) return [run.warned, run.stopped_by].filter(Boolean).join("; ");
   const rebuilt = [
     run.recoveries && count(run.recoveries, "recovery", "recoveries"),
     run.moves && count(run.moves, "move"),
@@ -94,7 +95,8 @@ const NAME = {
 const REMARK = {
   key: (run) => remark(run) || null,
   cell(run) {
-    const tone = run.error || run.waiting_for || isFlagged(run) ? ["toned", toneOf(run)] : "dim";
+    const isGrave = run.error || run.waiting_for || isFlagged(run);
+    const tone = isGrave ? ["toned", toneOf(run)] : run.warned ? ["toned", "stalled"] : "dim";
     return h("span.cut.remark", { class: tone, title: remark(run) }, remark(run));
   },
 };
@@ -121,10 +123,11 @@ const PROGRESS = {
 
 /** Each figure and parameter is a column, named with a colon so that none takes another's place. */
 function resultColumns({ figures, parameters, runs }) {
-  const verdict = (run) => state(toneOf(run), run.verdict ?? run.state);
+  const verdict = (run) =>
+    run.is_unchecked ? state("queued", "no checks") : state(toneOf(run), run.verdict ?? run.state);
   const column = (name, index) => {
     const isLong = Object.values(runs).some(({ values }) => values[index]?.length > 9); // as a large whole number is
-    const width = isLong ? 170 : Math.min(Math.max(7 * name.length + 16, 72), 150);
+    const width = isLong ? 170 : Math.min(Math.max(7 * name.length + 16, 72), 220);
     return [`${index}:${name}`, numeric((run) => run.values?.[index], value, width, name)];
   };
   return {
@@ -215,7 +218,7 @@ export function runList(signal, settings, changed) {
     const longest = runs.reduce((most, run) => Math.max(most, run.name.length), 0);
     const widths = Object.values(columns).flatMap(({ width }) => width ?? []);
     const fixed = widths.reduce((sum, width) => sum + width + GAP_PX, GAP_PX + 2 * PADDING_PX + REMARK_PX);
-    const least = view === "results" ? Math.min(8 * longest, 2 * NAME_PX) : NAME_PX; // figures may scroll
+    const least = view === "results" ? Math.min(8 * longest, 2 * NAME_PX, 0.4 * innerWidth) : NAME_PX;
     const name = `clamp(${least}px, 100% - ${fixed - 2 * PADDING_PX}px, ${longest + 1}ch)`;
     const sizes = [name, ...widths.map((width) => `${width}px`), "minmax(0, 1fr)"];
     scroller.style.setProperty("--columns", sizes.join(" "));

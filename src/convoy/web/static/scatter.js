@@ -5,11 +5,15 @@ import { empty, h, show, svg } from "./dom.js";
 import { ticks } from "./plot.js";
 import { count, numberOf, order, toneOf, value } from "./words.js";
 
-const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [366, 210, 62, 22, 10, 26];
+const [WIDTH, HEIGHT, RIGHT, TOP, BOTTOM] = [366, 210, 22, 10, 26];
 const MOST_POINTS = 2000;
-const LABEL_CHARACTERS = 12;
+const [MOST_LABELS, LABEL_CHARACTERS, CHARACTER_PX] = [24, 40, 7];
 const UNSET_SHARE = 0.2;
 const isUnset = (each) => each === null || each === "";
+
+/** Names may differ at either end. */
+const shortened = (text, half = LABEL_CHARACTERS / 2) =>
+  text.length > LABEL_CHARACTERS ? `${text.slice(0, half - 1)}…${text.slice(-half)}` : text;
 
 /** The share of the axis at which each value lies, and the labels. Text is spaced evenly, in order. */
 function scale(values, wanted) {
@@ -25,15 +29,17 @@ function scale(values, wanted) {
   if (!numbers.length || !numbers.every(Number.isFinite)) {
     const kinds = [...new Set(values)].sort(order);
     const at = (each) => (kinds.indexOf(each) + 0.5) / kinds.length;
-    const gap = Math.ceil(kinds.length / 4);
+    const gap = Math.ceil(kinds.length / MOST_LABELS);
     const labelled = kinds.filter((_, index) => index % gap === 0);
-    return { at, labels: labelled.map((each) => [each, value(each).slice(-LABEL_CHARACTERS)]) };
+    return { at, labels: labelled.map((each) => [each, shortened(value(each))]) };
   }
   const [least, most] = [Math.min(...numbers), Math.max(...numbers)];
   const room = most * 0.06 - least * 0.06 || Math.abs(most) * 0.01 || 1;
   const [low, high] = [least - room, most + room];
   return { at: (each) => (each / 2 - low / 2) / (high / 2 - low / 2), labels: ticks(low, high, wanted) };
 }
+
+const widest = ({ labels }) => CHARACTER_PX * Math.max(0, ...labels.map(([, label]) => label.length));
 
 function plot(points, names) {
   const [across, up] = [0, 1].map((axis) =>
@@ -42,16 +48,26 @@ function plot(points, names) {
       5,
     ),
   );
-  const x = (each) => LEFT + across.at(each) * (WIDTH - LEFT - RIGHT);
+  const left = 20 + widest(up);
+  const x = (each) => left + across.at(each) * (WIDTH - left - RIGHT);
   const y = (each) => HEIGHT - BOTTOM - up.at(each) * (HEIGHT - BOTTOM - TOP);
+  // Labels that do not fit side by side are turned on end, and the picture grows to hold them.
+  const longest = widest(across);
+  const places = across.labels.map(([each]) => x(each));
+  const isTurned = places.some((at, index) => (places[index + 1] ?? 2 * WIDTH - at) - at < longest);
+  const below = (each) =>
+    isTurned
+      ? { transform: `translate(${x(each) + 4} ${HEIGHT - BOTTOM + 8}) rotate(-90)`, "text-anchor": "end" }
+      : { x: x(each), y: HEIGHT - 8, "text-anchor": "middle" };
+  const height = HEIGHT + (isTurned ? longest - 10 : 0);
   return svg(
     "svg.scatter",
-    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${names[1]} against ${names[0]}` },
+    { viewBox: `0 0 ${WIDTH} ${height}`, role: "img", "aria-label": `${names[1]} against ${names[0]}` },
     up.labels.map(([each, label]) => [
-      svg("line", { x1: LEFT, x2: WIDTH - RIGHT, y1: y(each), y2: y(each) }),
-      svg("text", { x: LEFT - 6, y: y(each) + 4, "text-anchor": "end" }, label),
+      svg("line", { x1: left, x2: WIDTH - RIGHT, y1: y(each), y2: y(each) }),
+      svg("text", { x: left - 6, y: y(each) + 4, "text-anchor": "end" }, label),
     ]),
-    across.labels.map(([each, label]) => svg("text", { x: x(each), y: HEIGHT - 8, "text-anchor": "middle" }, label)),
+    across.labels.map(([each, label]) => svg("text", below(each), label)),
     points.map(({ run, pair }) =>
       svg(
         "a",

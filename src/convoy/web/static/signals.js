@@ -59,7 +59,7 @@ export function signalsTab(signal, id, outline, settings) {
     cursor: null,
     brush: null,
   };
-  let zoomed = false;
+  let [zoomed, isFinished] = [false, false];
   let [traces, lanes, fetched, fetching, settling, problem, drag] = [[], [], {}, null, 0, null, null];
 
   // The view
@@ -200,7 +200,8 @@ export function signalsTab(signal, id, outline, settings) {
       const href = URL.createObjectURL(file);
       h("a", { href, download: file.name }).click();
       setTimeout(() => URL.revokeObjectURL(href), 60_000);
-      show(message);
+      const isPartial = file.name.endsWith(`.partial.${format}`) && !isFinished;
+      show(message, isPartial && h("p.notice.stalled", `${file.name} is of a run that has not finished.`));
     } catch (error) {
       show(message, h("p.notice.failed", `No download: ${error.message}`));
     }
@@ -219,10 +220,18 @@ export function signalsTab(signal, id, outline, settings) {
     settle();
   }
 
-  /** Plots a signal around a step. */
+  /** Plots a signal in the first lane, with the cursor on a step. */
   function point(name, step) {
     if (!known.has(name)) show(message, h("p.notice.stalled", `${name} is text, which cannot be plotted; download the run.`));
-    else if (!wanted.includes(name)) toggle(name);
+    else {
+      wanted = [name, ...wanted.filter((each) => each !== name)];
+      show(message);
+      choices.draw();
+      arrange();
+      area.scrollTop = 0;
+      area.firstChild.scrollIntoView({ block: "nearest" });
+    }
+    view.cursor = step;
     const reach = Math.max(view.saved / 40, LEAST_STEPS);
     look(step - reach, step + reach);
   }
@@ -366,6 +375,7 @@ export function signalsTab(signal, id, outline, settings) {
 
   function update({ status }) {
     view.saved = Math.min(status.saved_step ?? view.saved, status.confirmed_step ?? Infinity);
+    isFinished = status.state === "finished";
     baseline.begin();
     if (!zoomed) [view.first, view.last] = [0, everything()];
     if (isBehind() && !fetching) settle();

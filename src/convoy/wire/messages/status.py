@@ -16,6 +16,15 @@ class UnitStatus(Struct):
     recovers_by: Literal["snapshot", "replay"] | None = "replay"  # None: no master can say
     step_cost_s: float | None = None  # of its whole group
     expected_recovery_s: float | None = None
+    warnings: int = 0  # these two repeat its entry in the run's `warnings`
+    first_warning_step: int | None = None
+
+
+class Warnings(Struct, frozen=True):
+    """How often a unit has answered Warning, by which a model says that its results may be unsound."""
+
+    steps: int  # from step 1 on, each counted once
+    first_step: int  # 0 if it did so while initialising
 
 
 class Recovery(Struct):
@@ -104,6 +113,7 @@ class RunStatus(Struct):
     cancelled_by: str | None = None
     cancelled_at: float | None = None
     stopped_by: str | None = None  # of a finished run, the stop or the unit that ended it
+    warnings: dict[str, Warnings] = {}  # of the units that have any
 
     def __post_init__(self) -> None:
         if self.computed_step is None:  # as in the end records of earlier releases
