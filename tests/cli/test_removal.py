@@ -3,7 +3,7 @@
 import pytest
 from support.front import OPERATOR, Cluster
 
-from convoy.cli import broker, invite
+from convoy.cli import broker
 from convoy.errors import ConvoyError, Refused
 from convoy.wire.messages import requests as rq
 
@@ -74,7 +74,3 @@ def test_a_replacement_that_fails_halfway_is_no_refusal(cluster, monkeypatch):
     with pytest.raises(ConvoyError, match=r"b4 is in the cluster.*too few brokers") as failure:
         broker.replace("b1", "b4", "b4:443")
     assert failure.value.exit_status == 1
-
-
-def test_the_help_of_revoke_says_that_deploy_can_bring_a_name_back():
-    assert "`deploy`" in invite.revoke.__doc__

@@ -146,7 +146,7 @@ def revoke(
     force: Annotated[bool, typer.Option("--force", help="Even if the brokers know no such party.")] = False,
     profile: options.Profile = None,
 ) -> None:
-    """Void credentials and close their connections. An invitation or `deploy` can issue new ones."""
+    """Void credentials and close their connections. The name then returns only by invitation."""
     request: requests.Request
     if invitation is not None:
         if company or everyone:
@@ -155,6 +155,6 @@ def revoke(
     elif company is None or everyone == (name is not None):
         raise Refused("give a company, and either a name or --all; or --invitation ID")
     else:
-        request = requests.Revoke(company, name, only_known=not force, unix_s=time.time())
+        request = requests.Revoke(company, name, only_known=not force)
     with Client(profile) as client:
         say(client.session.ask(request, requests.Done).text)

@@ -77,7 +77,11 @@ class Fleet:
         on_progress: Callable[[int, int], None] = lambda ready, nodes: None,
     ) -> Self:
         """Returns once every host offers its models. If it fails, nothing is left running."""
-        from convoy.fleet import description, provision  # slow to import, and faults should be prompt
+        from convoy.fleet import (  # slow to import, and faults must be prompt
+            description,
+            provision,
+            returning,
+        )
 
         path, fleet = Path(description_file), cls(folder)
         described = description.read(path)
@@ -89,6 +93,7 @@ class Fleet:
             fleet._stop()
             layout = provision.plan(described, path, earlier)
             try:
+                returning.mark(fleet.folder)
                 provision.write(fleet.folder, layout, described, path)
                 fleet._start_all(layout, on_progress)
             except OSError as error:
@@ -299,19 +304,25 @@ class Fleet:
         shutil.rmtree(witness_root(self.folder), ignore_errors=True)
 
     def _start_all(self, layout: Layout, on_progress: Callable[[int, int], None]) -> None:
+        from convoy.fleet import returning
+
         (self.folder / SWITCHBOARD_FILE).unlink(missing_ok=True)  # no cuts, and counters at 0
         self._relay.mkdir(exist_ok=True)
         processes.start(self._relay, "convoy.fleet.relay", str(self.folder))
         brokers = [node for node in layout.nodes if node.role == "broker"]
         hosts = [node for node in layout.nodes if node.role == "host"]
+        revoked = [node for node in hosts if (self._home(node) / returning.REVOKED_FILE).exists()]
+        hosts = [node for node in hosts if node not in revoked]
         for broker in brokers:
             startup.start(self.folder, broker)
         self._retire_hosts(layout, brokers)
         total = len(layout.nodes)
         startup.bring_up(self.folder, brokers, hosts, lambda left: on_progress(total - left, total))
+        if revoked:
+            returning.bring_back(self.folder, revoked)
 
     def _retire_hosts(self, layout: Layout, brokers: list[Node]) -> None:
-        """Revokes those of an earlier description, or their policies would still bind the others."""
+        """Revokes those of an earlier description, or the brokers would wait for them."""
         from convoy.client.api import Client
         from convoy.wire.messages.requests import Revoke
 

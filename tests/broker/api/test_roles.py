@@ -111,7 +111,7 @@ def test_a_revoked_host_cannot_use_its_invitation_again_but_its_name_is_free():
     redeem(cluster, "cedar-1", "key")
     assert 'did you mean "cedar"' in cluster.demand(rq.Revoke("ceder"), who=OPERATOR).text
     assert 'did you mean "ash-1"' in cluster.demand(rq.Revoke("ash", "ash1"), who=OPERATOR).text
-    assert cluster.demand(rq.Revoke("cedar", "cedar-1"), who=OPERATOR).text == "revoked cedar-1 of cedar"
+    assert cluster.demand(rq.Revoke("cedar", "cedar-1"), who=OPERATOR).text.endswith("from `convoy deploy`")
     assert "revoked" in str(redeem(cluster, "cedar-1", "key"))
     assert "revoked" in str(redeem(cluster, "cedar-2", "key"))
     cluster.demand(rq.Invite("b" * 64, "host", "cedar", cluster.unix_s + 60), who=OPERATOR)

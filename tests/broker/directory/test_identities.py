@@ -86,10 +86,31 @@ def test_a_certificate_from_an_enrolment_that_the_directory_has_lost_is_revoked_
     assert register.is_revoked(Holder("customer", "acme", "ann", "key", 1e9, A))
 
 
-def test_a_directly_issued_key_is_revoked_whatever_its_date_and_may_be_issued_anew():
+@pytest.mark.parametrize("release", ["this", "0.5.0"])
+def test_a_revoked_name_returns_only_by_invitation_whatever_deploy_issues(release):  # bug 726
+    cluster = Cluster()
+    broker = cluster["b1"].broker
+    old, new = (Holder("customer", "acme", "ann", key, cluster.unix_s + 1e6) for key in ("old", "new"))
+    broker.membership.meet(old)
+    assert register_of(cluster).knows(old)
+    if release == "this":
+        cluster.demand(rq.Revoke("acme", "ann"), who=OPERATOR)
+    else:
+        broker._tasks.spawn(broker.cluster.directory_log.propose(Revoked("acme", "ann", cluster.unix_s, "n")))
+    assert register_of(cluster).is_revoked(old)
+    broker.membership.expect([new])  # as from issued.pem
+    assert not register_of(cluster).knows(new)
+    with pytest.raises(Unavailable, match="ask the operator for an invitation"):
+        broker.membership.meet(new)
+    invite(cluster, A)
+    broker.membership.meet(holder := redeem(cluster, A, "ann", "invited"))
+    assert not register_of(cluster).is_revoked(holder)
+
+
+def test_a_key_that_0_5_let_back_in_stays():
     old, new = (Holder("host", "ash", "ash-1", key, 1e9) for key in ("old", "new"))
-    register = directory_of(Met((old,)), Revoked("ash", "ash-1", 0.0, "nonce")).register
-    assert (register.is_revoked(old), register.is_revoked(new)) == (True, False)
+    register = directory_of(Met((old,)), Revoked("ash", "ash-1", 0.0, "nonce"), Met((new,))).register
+    assert register.is_revoked(old) and not (register.is_revoked(new) or register.needs_invitation(new))
 
 
 def test_a_name_whose_key_was_never_seen_comes_back_only_by_invitation():

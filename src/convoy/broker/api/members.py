@@ -41,6 +41,8 @@ class Membership:
             return
         if self._directory.register.is_taken_from(holder):
             raise Unavailable(f"another key holds the name {holder.name}; ask the operator for an invitation")
+        if self._directory.register.needs_invitation(holder):
+            raise Unavailable(f"the name {holder.name} was revoked; ask the operator for an invitation")
         self.expect([holder])
         if holder.role == "host":
             self._dialled[holder.company, holder.name] = holder
@@ -49,9 +51,12 @@ class Membership:
         """Tells the directory of the revocations and the keys that only this broker knows of."""
         for revocation in self.kept:
             if revocation.id not in self._directory.register.revocation_ids:
-                await self._propose(entries.RevokedAgain(revocation), limit_s)
+                await self._propose(entries.RevokedAgain(revocation, keeps_closings=True), limit_s)
         register, seen = self._directory.register, list(self._unrecorded)
-        if new := [each for each in seen if not (register.knows(each) or register.is_revoked(each))]:
+        unknown = (each for each in seen if not register.knows(each))
+        if new := [
+            each for each in unknown if not (register.is_revoked(each) or register.needs_invitation(each))
+        ]:
             await self._propose(entries.Met(tuple(new)), limit_s)
         for holder in seen:
             self._unrecorded.pop(holder, None)
@@ -134,7 +139,7 @@ class Membership:
             check_name(name, "name")
         if (company, name) == (operator.company, operator.name):
             raise Refused("an operator cannot revoke its own credentials; have another operator do it")
-        register, known = self._directory.register, self._parties()
+        known = self._parties()
         if name in self._directory.brokers and (company, name) not in known and company == operator.company:
             raise Refused(f"{name} is a broker; take it out with `convoy broker remove`")
         doubt = None
@@ -148,18 +153,13 @@ class Membership:
                 f"nothing was revoked, as {doubt}\n"
                 "They may not know of credentials that `convoy deploy` made; for those, add --force."
             )
-        unix_s = max(self._cluster.unix_s(), request.unix_s)
-        if not unix_s < _FOR_EVER_UNIX_S:
-            raise Refused("the time of a revocation must be a date; check the clock")
-        if name is None or (company, name) not in register.ever:
-            unix_s = _FOR_EVER_UNIX_S  # nobody can tell the key that is meant from a later one
         assert request.ticket
-        entry = entries.Revoked(
-            company, name, unix_s, f"{request.ticket.version} {request.ticket.nonce[:64]}"
+        nonce = f"{request.ticket.version} {request.ticket.nonce[:64]}"
+        entry = entries.Revoked(company, name, _FOR_EVER_UNIX_S, nonce, keeps_closings=True)
+        text = (
+            f"revoked {name or 'all hosts, customers and viewers'} of {company}; "
+            "the only way back in is by invitation, and not from `convoy deploy`"
         )
-        text = f"revoked {name or 'all hosts, customers and viewers'} of {company}"
-        if name is None:
-            text += "; from now on they get in only by invitation, and not from `convoy deploy`"
         return Proposal(entry, f"{text}\nBut {doubt}" if doubt else text)
 
     def _parties(self) -> set[tuple[str, str | None]]:

@@ -77,7 +77,7 @@ class ModelKnown(Entry, frozen=True):
 
 
 class Stated(Entry, frozen=True):
-    """A host's terms. They bind its supplier's other hosts until it states others or is revoked."""
+    """A host's terms and builds, and what its owner has reopened. See `closings`."""
 
     supplier: str
     host: str
@@ -170,12 +170,14 @@ class Revoked(Entry, frozen=True):
     name: str | None  # None: all but its operators
     unix_s: float
     nonce: str = ""
+    keeps_closings: bool = False  # before 0.6.0 it lifted its hosts' terms
 
 
 class RevokedAgain(Entry, frozen=True):
     """A revocation that a broker had kept, and that a restore or an override took out of the directory."""
 
     revocation: Revocation
+    keeps_closings: bool = False  # as in `Revoked`
 
 
 class MetricsToken(Entry, frozen=True):

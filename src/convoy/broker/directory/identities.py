@@ -44,6 +44,11 @@ class Register:
         invited = (each.token_sha256 and each.key_sha256 not in self._early_keys for each in namesakes)
         return not self.knows(holder) and any(holder.token_sha256 or each for each in invited)
 
+    def needs_invitation(self, holder: Holder) -> bool:
+        """Whether it was issued directly, for a name that has been revoked. 0.5.0 let such keys in."""
+        is_named = any(each.names(holder.role, holder.company, holder.name) for each in self.revocations)
+        return is_named and not (holder.token_sha256 or self.knows(holder))
+
     def meet(self, holder: Holder) -> None:
         """Of credentials that were issued directly, or whose enrolment a restore has undone."""
         if not (self.knows(holder) or self.is_revoked(holder)):

@@ -456,7 +456,6 @@ class Revoke(Change):
     company: str
     name: str | None = None
     only_known: bool = False  # refuse a party that the brokers have not heard of
-    unix_s: float = 0.0  # by the operator's clock, which stamps what `convoy deploy` issues
     in_doubt: bool = False  # of a host, even while the brokers cannot tell whether it will last
     code: str = ""  # for that, as in Override
 

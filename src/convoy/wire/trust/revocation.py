@@ -22,9 +22,8 @@ class Holder(Struct, frozen=True):
 class Revocation(Struct, frozen=True):
     """Voids all that a party had been given. It is stored.
 
-    A certificate from an invitation is void unless it says that it follows this revocation. Any other is void
-    if the brokers knew its key. Only for the rest, which were issued where no broker saw it, a time decides:
-    one that never comes, unless this revokes a name whose key the brokers knew.
+    A certificate is void unless it says that it follows this revocation, as only one from an invitation can.
+    Before 0.6.0 `unix_s` could be a date, which spared the keys that were issued directly after it.
     """
 
     company: str
