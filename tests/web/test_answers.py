@@ -141,7 +141,7 @@ def test_counts_verdicts_and_figures_are_the_reports(page, fleet):
         "Passed1 of 6 runs2 broke a limit, 1 finished with no checks, 1 not judged, 1 did not finish"
     )
     for run in report:
-        expect(row(page, run.name).locator(".state")).to_have_text(run.verdict)
+        expect(row(page, run.name).locator(".state")).to_have_text(run.label.removeprefix("finished with "))
         for figure in run.figures:
             expect(row(page, run.name).locator(".number").first).to_have_text(f"{figure.value:g}")
     page.get_by_role("button", name="1 not judged").click()
