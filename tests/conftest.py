@@ -8,7 +8,12 @@ import sys
 import pytest
 from support.lab import Lab
 
+from convoy.fmi.sandbox import confinement, namespaces
+
 UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
+
+if namespaces.refusal():  # the tests' models then run without, and the tests that need them skip
+    os.environ[confinement.UNCONFINED] = "1"
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ from support.fleets import Night
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
+from convoy.fmi.package.model import Access
 
 ON_GUESSES = ["crash", "spin_over_limit", "error", "nan"]
 UNCOPIABLE = {"threads": "threads", "thread_pool": "threads", "reads_file": "files"}
@@ -89,7 +90,7 @@ def test_models_that_cannot_be_copied_step_in_lockstep_and_status_says_why(night
     paths = {"reads_file": f', path = "{source}"'}
     files = [loop_with(night, f"birch/{name}", paths.get(name, "")) for name in UNCOPIABLE]
     runs = finish(night, files)
-    night.assert_matches_reference(runs, files, shared_paths=(str(night.folder),))
+    night.assert_matches_reference(runs, files, access=Access((str(night.folder),)))
     for run, word in zip(runs, UNCOPIABLE.values(), strict=True):
         assert run.loops[0].scouts_off.startswith("birch: a model uses") and word in run.loops[0].scouts_off
 

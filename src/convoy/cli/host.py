@@ -12,8 +12,8 @@ from typing import Annotated
 
 import typer
 
+from convoy.cli import model_access
 from convoy.cli.logs import start_logging
-from convoy.cli.options import SharedPaths
 from convoy.cli.output import print_json, say
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.host.owner import access_log, config, cpu_mask, status_file
@@ -209,7 +209,9 @@ def qualify(
     budget_s: Annotated[
         float, typer.Option("--budget", min=0.1, max=1e6, help="Use fewer steps if they take more seconds.")
     ] = 5,
-    shared: SharedPaths = None,
+    shared: model_access.SharedPaths = None,
+    forward: model_access.Forward = None,
+    network: model_access.WhoseNetwork = None,
     as_json: Json = False,
 ) -> None:
     """Test whether a model repeats itself, and continues exactly from a state saved by another process.
@@ -218,7 +220,8 @@ def qualify(
     """
     from convoy.host.commands import qualification
 
-    evidence = qualification.gather(fmu, steps, step_s, budget_s, tuple(map(str, shared or ())))
+    access = model_access.from_options(shared, forward, network)
+    evidence = qualification.gather(fmu, steps, step_s, budget_s, access)
     if as_json:
         print_json(evidence)
     else:

@@ -14,16 +14,6 @@ Profile = Annotated[
     ),
 ]
 Json = Annotated[bool, typer.Option("--json", help="Print one JSON document and nothing else.")]
-SharedPaths = Annotated[
-    list[Path] | None,
-    typer.Option(
-        "--shared-path",
-        metavar="DIR",
-        exists=True,
-        resolve_path=True,
-        help="A folder that models may write, and share, as a host's shared_paths. Can be repeated.",
-    ),
-]
 Files = Annotated[list[Path], typer.Argument(metavar="FILE...", help="Scenario files, or folders of them.")]
 Target = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="An id, a run's name, or `last`.")]
 Id = Annotated[str, typer.Argument(metavar="RUN|BATCH", help="The id of a run or a batch.")]

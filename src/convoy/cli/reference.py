@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from convoy.cli import options
+from convoy.cli import model_access, options
 from convoy.errors import ConvoyError, Refused
 from convoy.reference.process import HANG_TIMEOUT_S
 
@@ -34,7 +34,9 @@ def reference(
             "--hang-timeout", min=0.1, metavar="SECONDS", help="The longest that one step may take."
         ),
     ] = HANG_TIMEOUT_S,
-    shared: options.SharedPaths = None,
+    shared: model_access.SharedPaths = None,
+    forward: model_access.Forward = None,
+    network: model_access.WhoseNetwork = None,
     as_json: options.Json = False,
 ) -> None:
     """Run scenarios in a plain loop on this machine, with no cluster. It needs all their FMUs.
@@ -72,7 +74,7 @@ def reference(
         selection,
         hang_timeout_s,
         jobs,
-        tuple(map(str, shared or ())),
+        model_access.from_options(shared, forward, network),
     ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         at_once = jobs or len(os.sched_getaffinity(0))

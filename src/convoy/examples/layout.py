@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable
 from dataclasses import asdict, dataclass, field
 from random import Random
+from typing import Any
 
 import tomli_w
 
@@ -78,6 +79,7 @@ class Example:
     brokers: int = 3
     outputs_a_model: int = 0  # at least
     tables: dict[str, Callable[[int], str]] = field(default_factory=dict)  # the CSV text for so many steps
+    unconfined: tuple[str, ...] = ()  # the models that use files, but only in their own folders
 
     def models(self) -> set[tuple[str, str]]:
         """The suppliers and models that the scenarios use."""
@@ -85,12 +87,15 @@ class Example:
 
     def fleet_text(self) -> str:
         used = {supplier for supplier, _ in self.models()}
-        suppliers = {
+        suppliers: dict[str, dict[str, Any]] = {
             name: {key: value for key, value in asdict(supplier).items() if value is not None}
             | {"models": f"models/{name}", "scouts": True, "exact_state": True}
             for name, supplier in self.suppliers.items()
             if name in used
         }
+        for owner, model in sorted(self.models()):
+            if model in self.unconfined:
+                suppliers[owner].setdefault("policy", {})[model] = {"unconfined": True}
         return tomli_w.dumps({"brokers": {"count": self.brokers}, "suppliers": suppliers})
 
 

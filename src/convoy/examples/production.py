@@ -28,6 +28,7 @@ def production(runs: int, seed: int) -> Example:
         suppliers={name: replace(s, link_mbit_s=LINK_MBIT_S) for name, s in example.suppliers.items()},
         outputs_a_model=OUTPUTS_A_MODEL,
         tables={"cycle": lambda steps: _cycle_text(Dice.for_run(seed, -1), steps)},
+        unconfined=("bms_logging", PYTHON_MODEL),
     )
 
 

@@ -64,7 +64,7 @@ class Agent:
         self.library = library
         self.shell = shell
         self.meter = Meter(config.scout_cores)
-        self.places = Places(config.cores, config.memory_bytes, self._refusal, library.addresses)
+        self.places = Places(config.cores, config.memory_bytes, self._refusal)
         self.seats = Seats(config, shell)
         self._shedding = Shedding(config.cores)
         self.draining = self.disk_failed = self.disk_hangs = False

@@ -9,14 +9,13 @@ import msgspec
 
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
-from convoy.fmi.run.group import Clash
 from convoy.fmi.run.unit_process import Household
-from convoy.fmi.sandbox import child_programs, isolate, switchboard
+from convoy.fmi.sandbox import child_programs, isolate
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
-SEARCH_FILE, STOP_FILE, CLASH_FILE = "search", "stop", "clash"
+SEARCH_FILE, STOP_FILE = "search", "stop"
 AGAIN_FILE = "again"  # the next attempt at initialising needs new processes
 
 
@@ -47,15 +46,12 @@ def _compute(scratch: Path) -> None:
                 pipe.write(rows)
                 pipe.flush()
         except ConvoyError as error:
-            file = CLASH_FILE if isinstance(error, Clash) else ERROR_FILE
-            (scratch / file).write_text(str(error), errors="backslashreplace")
+            (scratch / ERROR_FILE).write_text(str(error), errors="backslashreplace")
 
 
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.chdir(scratch := Path(sys.argv[1]))
-    switchboard.plug_in(int(sys.argv[2]))
-    switchboard.work_for(str(scratch))
     child_programs.join(family := child_programs.family_of(scratch))
     try:
         _compute(scratch)

@@ -9,24 +9,17 @@ import subprocess
 import sys
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi.package.model import Model, Ports
-from convoy.fmi.probe.qualify import probe
+from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
-from convoy.fmi.run.group import Clash
 from convoy.fmi.sandbox import child_programs, environment
-from convoy.fmi.sandbox.binds import Unprobed
-from convoy.fmi.sandbox.switchboard import Switchboard
 from convoy.reference.child import (
     AGAIN_FILE,
-    CLASH_FILE,
     ERROR_FILE,
     ORDER_FILE,
     PROGRESS_FOLDER,
@@ -41,11 +34,6 @@ from convoy.scenario.semantics.stop_watch import Stop
 _READ_BYTES = 1 << 20
 HANG_TIMEOUT_S = 60.0
 _LOOKS = 10  # at the units' progress, in one hang timeout
-_ADVICE = "If another of these scenarios has it, use --jobs 1"
-_ports: dict[str, Ports] = {}  # by the folder of each model that has been seen to bind a fixed address
-_probing = threading.Lock()
-_users: dict[str, int] = {}  # by fixed address, the thread whose scenario has it
-_turns = threading.Condition()
 
 
 class _Stopped(Exception):
@@ -69,8 +57,6 @@ def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) ->
             pass
     except _Stopped as stopped:
         return stopped.stop
-    except Clash:  # which says nothing of where the run ends
-        raise
     except ConvoyError:
         pass
     return None
@@ -92,42 +78,18 @@ def blocks(
             search = again.search
 
 
-@contextmanager
-def _turn(addresses: Iterable[str]) -> Iterator[None]:
-    """Waits until no other thread's scenario has any of them."""
-    me, wanted = threading.get_ident(), set(addresses)
-    with _turns:
-        _turns.wait_for(lambda: all(_users.get(each, me) == me for each in wanted))
-        wanted -= _users.keys()
-        _users.update(dict.fromkeys(wanted, me))
-    try:
-        yield
-    finally:
-        with _turns:
-            for each in wanted:
-                del _users[each]
-            _turns.notify_all()
-
-
 def _attempt(
     plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
-    models = {key: replace(model, ports=_ports.get(model.folder)) for key, model in models.items()}
-    killed: dict[str, Exception] = {}
-    with (
-        _turn(at for each in models.values() for at in (*each.addresses, *each.optional_addresses)),
-        tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch,
-        Switchboard(killed.__setitem__).serving() as line,
-    ):
+    with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
         Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, search)))
         Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
-            [sys.executable, "-P", "-m", "convoy.reference.child", scratch, str(line)],
+            [sys.executable, "-P", "-m", "convoy.reference.child", scratch],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             env=environment.for_models(),
-            pass_fds=[line],
         )
         watch = _Watch(child, Path(scratch, PROGRESS_FOLDER), hang_timeout_s)
         with child:
@@ -147,17 +109,8 @@ def _attempt(
                 child.kill()
                 child.wait()
                 child_programs.bury(child_programs.family_of(Path(scratch)))
-        for key, why in killed.items():
-            if not isinstance(why, Unprobed):
-                raise Clash(f"{plan.name}: {models[key].name} cannot run: {why}. {_ADVICE}")
-            with _probing:
-                if (folder := models[key].folder) not in _ports:
-                    _ports[folder] = probe(models[key], hang_timeout_s, seats=1).ports
-            raise _Again(_last_attempt(scratch))
         if Path(scratch, AGAIN_FILE).exists():
             raise _Again(_last_attempt(scratch))
-        if (clash := Path(scratch, CLASH_FILE)).exists():
-            raise Clash(f"{plan.name}: {clash.read_text()}. {_ADVICE}")
         if (error := Path(scratch, ERROR_FILE)).exists():
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():

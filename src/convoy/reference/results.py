@@ -14,9 +14,10 @@ from msgspec.structs import replace
 from convoy.client.result import Result
 from convoy.client.selection import Selection
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.package.model import Model
+from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
+from convoy.fmi.sandbox import confinement
 from convoy.reference.process import HANG_TIMEOUT_S, blocks, find_stop
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Interface
@@ -37,7 +38,7 @@ def reference_results(
     selection: Selection,
     hang_timeout_s: float = HANG_TIMEOUT_S,
     jobs: int | None = None,
-    shared_paths: tuple[str, ...] = (),
+    access: Access | None = None,
 ) -> Iterator[list[Result]]:
     """A result for each scenario, which is computed as it is read. `folder` holds SUPPLIER/MODEL.fmu.
 
@@ -48,7 +49,7 @@ def reference_results(
         fmus = _find_fmus(scenarios, folder)
         with ThreadPoolExecutor(jobs or len(os.sched_getaffinity(0))) as pool:
             text_bytes = _USUAL_TEXT_BYTES
-            resolved = partial(_resolved, scenarios, fmus, Path(scratch), shared_paths)
+            resolved = partial(_resolved, scenarios, fmus, Path(scratch), access or Access())
             plans, by_hash = resolved(text_bytes)
             while True:
                 tried = list(pool.map(partial(_try, by_hash, hang_timeout_s), plans))
@@ -73,16 +74,18 @@ def _resolved(
     scenarios: Sequence[Scenario],
     fmus: dict[str, Path],
     scratch: Path,
-    shared_paths: tuple[str, ...],
+    access: Access,
     text_bytes: int,
 ) -> tuple[list[Plan], dict[str, Model]]:
     """The plans, and their models by SHA-256."""
     models = {
-        name: unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes)
+        name: replace(unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes), access=access)
         for number, (name, fmu) in enumerate(fmus.items())
     }
+    for model in models.values():
+        confinement.require(model)
     plans = resolve_all(scenarios, [_interface(name, model) for name, model in models.items()])
-    return plans, {model.sha256: replace(model, shared_paths=shared_paths) for model in models.values()}
+    return plans, {model.sha256: model for model in models.values()}
 
 
 def _try(models: dict[str, Model], hang_timeout_s: float, plan: Plan) -> tuple[Stop | None, int]:

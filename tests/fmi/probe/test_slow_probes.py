@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support import snippets
 
+from convoy.fmi.package.model import Access
 from convoy.fmi.probe import trial_processes
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
@@ -33,7 +34,7 @@ def model(tmp_path, monkeypatch):
         files = {"modelDescription.xml": snippets._DESCRIPTION.replace("modelIdentifier", flags)}
         top = COUNTING % {"file": tmp_path / "born"} + STATE % restored_bytes
         made = unpack(snippets.build(tmp_path / "m.fmu", top, start, step, files), tmp_path / "unpacked")
-        return replace(made, shared_paths=(str(tmp_path),))
+        return replace(made, access=Access((str(tmp_path),)))
 
     return build
 

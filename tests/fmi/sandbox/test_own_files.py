@@ -12,6 +12,7 @@ from support.fmi import floats, plan_of
 from support.plain_fmpy import Link
 
 from convoy.fmi.package import checksums
+from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import evidence, probe
 from convoy.fmi.sandbox import instance_files
@@ -87,7 +88,9 @@ def test_nor_through_a_mapping_in_a_probe_or_a_qualification(tmp_path):
 def test_a_probed_instance_finds_the_folder_of_the_one_before_gone(tmp_path):
     start = f"""y = !access("{tmp_path}/last/small", F_OK);
         unlink("{tmp_path}/last"), symlink(resource(""), "{tmp_path}/last");"""
-    assert probe(replace(built(tmp_path, start=start, files=FILES), shared_paths=(str(tmp_path),))).repeatable
+    assert probe(
+        replace(built(tmp_path, start=start, files=FILES), access=Access((str(tmp_path),)))
+    ).repeatable
     assert (tmp_path / "last").is_symlink()
 
 

@@ -13,7 +13,7 @@ def place(name, cores):
 
 def test_no_rounding_makes_its_cores_negative_beside_a_place_that_takes_none():  # bug 563
     """Brokers hang up on a heartbeat that has such a figure."""
-    dice, places = Random(563), Places(1.0, 1, lambda *_: None, lambda spec: ())
+    dice, places = Random(563), Places(1.0, 1, lambda *_: None)
 
     places.enqueue(free := place("free", 0.0))
     places.started.add(free)
@@ -28,7 +28,7 @@ def test_no_rounding_makes_its_cores_negative_beside_a_place_that_takes_none(): 
 
 
 def test_a_place_that_is_refused_outright_holds_up_none_of_its_customers_others():  # bug 565
-    places = Places(1.0, 1, lambda place, *_: "closed" if place.copy == "closed" else None, lambda spec: ())
+    places = Places(1.0, 1, lambda place, *_: "closed" if place.copy == "closed" else None)
     for name in "closed", "open":
         places.enqueue(place(name, 0.1))
     assert [(each.copy, each.granted) for each in places.review(lambda place: True)] == [("open", True)]

@@ -14,6 +14,7 @@ from support.lab import ENDED, GAIN, U, Y, var
 
 from convoy.client.api import Client
 from convoy.fmi.package.checksums import Damaged
+from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run.group import Group
 from convoy.fmi.sandbox import host_libraries, namespaces
@@ -226,7 +227,7 @@ def test_a_library_that_changes_just_before_its_model_opens_it_gives_no_row(lab,
     library = lab.write("system/libprops.so", old)
     step = f'density = dlsym(dlopen("{library}", RTLD_NOW), "density"); {STEP}'
     model = unpack(lab.fmu("m", [Y], top=POINTER, step=step), lab.folder / "unpacked")
-    model = replace(model, shared_paths=(str(library.parent),))  # or an instance would not see it in /tmp
+    model = replace(model, access=Access((str(library.parent),)))  # or an instance would not see it in /tmp
     stamps = host_libraries.find(
         model, "machine", "", host_libraries.Conduct({}, {str(library): 1})
     ).libraries

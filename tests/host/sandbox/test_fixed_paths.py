@@ -1,22 +1,24 @@
 """On a real fleet and in the reference, what a model writes at a fixed path stays with its instance."""
 
-import ctypes
 import json
 import os
+import re
 import secrets
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from support import refusing
-from support.lab import GAIN, Y, var
+from support.lab import GAIN, U, Y, var
+from support.solvers import needs_namespaces
 from support.trust import wait_for
 
 from convoy.errors import Refused
-from convoy.fmi.sandbox import landlock, namespaces
+from convoy.fmi.sandbox import confinement, landlock, namespaces
 from convoy.host.owner import config
-
-needs_namespaces = pytest.mark.skipif(bool(namespaces.refusal()), reason="namespaces are refused here")
-needs_landlock = pytest.mark.skipif(not landlock.version(), reason="there is no Landlock here")
 
 # Adds a byte to the file, and gives its size, or -1.
 GROW = """#include <fcntl.h>
@@ -94,17 +96,14 @@ def test_nothing_else_can_be_changed_though_it_can_be_read(lab, monkeypatch):
     kept = lab.write("modules/kept", "")
     monkeypatch.setenv("PYTHONPATH", str(kept.parent), prepend=os.pathsep)
     deeds = f'R[2] = !access("{kept}", R_OK) + 2 * !chmod("{kept}", 0) + 4 * !access("/usr", W_OK);'
-    grower(lab, [kept, kept.with_name("new"), "../../../beside-the-workers"], deeds)
+    grower(lab, [kept, kept.with_name("new"), lab.dir / "nodes/s-1/data/work/beside-the-workers"], deeds)
     found = lab.run({"a": "m"})
     assert [found[f"a.{each}"][-1] for each in ("y0", "y1", "y")] == [-1, -1, 1]
     assert not list(lab.dir.glob("nodes/*/data/work/beside-the-workers"))
 
 
-@pytest.mark.parametrize(
-    "refused", [pytest.param((), marks=needs_namespaces), pytest.param(("unshare",), marks=needs_landlock)]
-)
-def test_shared_paths_are_shared_by_the_models_that_have_them(lab, refused):
-    lab.prefix = refusing.prefix(*refused) if refused else []
+@needs_namespaces
+def test_shared_paths_are_shared_by_the_models_that_have_them(lab):
     log = lab.write("licences/log", "")
     for model in "m", "other":
         lab.fmu(model, [Y, GAIN], top=GROW, step=f'if (R[3] > 1) R[2] = grow("{log}") > 0;')
@@ -119,61 +118,125 @@ def test_shared_paths_are_shared_by_the_models_that_have_them(lab, refused):
     assert log.stat().st_size == 30
 
 
-@needs_landlock
-def test_where_namespaces_are_refused_a_write_to_a_fixed_path_is(lab, name):
+def shell(lab, script):
+    """The exit status of a program that a model starts."""
+    start = 'char line[3000]; sprintf(line, "sh -e %s/script", m->resources + 7); R[2] = system(line) >> 8;'
+    lab.fmu("m", [Y], leave=start, files={"resources/script": script})
+    lab.scenario("run", {"a": "m"})
+    return lab.reference()["a.y"][-1]
+
+
+@needs_namespaces
+def test_a_models_program_links_files_and_moves_folders_between_all_of_its_folders(lab):
+    script = """for a in /tmp /var/tmp . $HOME $TMPDIR; do for b in /tmp /var/tmp . $HOME $TMPDIR; do
+        mkdir $a/job; touch $a/job/x; ln $a/job/x $b/link; mv $a/job $b/moved
+        test $b/link -ef $b/moved/x; rm -r $b/link $b/moved
+    done; done; echo done > /dev/stderr; exit 6"""
+    assert shell(lab, script) == 6
+
+
+@needs_namespaces
+def test_every_instance_has_the_same_short_folders(lab):
+    start = """char all[9000], here[3000];
+        sprintf(all, "%s %s %s %s", getcwd(here, 3000), getenv("HOME"), getenv("TMPDIR"), m->resources);
+        R[2] = !strcmp(all, "@/work @/home @/tmp file://@/fmu/resources");""".replace("@", "/instance/unit-1")
+    lab.fmu("m", [U, Y], leave=start)
+    found = lab.run(dict.fromkeys("abc", "m"), [("a.y", "b.u"), ("b.y", "a.u")])
+    assert [found[f"{unit}.y"][-1] for unit in "abc"] == [1, 1, 1] and found == lab.reference()
+
+
+@needs_namespaces
+def test_a_segment_shows_its_key_and_its_creator(lab):
+    start = """struct shmid_ds about; shmctl(shmget(77, 8, IPC_CREAT | IPC_EXCL | 0600), IPC_STAT, &about);
+        R[2] = about.shm_perm.__key * (about.shm_cpid == getpid());"""
+    lab.fmu("m", [Y], top=GROW, leave=start)
+    lab.scenario("run", {"a": "m", "b": "m"})
+    found = lab.reference()
+    assert found["a.y"][-1] == found["b.y"][-1] == 77
+
+
+@pytest.mark.own_mounts
+@pytest.mark.skipif([*map(int, re.findall(r"\d+", os.uname().release))] < [5, 12], reason="Linux is too old")
+def test_namespaces_are_not_said_to_be_refused_where_they_work():
+    """Or a fault of Convoy's own would only make the other tests skip."""
+    assert namespaces.refusal() is None
+
+
+def mount(path):
+    """In a test that has `own_mounts`. Mounts within it spread, as they do under systemd."""
+    subprocess.run(["mount", "-t", "tmpfs", "--make-shared", "none", path], check=True)
+    return Path(path)
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+@pytest.mark.parametrize("has_landlock", [True, False])
+def test_a_later_mount_of_the_host_cannot_be_written(lab, has_landlock):
+    lab.prefix, lab.shares_folder = [] if has_landlock else refusing.prefix("landlock"), True
+    (tools := mount("/media") / "tools").mkdir()
+    script = f"""cd {lab.folder}; touch started; until test -e mounted; do sleep 0.02; done
+        touch {tools}/state || true; test -e {tools}/table"""
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(shell, lab, script)
+        wait_for((lab.folder / "started").exists)
+        (mount(tools) / "table").touch()
+        lab.write("mounted", "")
+    assert os.listdir(tools) == ["table"]
+    assert status.result() == (0 if has_landlock and landlock.version() >= landlock.USABLE else 1)
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+@pytest.mark.parametrize("has_landlock", [True, False])
+def test_a_socket_file_of_the_host_is_reached_only_in_a_shared_path(lab, has_landlock):
+    lab.prefix = [] if has_landlock else refusing.prefix("landlock")
+    path = str(mount("/media") / "solver")
+    with socket.create_server(path, family=socket.AF_UNIX):
+        code = f'import socket; exit(bool(socket.socket(socket.AF_UNIX).connect_ex("{path}")) + 5)'
+        assert shell(lab, f"test -e {path}; {sys.executable} -c '{code}'") == 6
+        assert lab.reference("--shared-path", "/media")["a.y"][-1] == 5
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+@pytest.mark.skipif(landlock.version() < landlock.USABLE, reason="there is no Landlock here")
+def test_a_named_pipe_of_the_host_cannot_be_written(lab):
+    os.mkfifo(pipe := mount("/media") / "pipe")
+    assert shell(lab, f"test -p {pipe}; (echo 7 1<> {pipe}) || exit 6") == 6
+
+
+def test_where_namespaces_are_refused_so_is_a_model_that_needs_them_until_its_owner_says(lab, monkeypatch):
+    monkeypatch.delenv(confinement.UNCONFINED, raising=False)
     lab.prefix = refusing.prefix("unshare")
-    deeds = 'R[2] = grow("/dev/null") + !rename("own", "../tmp/moved");'
-    grower(lab, [*(f"{folder}/{name}" for folder in PRIVATE), "kept", "own"], deeds)
-    for found in lab.run({"a": "m"}), lab.reference():
-        assert [found[f"a.y{n}"][-1] for n in range(4)] == [-1, -1, -1, 10]
-        assert found["a.y"][-1] == (landlock.version() > 1)
-    assert "Landlock stops writes" in findings(lab)
-
-
-def test_with_neither_models_still_run_and_the_check_says_what_is_not_enforced(lab):
-    lab.prefix = refusing.prefix("unshare", "landlock")
+    lab.fmu("harmless", [Y], step="R[2] += 1;")
     grower(lab, ["own"])
+    assert lab.run({"a": "harmless"})["a.y"] == COUNTS == lab.reference()["a.y"]
+    assert lab.convoy("submit", lab.scenario("run", {"a": "m"})).returncode == 2
+    line = '`unconfined = true` under [policy."m"]'
+    assert line in findings(lab)
+    for command in ("qualify", "models/s/m.fmu"), ("reference", "run.toml", "-o", "out.csv"):
+        done = lab.convoy(*command)
+        assert done.returncode == 2 and line in " ".join(done.stderr.split())
+    with host_file(lab).open("a") as file:
+        file.write('\n[policy."m"]\nunconfined = true\n')
+    wait_for(lambda: not lab.convoy("models", "s/m").returncode)
     assert lab.run({"a": "m"})["a.y0"] == COUNTS
-    assert "instances that write to a fixed path share it" in findings(lab)
+    assert "it runs unconfined" in findings(lab)
+    monkeypatch.setenv(confinement.UNCONFINED, "1")
+    assert lab.reference()["a.y0"] == COUNTS
 
 
-@pytest.fixture
-def key():
-    """Of a System V segment that no other test uses."""
-    key, libc = secrets.randbits(30) + 1, ctypes.CDLL(None)
-    yield key
-    libc.shmctl(libc.shmget(key, 0, 0), 0, None)  # 0 is IPC_RMID
+@needs_namespaces
+def test_a_host_that_restarts_without_namespaces_withdraws_such_a_model(lab):
+    grower(lab, ["own"])
+    lab.up()
+    lab.fleet("kill", "s-1")
+    lab.prefix = refusing.prefix("unshare")
+    lab.fleet("start", "s-1")
+    wait_for(lambda: "`unconfined = true`" in (lab.dir / "nodes/s-1/log.txt").read_text())
 
 
-SHARED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 590: nothing keeps instances apart"
-)
-
-
-@pytest.mark.parametrize(
-    "place", ["memory", pytest.param("unseen memory", marks=SHARED), pytest.param("file", marks=SHARED)]
-)
-def test_without_namespaces_no_run_finishes_on_what_another_has_left(lab, name, key, place):
-    """The model stores its gain unless one is stored already, so both computations of a run agree."""
-    segment = f"shmat(shmget({key}, 8, IPC_CREAT | 0600), 0, 0)"
-    refused, cell = {
-        "file": (["unshare", "landlock"], f'mapped(open("/tmp/{name}", O_RDWR | O_CREAT, 0600))'),
-        "memory": (["unshare"], segment),
-        "unseen memory": (["unshare", "seccomp"], segment),
-    }[place]
-    lab.prefix = refusing.prefix(*refused)
-    mapped = """#include <sys/mman.h>
-    static void *mapped(int file) {
-        return ftruncate(file, 8) ? NULL : mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    }"""
-    step = f"if (R[3] > 1) {{ double *kept = {cell}; R[2] = *kept = *kept ? *kept : R[3]; }}"
-    lab.fmu("m", [Y, GAIN], top=f"{GROW}\n{mapped}", step=step)
-    lab.shares_folder = False
-    found = [lab.run({"a": ("m", f"parameters.gain = {gain}")})["a.y"][-1] for gain in (7, 2)]
-    assert found == [7, 2]
-
-
-@pytest.mark.skipif(bool(namespaces.refusal()) and not landlock.version(), reason="nothing confines here")
+@needs_namespaces
 def test_a_model_is_probed_again_once_its_licence_folder_is_shared(lab):
     log = lab.write("licences/log", "")
     lab.fmu("m", [Y], top=GROW, leave=f'if (grow("{log}") < 0) return 3;')

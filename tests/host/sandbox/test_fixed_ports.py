@@ -1,184 +1,172 @@
-"""No instance talks to the solver of another, though all of them share their machine's network."""
+"""No instance talks to the solver of another, and each reaches the servers that its owner has listed."""
 
-import contextlib
 import socket
+import socketserver
 import struct
 import threading
+from contextlib import contextmanager
 
-import psutil
 import pytest
-from support import refusing
-from support.lab import GAIN, Y, var
-from support.solvers import PARTS, SOLVER, two_runs, until
+from host.sandbox.test_fixed_paths import findings, host_file
+from support.lab import GAIN, U, Y
+from support.solvers import SOLVER, model, needs_namespaces, two_runs, until
 from support.solvers import port as port
 
-from convoy.fleet import startup
-from convoy.fleet.layout import Node
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
+from convoy.fmi.sandbox import namespaces
+from convoy.host.owner.config import Policy
+
+STARTS = {
+    "port": "on_port(5000, R[3]);",
+    "port that no probe sees": "on_port(R[3] > 1 ? 5000 : 0, R[3]);",
+    "port that it could do without": "if (!on_port(5000, R[3])) on_port(0, 1);",
+    "abstract socket": 'on_name("solver", R[3]);',
+}
+# Its socket is connected long before it asks, and it starts a solver only if none answers.
+BY_DATAGRAM = {
+    "leave": """at.in = (struct sockaddr_in){AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}};
+        connect(N[0] = socket(AF_INET, SOCK_DGRAM, 0), &at.any, size = sizeof at.in);""",
+    "step": """while (send(N[0], "?", 1, 0), recv(N[0], &R[2], 8, 0) != 8) {
+        int l = socket(AF_INET, SOCK_DGRAM, 0);
+        if (bind(l, &at.any, size)) return 3;
+        if (!fork()) for (char c;;)
+            recvfrom(l, &c, 1, 0, &at.any, &size), sendto(l, &R[3], 8, 0, &at.any, size);
+    }""",
+}
+CLIENT = """#include <netdb.h>
+static int dial(const char *host, const char *port, int type) {
+    struct addrinfo *found, hints = {.ai_socktype = type};
+    if (getaddrinfo(host, port, &hints, &found)) return -1;
+    for (int s; found; found = found->ai_next, close(s))
+        if (!connect(s = socket(found->ai_family, type, 0), found->ai_addr, found->ai_addrlen)) return s;
+    return -1;
+}
+static double doubled(int s, double x) {
+    double answer = send(s, &x, 8, MSG_NOSIGNAL) == 8 && read(s, &x, 8) == 8 ? x : 0;
+    return close(s), answer;
+}"""
 
 
-@pytest.mark.parametrize(("models", "hosts"), [("mm", 1), ("mm", 2), ("mn", 1)])
-def test_each_run_gets_the_values_of_its_own_solver(lab, port, models, hosts):
-    assert two_runs(lab, f"on_port({port}, R[3]);", models, hosts) == [{2}, {7}]
+@needs_namespaces
+def test_a_run_finishes_with_its_own_solver_while_another_has_that_port(lab):
+    assert two_runs(lab, STARTS["port"]) == [{2}, {7}]
 
 
-def test_even_if_only_some_parameters_make_it_use_a_fixed_port(lab, port):
-    assert two_runs(lab, f"on_port(R[3] > 1 ? {port} : 0, R[3]);") == [{2}, {7}]
+@needs_namespaces
+def test_each_unit_gets_the_values_of_its_own_solver(lab):
+    models = [{"leave": start, "step": "if (!ask(&R[2])) return 3;"} for start in STARTS.values()]
+    units = {}
+    for number, parts in enumerate([*models, BY_DATAGRAM]):
+        lab.fmu(f"m{number}", [U, Y, GAIN], top=SOLVER, **parts)
+        units |= {f"u{number}_{gain}": (f"m{number}", f"parameters.gain = {gain}") for gain in (2, 7)}
+    found = lab.run(units, [("u0_2.y", "u0_7.u"), ("u0_7.y", "u0_2.u")])
+    assert [set(found[f"{unit}.y"][1:]) for unit in units] == [{2}, {7}] * 5
+    assert found == lab.reference()
 
 
-def test_the_reference_gives_each_row_once_if_a_port_is_first_bound_late(lab, port):
-    step = f"if (m->s.k == 150000) on_port({port}, R[3]); if (size) ask(&R[2]); else R[2] = -m->s.k;"
-    lab.fmu("m", [Y, GAIN], top=SOLVER, step=step)
-    lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, step=1, stop=150_005)
-    found = lab.reference()["a.y"][1:]
-    late = found.index(2)
-    assert found[late:] == [2] * (150_005 - late) and found[:late] == list(range(int(found[0]), -150_000, -1))
+@contextmanager
+def licence_server(host="127.0.0.1"):
+    """It doubles numbers, by TCP and UDP. Gives its two ports, and a list of what it was asked by TCP."""
+    asked = []
 
+    def doubled(data):
+        return struct.pack("d", 2 * struct.unpack("d", data)[0])
 
-@contextlib.contextmanager
-def called_from_outside(lab, port, condition="1"):
-    """It asks a server, which answers to the model's well-known port. With no answer, it goes on with 0."""
-    with socket.socket(type=socket.SOCK_DGRAM) as server:
-        server.bind(("127.0.0.1", 0))
-        start = f"""int s = socket(AF_INET, SOCK_DGRAM, 0);
-            at = (struct sockaddr_in){{AF_INET, htons({port}), {{htonl(INADDR_LOOPBACK)}}}};
-            setsockopt(s, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){{3}}, sizeof(struct timeval));
-            bind(s, &at, sizeof at), at.sin_port = htons({server.getsockname()[1]});
-            sendto(s, "?", 1, 0, &at, sizeof at), recv(s, &R[9], 8, 0);"""
-        lab.fmu("m", [Y, GAIN], top=PARTS, leave=f"if ({condition}) {{ {start} }}", step="R[2] = R[9];")
+    def talk(peer, *_):
+        while data := peer.recv(8):
+            asked.extend(struct.unpack("d", data))
+            peer.send(doubled(data))
 
-        def serve():
-            while server.recv(1) == b"?":
-                server.sendto(struct.pack("d", 5), ("127.0.0.1", port))
-
-        (thread := threading.Thread(target=serve)).start()
+    with (
+        socketserver.ThreadingTCPServer((host, 0), talk) as tcp,
+        socketserver.UDPServer((host, 0), lambda got, peer, _: got[1].sendto(doubled(got[0]), peer)) as udp,
+    ):
+        for server in tcp, udp:
+            threading.Thread(target=server.serve_forever, args=(0.02,)).start()
         try:
-            yield
+            yield tcp.server_address[1], udp.server_address[1], asked
         finally:
-            server.sendto(b".", server.getsockname())
-            thread.join()
+            tcp.shutdown(), udp.shutdown()
 
 
-def test_a_model_that_is_called_from_outside_has_its_real_port(lab, port):
-    with called_from_outside(lab, port):
-        assert set(lab.run({"a": "m"})["a.y"][1:]) == {5}
-        lab.down()
-        assert set(lab.reference()["a.y"][1:]) == {5}
+def licensed(lab, host, tcp, udp):
+    """It gives 6 if both ways work, and goes on with less if they do not."""
+    calls = (
+        f'doubled(dial("{host}", "{tcp}", SOCK_STREAM), 1) + doubled(dial("{host}", "{udp}", SOCK_DGRAM), 2)'
+    )
+    lab.fmu("m", [Y], top=CLIENT, step=f"R[2] = {calls};")
+    lab.scenario("run", {"a": "m"}, stop=30)  # more senders than the forwarder remembers
 
 
-@pytest.mark.parametrize("policy", ["defaults.host_seats = 1", ""])
-def test_also_if_only_some_parameters_make_it_wait_for_a_call(lab, port, policy):
-    with called_from_outside(lab, port, "R[3] > 1"):
-        lab.up(more=policy)
-        assert set(lab.run({"a": ("m", "parameters.gain = 2")})["a.y"][1:]) == {5}
-        lab.down()
-        assert set(lab.reference()["a.y"][1:]) == {5}
+@needs_namespaces
+def test_a_model_that_misses_its_server_is_not_offered_until_that_is_forwarded(lab):
+    with licence_server() as (tcp, udp, asked):
+        licensed(lab, "localhost", tcp, udp)
+        lab.fmu("other", [Y])
+        lab.up()
+        assert lab.convoy("submit", "run.toml").returncode == 2
+        for said in findings(lab), lab.convoy("qualify", "models/s/m.fmu", "--steps", 100).stdout:
+            assert 'forward = ["HOST:PORT"]' in " ".join(said.split())
+        assert not asked
+        with host_file(lab).open("a") as file:
+            file.write(f'\n[policy.m]\nforward = ["localhost:{tcp}", "localhost:{udp}"]\n')
+        until(lambda: not lab.convoy("models", "s/m").returncode)
+        assert set(lab.run({"a": "m"})["a.y"][1:]) == {6}
+        assert "forward" not in findings(lab).replace(str(lab.folder), "")
+        assert set(lab.reference("--network", "host")["a.y"][1:]) == {6}
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+def test_a_server_on_another_machine_keeps_its_name_and_its_address(lab):
+    """The test has a network of its own, in which that machine is made up."""
+    with namespaces.entering(own_ipc=False, own_network=True, sees_later_mounts=False):
+        namespaces.add_address(socket.AF_INET, "192.0.2.7")
+        namespaces.cover("/etc/hosts", str(lab.write("hosts", "192.0.2.7 licences.test\n")))
+    with licence_server("192.0.2.7") as (tcp, udp, _):
+        for host in "licences.test", "192.0.2.7":
+            licensed(lab, host, tcp, udp)
+            found = lab.reference("--forward", f"licences.test:{tcp}", "--forward", f"{host}:{udp}")
+            assert set(found["a.y"][1:]) == {6}
+        assert set(lab.reference("--forward", f"licences.test:{udp}")["a.y"][1:]) == {4}
+    for command in ("qualify", "models/s/m.fmu"), ("reference", "run.toml", "-o", "out.csv"):
+        done = lab.convoy(*command, "--forward", "misspelt.test:1")
+        said = " ".join((done.stdout + done.stderr).split())
+        assert done.returncode and "misspelt.test cannot be found" in said and "Traceback" not in said
+
+
+@needs_namespaces
+def test_a_licence_that_is_given_back_in_the_last_moment_reaches_its_server(lab):
+    with licence_server() as (tcp, _, asked):
+        start = f'N[0] = dial("localhost", "{tcp}", SOCK_STREAM); R[2] = wait(0);'
+        lab.fmu("m", [Y, GAIN], top=CLIENT, leave=start, free="write(N[0], &R[3], 8);")
+        lab.up(more=f'defaults.forward = ["localhost:{tcp}"]')
+        assert lab.run({"a": ("m", "parameters.gain = 7")})["a.y"][-1] == -1  # it has no child to wait for
+        until(lambda: asked.count(7) == 2, 30)
+
+
+@needs_namespaces
+def test_a_call_of_a_server_that_is_down_fails(lab, port):
+    lab.fmu("m", [Y], top=CLIENT, step=f'R[2] = 1 + doubled(dial("localhost", "{port}", SOCK_STREAM), 1);')
+    done = lab.convoy(
+        "reference", lab.scenario("run", {"a": "m"}), "-o", "o.csv", "--forward", f"localhost:{port}"
+    )
+    assert lab.read("o.csv")["a.y"][-1] == 1 and "was not forwarded" in done.stderr
+
+
+@needs_namespaces
+@pytest.mark.parametrize(("start", "misses"), [("ask(R), on_port(5000, 1);", False), ("", True)])
+def test_a_model_that_waits_for_its_own_solver_misses_no_server(lab, start, misses):
+    vacant = "at.in = (struct sockaddr_in){AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}}, size = 16;"
+    assert probe(unpack(model(lab, vacant + start), lab.folder / "unpacked")).misses_a_server == misses
 
 
 @pytest.mark.parametrize(
-    "port_if",
-    ["1", pytest.param("R[3] > 1", marks=pytest.mark.xfail(strict=True, reason="bug 241: no call is seen"))],
+    "address", ["licences", "27000@licences", "licences:0", "0.0.0.0:1", "[::]:1", "224.0.0.1:1", "1.2.3:1"]
 )
-def test_where_no_call_can_be_seen_instances_take_turns(lab, port, port_if):
-    lab.prefix = refusing.prefix("seccomp")
-    assert two_runs(lab, f"on_port({port_if} ? {port} : 0, R[3]);") == [{2}, {7}]
-    checked = lab.convoy("host", "check", "--config", next(lab.dir.glob("*/s-1/host.toml")))
-    assert "notifications are refused here" in " ".join(checked.stdout.split())
-
-
-def kill_host(lab, but):
-    """As a service manager that knows nothing of a daemon would."""
-    config = str(next(lab.dir.glob("*/s-1/host.toml")))
-    agents = [each for each in psutil.process_iter(["cmdline"]) if config in (each.info["cmdline"] or ())]
-    doomed = {each for agent in agents for each in (agent, *agent.children(recursive=True))} - {but}
-    assert doomed
-    for act in (psutil.Process.suspend, psutil.Process.kill):
-        for each in doomed:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                act(each)
-    psutil.wait_procs(doomed, 5)
-    assert but.is_running()
-
-
-@pytest.mark.parametrize("by_the_fleet", [True, False])
-def test_no_run_talks_to_the_solver_of_a_killed_probe(lab, port, by_the_fleet):
-    gate, seen = lab.write("gate", ""), lab.folder / "seen"
-    start = f"""int l = listener({port});
-        if (l >= 0 && !fork()) {{
-            daemon(1, 0), dup2(l, 3), closefrom(4), alarm(120);
-            FILE *f = fopen("{seen}", "w"); fprintf(f, "%d", getpid()), fclose(f);
-            for (int c; !access("{lab.folder}/fleet.toml", F_OK); close(c))
-                write(c = accept(3, 0, 0), &R[3], 8);
-            _exit(0);
-        }}
-        close(l);
-        while (!access("{gate}", F_OK)) usleep(9999);"""
-    lab.fmu("other", [Y])
-    lab.shares_folder = True
-    lab.up()
-    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step="if (!ask(&R[2])) return 3;")
-    until(lambda: seen.exists() and seen.read_text())
-    solver = psutil.Process(int(seen.read_text()))
-    try:
-        if by_the_fleet:
-            lab.fleet("kill", "s-1")
-        else:
-            kill_host(lab, but=solver)
-        gate.unlink()
-        startup.start(lab.dir, Node("s-1", "host", "s"))  # `fleet start` would end what is left by itself
-        until(lambda: not lab.convoy("models", "s/m").returncode)
-        assert set(lab.run({"a": ("m", "parameters.gain = 7")})["a.y"][1:]) == {7}
-    finally:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            solver.kill()
-
-
-@pytest.mark.heavy
-def test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone(lab, port):
-    gate, probed = lab.write("gate", ""), lab.folder / "probed"
-    start = f"""if (!fork()) {{
-            int l = listener({port}), c;
-            for (double sum = 0; l >= 0; sum += R[3]) write(c = accept(l, 0, 0), &sum, 8), close(c);
-            _exit(1);
-        }}
-        at = (struct sockaddr_in){{AF_INET, htons({port}), {{htonl(INADDR_LOOPBACK)}}}};
-        for (int tries = 0; !ask(&R[2]); usleep(20000)) if (++tries > 150) return 3;"""
-    step = f"""if (!ask(&R[2])) return 3;
-        while (R[3] == 2 && m->s.k == 5 && !access("{gate}", F_OK)) usleep(9999);"""
-    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step=step)
-    lab.up()
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
-    lab.wait(run, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
-    start += f'fclose(fopen("{probed}", "w"));'
-    lab.fmu("m", [Y, GAIN, var("new", 4, "parameter", 0)], top=PARTS, leave=start, step=step)
-    with contextlib.suppress(TimeoutError):  # a probe may rightly wait for the run
-        until(probed.exists, 20)
-    gate.unlink()
-    assert lab.columns(run)["a.y"] == list(range(0, 22, 2))
-
-
-def test_a_solver_that_outlives_its_worker_by_a_moment_answers_no_other_run(lab, port):
-    gate, pid = lab.write("gate", ""), lab.folder / "pid"
-    start = f"""int l = listener({port});
-        if (l >= 0 && !fork()) {{
-            dup2(l, 3), closefrom(4);
-            for (int c;; close(c)) write(c = accept(3, 0, 0), &R[3], 8);
-        }}
-        close(l);
-        if (R[3] == 2) {{ FILE *f = fopen("{pid}", "w"); fprintf(f, "%d", getpid()), fclose(f); }}"""
-    step = f'if (!ask(&R[2])) return 3; while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);'
-    lab.fmu("m", [Y, GAIN], top=PARTS, leave=start, step=step)
-    lab.up(hosts=2, more="cores = 4")
-    first = lab.submit(lab.scenario("a", {"a": ("m", "parameters.gain = 2")}))
-    lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
-    worker = psutil.Process(int(pid.read_text()))
-    nursery = worker.parent()
-    nursery.suspend()  # as if it were slow
-    try:
-        worker.kill()
-        second = lab.submit(lab.scenario("b", {"a": ("m", "parameters.gain = 7")}))
-        with contextlib.suppress(AssertionError):  # it may rightly wait
-            lab.wait(second, seconds=15)
-    finally:
-        nursery.resume()
-    gate.unlink()
-    assert set(lab.columns(second)["a.y"][1:]) == {7}
+def test_only_one_servers_address_can_be_forwarded(address):
+    sound = "Licences.example.com:27000", "[::1]:1", "10.0.0.5:2"
+    assert Policy(forward=sound).access().forward[1:] == (("::1", 1), ("10.0.0.5", 2))
+    with pytest.raises(ValueError, match="is not one server's address"):
+        Policy(forward=(*sound, address))

@@ -1,15 +1,13 @@
 """An unpacked FMU, as a worker needs it. It never leaves its owner's host."""
 
 import math
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec import Struct, field
 
 from convoy.scenario.model.interface import Timing, Variable
 
 Stamp = tuple[tuple[int, int, int], int] | None  # of a file that is there: inode, size and time; checksum
-
-HIDDEN = "addresses that cannot be seen"  # whatever undumpable programs bind. One run at a time has them all.
 
 
 class Binary(Struct, frozen=True, omit_defaults=True):
@@ -50,16 +48,16 @@ class Stock(Struct, frozen=True):
     files: tuple[File, ...] = ()  # smallest first
 
 
-class Ports(Struct, frozen=True, omit_defaults=True):
-    """What a probe has seen of the fixed ports and abstract sockets that a model binds."""
+Network = Literal["own", "host"]
 
-    needed: tuple[str, ...] = ()  # those that one instance has at a time
-    are_optional: bool = False  # it gave the same rows when told that they were in use
-    optional: tuple[str, ...] = ()  # those that one run has at a time
 
-    def can_spare(self, address: str) -> bool:
-        """For another unit of its run."""
-        return self.are_optional or address == HIDDEN
+class Access(Struct, frozen=True, omit_defaults=True):
+    """What its owner lets a model's instances reach, beside their own folders."""
+
+    shared_paths: tuple[str, ...] = ()  # they may write there
+    forward: tuple[tuple[str, int], ...] = ()  # the hosts and ports of servers
+    network: Network | None = None  # None is "own", but its owner has not said so
+    unconfined: bool = False  # it may run where namespaces are refused
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
@@ -79,7 +77,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     stock: Stock = Stock()
     structural: tuple[str, ...] = ()  # the parameters that are set in configuration mode
     guarded_text: tuple[str, ...] = ()  # the String inputs that may not name a path
-    shared_paths: tuple[str, ...] = ()  # outside their own folders, where its instances may write
+    access: Access = Access()
     host_libraries: dict[str, Stamp] = {}  # by path, as they were when its platform was found
     default_step_s: float = 0.01
     timing: Timing = field(default_factory=Timing)
@@ -88,7 +86,6 @@ class Model(Struct, frozen=True, omit_defaults=True):
     can_serialize: bool = False  # as declared; see qualify
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
-    ports: Ports | None = None  # until it is probed
     uses_events: bool = False
     discrete: tuple[str, ...] = ()  # set only when they change, and then in event mode if it uses that
     version: str = ""
@@ -98,14 +95,6 @@ class Model(Struct, frozen=True, omit_defaults=True):
     @property
     def major_version(self) -> int:
         return int(self.fmi_version[0])
-
-    @property
-    def addresses(self) -> tuple[str, ...]:
-        return self.ports.needed if self.ports else ()
-
-    @property
-    def optional_addresses(self) -> tuple[str, ...]:
-        return self.ports.optional if self.ports else ()
 
     def pace(self, step_s: float) -> Pace:
         return Pace(self.own_time(step_s), self.own_time(self.timing.internal_step_s), self.varies_steps)

@@ -13,11 +13,11 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from convoy.fmi.package.model import Model, Ports
+from convoy.fmi.package.model import Model
 from convoy.fmi.probe import clock_seeds
 from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.probe.trial_processes import Processes
-from convoy.fmi.sandbox.addresses import HIDDEN
+from convoy.fmi.sandbox import confinement
 from convoy.fmi.sandbox.host_libraries import Conduct
 from convoy.scenario.model.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 
@@ -38,7 +38,7 @@ class Probe(Struct, frozen=True):
     scouts_problem: str | None = None  # why it can have none
     start: ProbedStart = ""
     conduct: Conduct | None = None  # only what any probe on a like host would find
-    ports: Ports = Ports()
+    misses_a_server: bool = False  # it called one that its own network lacks
 
 
 class Restore(Struct, frozen=True):
@@ -64,7 +64,7 @@ class Evidence(Struct, frozen=True):
 
 
 def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Probe:
-    """A model that fails, crashes or hangs is reported in the result.
+    """A model that fails, crashes or hangs is reported. One that cannot be confined is Refused.
 
     `timeout_s` is for one call of the model, as in a run. No more than `seats` instances live at once.
     """
@@ -73,7 +73,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
-            return replace(_verdict(first, first, first.problem), ports=trials.ports(first))
+            return _verdict(first, first, first.problem)
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
         second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
@@ -87,7 +87,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
-        verdict = replace(_verdict(first, second, problem or cut_short), ports=trials.ports(first))
+        verdict = _verdict(first, second, problem or cut_short)
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
@@ -132,6 +132,7 @@ def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Pr
         problem=first.problem or second.problem,
         restore_problem=restore_problem if repeatable else "it does not repeat itself",
         scouts_problem=second.scouts_off,
+        misses_a_server=first.missed_a_server,
     )
 
 
@@ -172,22 +173,6 @@ class _Trials:
                 return outcomes
         self.stop_step, self.late = 0, False
         return plain
-
-    def ports(self, first: Outcome) -> Ports:
-        """It needs the addresses that it asks for each time, unless it can do without them."""
-        processes = self._processes
-        found = tuple(sorted(each for each, count in processes.bound.items() if count > 1 and each != HIDDEN))
-        hidden = (HIDDEN,) * (HIDDEN in processes.bound)
-        if found and first.rows and not first.served:
-            asked = [processes.bound[each] for each in found]
-            (refused,) = self.run(Pass(max(first.rows), refused=found))
-            if refused.rows == first.rows and asked == [processes.bound[each] for each in found]:
-                return Ports(optional=hidden)  # two trials had picked them by chance
-            # A program of its own may be a solver that it asks only later, or past the point where it failed.
-            may_use = first.has_programs or first.problem or not processes.dialled.isdisjoint(found)
-            if refused.rows == first.rows and (processes.moved or not may_use):
-                return Ports(are_optional=True, optional=found + hidden)
-        return Ports(needed=found, optional=hidden)
 
     def growth(self, steps: int) -> tuple[tuple[int, float], ...]:
         """What becomes of a change in its inputs' last bits, as a share of each output's largest size."""
@@ -234,13 +219,13 @@ class _Trials:
 
     def run(self, *passes: Pass) -> list[Outcome]:
         """The passes, one after another, each in a new process."""
-        model = replace(self._model, ports=Ports())
-        task = Task(model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
+        task = Task(self._model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
         return self._processes.run(task, passes)
 
 
 @contextmanager
 def _trials(model: Model, step_s: float, timeout_s: float, spares: int) -> Iterator[_Trials]:
+    confinement.require(model)
     beside = Path(model.folder).parent  # reflinks to its files cannot cross to another file system
     with (
         tempfile.TemporaryDirectory(prefix="convoy-trial-", dir=beside, ignore_cleanup_errors=True) as folder,

@@ -1,7 +1,7 @@
 """The child process of a qualification: it runs one instance of a model, and reports how that went.
 
-Run as `python -m convoy.fmi.probe.trial LINE`, in a folder that holds the file `task`. Saved states lie
-beside that. LINE is the descriptor that leads to its switchboard.
+Run as `python -m convoy.fmi.probe.trial`, in a folder that holds the file `task`.
+Saved states lie beside that.
 """
 
 import math
@@ -9,7 +9,6 @@ import os
 import random
 import resource
 import shutil
-import sys
 import time
 import zlib
 from pathlib import Path
@@ -23,7 +22,7 @@ from convoy.fmi.package import cell_layout
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
-from convoy.fmi.sandbox import addresses, child_programs, confinement, host_libraries, isolate, switchboard
+from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.semantics.initialisation import Care
@@ -48,7 +47,6 @@ class Pass(Struct):
     restore_from: int | None = None  # the step of a state that an earlier pass saved
     scouts: bool = False
     nudged_from: int | None = None  # from this step its inputs are a last bit off. It records its outputs.
-    refused: tuple[str, ...] = ()  # the ports and abstract sockets that it is told are in use
 
 
 class Task(Struct):
@@ -73,8 +71,7 @@ class Outcome(Struct):
     memory_bytes: int = 0
     scouts_off: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
-    has_programs: bool = False  # a process that it started was still there at the end
-    served: tuple[str, ...] = ()  # the addresses that it listened at then, if its calls could not be seen
+    missed_a_server: bool = False
     conduct: host_libraries.Conduct | None = None
 
 
@@ -82,31 +79,33 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     folder, parent = Path.cwd(), os.getppid()
     task = msgspec.msgpack.decode((folder / "task").read_bytes(), type=Task)
-    switchboard.plug_in(int(sys.argv[1]), sees_datagrams=True)
     child_programs.join(family := child_programs.family_of(folder))
     folder.with_name(_STATES).mkdir(exist_ok=True)
-    confinement.confine(folder, [task.model], [folder.with_name(_STATES)])
-    isolate.dedicate_process()
     (folder / "partial").unlink(missing_ok=True)
     progress_fd = progress.create(folder / "partial")
     (folder / "partial").rename(folder / PROGRESS)
-    outcome = Outcome()
+    outcome, work_dir = Outcome(), folder
     try:
-        _Life(task, folder, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
+        work_dir = _confine(folder, task.model)
+        isolate.dedicate_process()
+        _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         outcome.problem = str(error)
-    outcome.has_programs = child_programs.has_others(family)
-    if switchboard.is_unseen:
-        served = addresses.listeners().items()
-        outcome.served = tuple(
-            name for name, pid in served if pid and child_programs.family_by_pid(pid) == family
-        )
+    has_own_network = work_dir != folder and confinement.has_own_network(task.model)
+    outcome.missed_a_server = has_own_network and network.has_missed_a_server()
     child_programs.end(family)  # its parent would too, but may be gone
-    for own in folder.glob("unit-*"):  # as on another host, should a saved state hold a path
+    for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)
     (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))
     (folder / "partial").rename(folder / OUTCOME)
     os._exit(0)  # a model may block while it is unloaded
+
+
+def _confine(folder: Path, model: Model) -> Path:
+    try:
+        return confinement.confine(folder, model, [folder.with_name(_STATES)])
+    except OSError as error:
+        raise ConvoyError(f"it could not be started: {error}") from error
 
 
 def _awaited_pass(folder: Path, parent: int) -> Pass:
@@ -120,9 +119,10 @@ def _awaited_pass(folder: Path, parent: int) -> Pass:
 class _Life:
     """One instance of the model, from its start to the end of its pass."""
 
-    def __init__(self, task: Task, folder: Path, outcome: Outcome, progress_fd: int) -> None:
+    def __init__(self, task: Task, folder: Path, work_dir: Path, outcome: Outcome, progress_fd: int) -> None:
         self._model = model = task.model
         self._states = folder.with_name(_STATES)
+        self._work_dir = work_dir
         self._outcome = outcome
         self._scouted: dict[
             int, int | None
@@ -142,7 +142,7 @@ class _Life:
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before, self._mapped_before = _resident_bytes(), host_libraries.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late)
-        self._group = group = Group(spec, [model], folder, progress_fd, care)
+        self._group = group = Group(spec, [model], work_dir, progress_fd, care)
         group.read()
         group.set(self._input_row(0))
         group.read()
@@ -172,7 +172,7 @@ class _Life:
                 self._scout(min(SCOUTED_STEPS, steps - group.step), max(costs_s))
             costs_s.append(self._step())
             if group.step == host_libraries.COMPARED_STEPS:
-                own = self._states.parent, self._model.folder
+                own = self._states.parent, self._work_dir, self._model.folder
                 loaded = host_libraries.checksums(host_libraries.mapped() - self._mapped_before, own)
                 outcome.conduct = host_libraries.Conduct(
                     host_libraries.output_checksums(self._model, self._first_rows), loaded

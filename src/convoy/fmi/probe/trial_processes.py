@@ -6,10 +6,8 @@ import subprocess
 import sys
 import tempfile
 import threading
-import time
-from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -19,12 +17,9 @@ from msgspec.structs import replace
 from convoy.fmi.probe.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, environment
-from convoy.fmi.sandbox.binds import Notes
-from convoy.fmi.sandbox.switchboard import Switchboard
 
 SLOW_S = 1.0  # in one call of the model
 _LOOK_S = 0.25
-_REFUSED_S, _REFUSED_TIMES = 5.0, 3  # a refused trial may stand still so long, plus so many of the slowest
 _MEMORY_SHARE = 0.5  # of what is free, that spares may take
 
 
@@ -33,12 +28,8 @@ class Processes:
 
     def __init__(self, folder: Path, timeout_s: float, spares: int) -> None:
         self.hung = False  # the last process did
-        self.bound: Counter[str] = Counter()  # how many processes asked for each fixed address
-        self.dialled: set[str] = set()  # those that any process connected or sent to
-        self.moved = False  # the last process was refused one, and then bound another
         self._folder = folder
         self._timeout_s = timeout_s
-        self._slowest_s = 0.0  # of its trials
         self._allowed = self._wanted = spares
         self._spares: list[_Child] = []
 
@@ -70,23 +61,12 @@ class Processes:
             child.give(one)
         else:
             child = _Child(replace(task, one=one), self._folder)
-        began_s, timeout_s = time.monotonic(), self._timeout_s
-        if one.refused:  # it may wait for ever for a solver that could not start
-            timeout_s = min(timeout_s, _REFUSED_S + _REFUSED_TIMES * self._slowest_s)
         try:
-            ending = child.wait(timeout_s, lambda size_bytes: self._add_spares(task, size_bytes))
+            ending = child.wait(self._timeout_s, lambda size_bytes: self._add_spares(task, size_bytes))
         finally:
             child.end()
-        self._slowest_s = max(self._slowest_s, time.monotonic() - began_s)
-        self.hung, self.moved = child.hung, child.binds.has_bound_another
-        self.bound.update(child.binds.fixed)
-        self.dialled |= child.binds.dialled
-        if child.hung and child.binds.awaited:
-            self.bound.update([child.binds.awaited.address])  # as has the instance that it waited for
-            ending = str(child.binds.awaited)
-        outcome = child.outcome()
-        self.bound.update(outcome.served if outcome else ())
-        return outcome, ending
+        self.hung = child.hung
+        return child.outcome(), ending
 
     def _add_spares(self, task: Task, size_bytes: int) -> None:
         room = int(_MEMORY_SHARE * psutil.virtual_memory().available / max(size_bytes, 1))
@@ -105,25 +85,17 @@ class _Child:
         (self.folder / "task").write_bytes(msgspec.msgpack.encode(task))
         (self.folder / PROGRESS).write_bytes(b"")
         command, quiet = [sys.executable, "-P", "-m", "convoy.fmi.probe.trial"], subprocess.DEVNULL
-        self.binds = Notes()
-        if task.one:
-            self.binds.give_turn(task.one.refused)
-        with ExitStack() as stack:
-            line = stack.enter_context(Switchboard(notes=self.binds).serving())
-            self._process = subprocess.Popen(
-                [*command, str(line)],
-                cwd=self.folder,
-                env=environment.for_models(),
-                stdin=quiet,
-                stdout=quiet,
-                stderr=quiet,
-                process_group=0,
-                pass_fds=[line],
-            )
-            self._serving = stack.pop_all()
+        self._process = subprocess.Popen(
+            command,
+            cwd=self.folder,
+            env=environment.for_models(),
+            stdin=quiet,
+            stdout=quiet,
+            stderr=quiet,
+            process_group=0,
+        )
 
     def give(self, one: Pass) -> None:
-        self.binds.give_turn(one.refused)
         (self.folder / "draft").write_bytes(msgspec.msgpack.encode(one))
         (self.folder / "draft").rename(self.folder / PASS)
 
@@ -152,7 +124,6 @@ class _Child:
         self._process.kill()
         self._process.wait()
         child_programs.bury(child_programs.family_of(self.folder))
-        self._serving.close()
 
     def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:
         before, still_s = None, 0.0
@@ -162,7 +133,7 @@ class _Child:
                 return
             now = progress.read_file(self.folder / PROGRESS)
             before, still_s = now, still_s + look_s if now == before else 0.0
-            if now.unit_index >= 0 and still_s >= SLOW_S and not self.binds.fixed:
+            if now.unit_index >= 0 and still_s >= SLOW_S:
                 with suppress(psutil.Error, OSError):
                     process = psutil.Process(self._process.pid)
                     # One that only queues for a core would gain nothing from company.

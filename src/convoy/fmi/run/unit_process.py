@@ -13,7 +13,7 @@ import socket
 import struct
 import time
 import traceback
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
@@ -22,7 +22,7 @@ from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group, ModelError, Rows
-from convoy.fmi.sandbox import confinement, isolate, namespaces, switchboard
+from convoy.fmi.sandbox import confinement, isolate
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
 
@@ -41,18 +41,16 @@ class Household:
         self.pids: list[int] = []
         self._vacant: dict[tuple[str, str], list[Remote]] = {}
 
-    def settle(self, folder: Path, models: Sequence[Model], also_writable: Iterable[Path] = ()) -> None:
-        """Forks the children, and confines every process. `models` has one for each unit.
+    def settle(self, folder: Path, models: Sequence[Model]) -> None:
+        """Forks the children, which confine themselves. `models` has one for each unit.
 
         Call it before any model is loaded, and while there is one thread. Raises OSError.
         """
-        namespaces.refusal()  # once for all
         for model in models:
             if model.own_process:
                 remote = Remote(folder / f"process-{len(self.pids)}", model)
                 self._vacant.setdefault((model.name, model.sha256), []).append(remote)
                 self.pids.append(remote.pid)
-        confinement.confine(folder, [model for model in models if not model.own_process], also_writable)
 
     def alone(
         self,
@@ -189,7 +187,7 @@ def _become_child(channel: socket.socket, parent: int, folder: Path, model: Mode
     try:
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         for name in os.listdir("/proc/self/fd"):
-            if int(name) > 2 and int(name) not in (channel.fileno(), switchboard.line):
+            if int(name) > 2 and int(name) != channel.fileno():
                 with suppress(OSError):  # the listing's own
                     os.close(int(name))
         if os.getppid() == parent:
@@ -214,10 +212,10 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
         try:
             if method == "create":
                 with progress.noting_full_disk(fds[0]):
-                    confinement.confine(folder, [model])
+                    work_dir = confinement.confine(folder, model)
                 isolate.dedicate_process()
                 spec, care, index = arguments
-                group = Group(spec, [model], folder, fds[0], care, index)
+                group = Group(spec, [model], work_dir, fds[0], care, index)
             else:
                 result = getattr(group, method)(*arguments)
         except (ConvoyError, OSError) as error:

@@ -7,6 +7,7 @@ The mark's high bits name a *family*, such as all the workers of one agent, and 
 
 import os
 import resource
+import select
 import signal
 from collections.abc import Collection, Iterator
 from contextlib import suppress
@@ -34,9 +35,15 @@ def join(family: int) -> None:
         resource.setrlimit(_RLIMIT_LOCKS, (family << _PID_BITS | os.getpid(), most))
 
 
-def adopt_orphans(does: bool = True) -> None:
-    """Where Yama is on, as in Ubuntu, a process can look only into its descendants. This keeps daemons so."""
-    call("prctl", _SET_CHILD_SUBREAPER, int(does), 0, 0, 0)
+def spare() -> None:
+    """`end` then kills neither this process nor its children, which must soon end by themselves."""
+    mark = resource.getrlimit(_RLIMIT_LOCKS)[0]
+    resource.setrlimit(_RLIMIT_LOCKS, (mark, mark))
+
+
+def adopt_orphans() -> None:
+    """So that this process hears of the end of its children's daemons too."""
+    call("prctl", _SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 
 
 def end(family: int, members: Collection[int] | None = None) -> set[int]:
@@ -45,23 +52,20 @@ def end(family: int, members: Collection[int] | None = None) -> set[int]:
     while found := _marked(family, members) - killed:  # one may have forked meanwhile
         for pid in found:
             with suppress(ProcessLookupError, PermissionError):
-                os.kill(pid, signal.SIGKILL)
+                mark, most = resource.prlimit(pid, _RLIMIT_LOCKS)
+                os.kill(pid, signal.SIGCONT if mark == most else signal.SIGKILL)  # see `spare`
         killed |= found
     return killed - {os.getpid()}
 
 
 def bury(family: int) -> None:
-    """Ends it, and waits for those that this process has adopted. Wait for its own child first."""
-    left = end(family)
-    while waited := set(filter(_wait_for, left)):  # each may hand its own children on
-        left -= waited
-
-
-def _wait_for(pid: int) -> bool:
-    try:
-        return bool(os.waitpid(pid, 0))
-    except ChildProcessError:
-        return False
+    """Ends it, and waits until all its processes have ended."""
+    for pid in end(family):
+        with suppress(OSError), open(os.pidfd_open(pid), "rb", buffering=0) as process:
+            if family_by_pid(pid) == family:  # the number may have gone to another
+                ended = select.poll()
+                ended.register(process, select.POLLIN)
+                ended.poll()
 
 
 def are_gone(family: int, pids: Collection[int]) -> bool:
@@ -69,23 +73,8 @@ def are_gone(family: int, pids: Collection[int]) -> bool:
     return all(family_by_pid(pid) != family for pid in pids)
 
 
-def has_others(family: int) -> bool:
-    """Than this process."""
-    return bool(_marked(family, None) - {os.getpid()})
-
-
 def family_by_pid(pid: int) -> int | None:
     return _mark(pid) >> _PID_BITS or None
-
-
-def are_kin(one: int, other: int) -> bool:
-    """Whether both stem from the same member of a family."""
-    return _mark(one) == _mark(other) != 0
-
-
-def member_by_pid(pid: int) -> int:
-    """The pid of the member of a family that it stems from, or 0."""
-    return _mark(pid) % (1 << _PID_BITS)
 
 
 def families() -> dict[int, int]:

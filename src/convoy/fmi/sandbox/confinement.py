@@ -1,78 +1,108 @@
-"""Keeps what a process's models write, at fixed paths too, from every other process that runs models."""
+"""Keeps an instance from reaching any other, by files, IPC or the network. See journal/own-namespaces.md."""
 
+import json
 import os
+import re
 import sys
-import tempfile
 from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import convoy
-from convoy.fmi import _native
+from convoy.errors import Refused
 from convoy.fmi.package.model import Model
 from convoy.fmi.sandbox import landlock, namespaces
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
+from convoy.fmi.sandbox.network import OwnNetwork
 
-_TEMPORARY = ("/tmp", "/var/tmp")
+UNCONFINED = "CONVOY_UNCONFINED"  # 1 says `unconfined = true` of every model
+
+_COVERED = (*namespaces.OWN_FOLDERS, namespaces.MEMORY_FOLDER)
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", HOME_TEMPLATE)
+_NAME_SERVERS = "/etc/resolv.conf"  # often a link into /run
 
 
-def confine(folder: Path, models: Collection[Model], also_writable: Iterable[Path] = ()) -> None:
-    """From now on, this process and its children write only to `folder` and the models' shared paths.
+def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> Path:
+    """From now on, this process and its children reach only `folder` and what the model's owner allows.
 
-    Every process that runs models calls this once, before it has a second thread. Raises OSError.
+    Gives the folder in which to make its units. Every process that runs models calls this once, before it
+    loads one or has a second thread. Models that may share a process need nothing. Raises OSError.
     """
-    shared = (path for model in models for path in model.shared_paths)
+    if not is_confined(model):
+        return folder
     # A damaged original is mended in its folder. No model is told of that, and every copy is verified.
-    writable = _spellings([folder, *also_writable, *shared, *(model.folder for model in models)])
-    if not namespaces.refusal():
-        private = {
-            path: tempfile.mkdtemp(prefix="tmp-", dir=folder)
-            for path in sorted(set(map(os.path.realpath, _spellings(_TEMPORARY))))
-            if not namespaces.is_within(path, writable)
-        }
-        namespaces.enter(private, writable, _left_in_sight(models))
-        for shown, kept in private.items():
-            _native.allow_moves(os.fsencode(shown), os.fsencode(kept))
-    elif landlock.version():
-        landlock.restrict(writable)
+    writable = _spellings([folder, *also_writable, *model.access.shared_paths, model.folder])
+    readable, landlock_version = _left_in_sight(model), landlock.version()
+    sockets = _hosts_socket_files(writable) if landlock_version < landlock.KNOWS_SOCKETS else ()
+    network = OwnNetwork(model.access.forward) if has_own_network(model) else None
+    (root := folder / "root").mkdir()
+    with namespaces.entering(
+        own_ipc=os.path.realpath(namespaces.MEMORY_FOLDER) not in writable,
+        own_network=network is not None,
+        sees_later_mounts=landlock_version >= landlock.USABLE,  # they come as the host made them
+    ):
+        namespaces.change_root(str(root.absolute()), writable, readable)
+        for path in sockets:
+            with suppress(PermissionError, FileNotFoundError):  # then the model cannot reach it either
+                if Path(path).is_socket():
+                    namespaces.cover(path, os.devnull)
+        if network:
+            network.set_up()
+    if landlock_version >= landlock.USABLE:
+        landlock.restrict({*writable, *_spellings(_COVERED)})
+    return Path(namespaces.UNITS_FOLDER)
+
+
+def is_confined(model: Model) -> bool:
+    """Whether it runs only in namespaces. One that imports nothing by which to reach another needs none."""
+    may_do_without = model.access.unconfined or os.environ.get(UNCONFINED) == "1"
+    return bool(model.own_process) and not (may_do_without and namespaces.refusal())
+
+
+def has_own_network(model: Model) -> bool:
+    return is_confined(model) and model.access.network != "host"
+
+
+def require(model: Model) -> None:
+    """Raises Refused if this machine cannot confine a model that needs it."""
+    if is_confined(model) and (refusal := namespaces.refusal()):
+        raise Refused(
+            f"{model.name} needs namespaces to keep its runs apart, as {model.own_process}, and this machine "
+            f"refuses them ({refusal}). Allow user namespaces; see docs/fmus.md. Or, if it uses no fixed "
+            f"path, port or key, add `unconfined = true` {_in_policy(model.name)}, or set {UNCONFINED}=1"
+        )
+
+
+def network_advice(name: str) -> str:
+    """For the owner of a model that may have missed a server."""
+    return (
+        'If it needs a server, as for its licence, add `forward = ["HOST:PORT"]` or `network = "host"` '
+        f"{_in_policy(name)}"
+    )
+
+
+def _in_policy(name: str) -> str:
+    return f"under [policy.{json.dumps(name, ensure_ascii=False)}] in host.toml"
 
 
 def is_private(path: str, model: Model) -> bool:
     """Whether each instance has a file of its own at this real path, whatever the host has there."""
-    if not namespaces.is_within(path, _covered()) or namespaces.refusal():
+    if not (namespaces.is_within(path, _COVERED) and is_confined(model)):
         return False
-    return not namespaces.is_within(path, [*_spellings(model.shared_paths), *_left_in_sight([model])])
+    return not namespaces.is_within(path, [*_spellings(model.access.shared_paths), *_left_in_sight(model)])
 
 
-def needs_own_keys(model: Model) -> bool:
-    """Whether `confine` leaves it the machine's System V IPC, though its owner has not shared that."""
-    is_shared = os.path.realpath(namespaces.MEMORY_FOLDER) in _spellings(model.shared_paths)
-    return bool(namespaces.refusal()) and not is_shared
+def _hosts_socket_files(shared: Collection[str]) -> list[str]:
+    """Those that are bound just now, and that an instance would see."""
+    bound = re.findall(rb"(?m)^(?:\S+ +){7}(/.*)$", Path("/proc/net/unix").read_bytes())
+    paths = (os.path.realpath(os.fsdecode(path)) for path in set(bound))
+    return [path for path in paths if not namespaces.is_within(path, [*shared, *_COVERED])]
 
 
-def shortfall() -> str | None:
-    """What `confine` cannot do on this machine, in words for its owner."""
-    if not (refusal := namespaces.refusal()):
-        return None
-    why = f"mount namespaces are refused here ({refusal})"
-    if landlock.version():
-        return (
-            f"{why}, so instances get no /tmp, /var/tmp or /dev/shm of their own, and a model that must "
-            "write there fails. Landlock stops writes outside their folders, but not changes of a file's "
-            "mode or times"
-        )
-    return f"{why} and there is no Landlock, so instances that write to a fixed path share it"
-
-
-def _covered() -> set[str]:
-    return _spellings([*_TEMPORARY, namespaces.MEMORY_FOLDER])
-
-
-def _left_in_sight(models: Collection[Model]) -> list[str]:
+def _left_in_sight(model: Model) -> list[str]:
     """What lies in the covered folders, but must still be read."""
-    covered = _covered()
-    needed = _spellings([*_installed(), *(model.stock.archive for model in models)]) - covered
-    return [path for path in needed if namespaces.is_within(path, covered)]
+    needed = _spellings([*_installed(), model.stock.archive, _NAME_SERVERS]).difference(_COVERED)
+    return [path for path in needed if namespaces.is_within(path, _COVERED)]
 
 
 def _installed() -> Iterator[str]:

@@ -5,18 +5,20 @@ import resource
 import shutil
 import tempfile
 import time
+from itertools import count
 from pathlib import Path
 from typing import NamedTuple
 
 from convoy.fmi import _native
 from convoy.fmi.package import library_copies
 from convoy.fmi.package.model import Model
-from convoy.fmi.sandbox import instance_files
+from convoy.fmi.sandbox import instance_files, namespaces
 
 HOME_TEMPLATE = "CONVOY_MODEL_HOME"  # names a folder of which each unit's home is a copy
 
 _SHARED_FOLDERS = ("PWD", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME")
 _NAMED_FOLDERS = {"home": ("HOME",), "tmp": ("TMPDIR", "TMP", "TEMP")}
+_numbers = count(1)  # none comes twice, as the loader knows a library by its path
 _loaded: set[str] = set()
 _newest: dict[str, int] = {}  # a descriptor for each of those folders, of the unit that was made last
 
@@ -53,12 +55,16 @@ def dedicate_process() -> None:
 
 def quarters(model: Model, work_dir: Path) -> Quarters:
     """All that one more unit needs on the disk, in a new folder. Raises pristine.Damaged and OSError."""
-    folder = work_dir.absolute() / f"unit-{os.urandom(4).hex()}"
+    folder = next(each for n in _numbers if not (each := work_dir.absolute() / f"unit-{n}").exists())
     for each in (folder, folder / "work", folder / "home", folder / "tmp"):
         each.mkdir(0o700)
     for name, fd in _newest.items():
         os.dup2(opened := os.open(folder / name, os.O_PATH), fd, inheritable=False)
         os.close(opened)
+    if work_dir == Path(namespaces.UNITS_FOLDER):  # it is alone there, and these are the same on every host
+        os.environ.update(
+            {name: str(folder / own) for own, names in _NAMED_FOLDERS.items() for name in names}
+        )
     if template := os.environ.get(HOME_TEMPLATE):
         shutil.copytree(template, folder / "home", dirs_exist_ok=True)
     root = folder / "fmu"

@@ -6,15 +6,12 @@ until the run has started. So the first run in the order always gets all its pla
 
 from bisect import insort
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 
-from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.messages.stepping import Reserve, Reserved
 
 Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 """Why the owner's quotas forbid a group, given the instances in all and the customer's."""
-Ports = Callable[[GroupSpec], Collection[str]]
-"""The fixed addresses that a group is known to bind. One run at a time has each."""
 
 
 class Usage:
@@ -44,8 +41,7 @@ class Usage:
 class Places:
     """A host's queue of reservations, and the room that it has for them."""
 
-    def __init__(self, cores: float, memory_bytes: int, refusal: Refusal, ports: Ports) -> None:
-        self._ports = ports
+    def __init__(self, cores: float, memory_bytes: int, refusal: Refusal) -> None:
         self._cores = cores
         self._memory_bytes = memory_bytes
         self._refusal = refusal
@@ -61,14 +57,7 @@ class Places:
         running = running + awaited if awaited else running
         if self.leaving.groups:
             running, own = running + self.leaving.instances, own + self.leaving.by_customer[place.customer]
-        return self._refusal(place, running, own) or self._lacks_port(place)
-
-    def _lacks_port(self, place: Reserve) -> str | None:
-        ports = set(self._ports(place.spec))
-        for other in [*self.started.places.values(), *self.leaving.places.values()] if ports else ():
-            if other.run != place.run and not ports.isdisjoint(self._ports(other.spec)):
-                return "another run has a fixed port that it binds"
-        return None
+        return self._refusal(place, running, own)
 
     def waits_for_leavers(self, place: Reserve) -> bool:
         """Whether the end of some instances here might let it in."""

@@ -16,7 +16,8 @@ from msgspec import structs
 from convoy.errors import ConvoyError, Unavailable
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.platform import platform_id
-from convoy.fmi.sandbox import calls, confinement
+from convoy.fmi.sandbox import confinement, namespaces
+from convoy.fmi.sandbox.network import addresses_of
 from convoy.host import policy_watcher
 from convoy.host.models.library import Library
 from convoy.host.models.unpacked import Shelf
@@ -164,13 +165,21 @@ async def audit_log(config: HostConfig) -> list[Finding]:
 
 
 async def instances(config: HostConfig) -> list[Finding]:
-    found = [Finding("ok", "instances", "each has its own /tmp, and writes only there and to shared_paths")]
-    if shortfall := confinement.shortfall():
-        advice = "Allow user namespaces, on Linux 5.12 or later; see docs/fmus.md"
-        found = [Finding("note", "instances", f"{shortfall}. {advice}")]
-    if shortfall := calls.shortfall():
-        found.append(Finding("note", "instances", f"{shortfall}; see docs/fmus.md"))
-    shared = {path for each in (config.defaults, *config.policy.values()) for path in each.shared_paths or ()}
+    text = "each has its own /tmp, IPC and network, and writes only to its own folders and shared_paths"
+    found = [Finding("ok", "instances", text)]
+    if refusal := namespaces.refusal():
+        text = (
+            f"namespaces are refused here ({refusal}), so a model that uses files, sockets or programs runs "
+            "only with `unconfined = true`. Allow user namespaces, on Linux 5.12 or later; see docs/fmus.md"
+        )
+        found = [Finding("note", "instances", text)]
+    allowed = [each.access() for each in (config.defaults, *config.policy.values())]
+    for host in sorted({host for each in allowed for host, _ in each.forward}):
+        try:
+            addresses_of(host)
+        except OSError as error:
+            found.append(Finding("problem", "forward", f"{error}. No instance that lists it can start"))
+    shared = {path for each in allowed for path in each.shared_paths}
     return found + [
         Finding("problem", "shared_paths", f"{path} does not exist; make it, as no instance can")
         for path in sorted(shared)
@@ -234,6 +243,13 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     model = prepared.model
     if prepared.problem:
         yield Finding("problem", name, f"it is on offer, but with its default parameters {prepared.problem}")
+    if prepared.misses_a_server or (prepared.problem and confinement.has_own_network(model)):
+        text = (
+            "it calls a server that is not forwarded"
+            if prepared.misses_a_server
+            else "it has its own network"
+        )
+        yield Finding("note", name, f"{text}. {confinement.network_advice(name)}")
     if not interface.repeatable:
         yield Finding(
             "problem", name, "it gives different results from the same inputs, so no run may use it"
@@ -256,10 +272,11 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")
     if model.own_process:
         yield Finding("ok", name, f"each of its units gets a process of its own, as {model.own_process}")
-    if bound := model.addresses or model.optional_addresses:
-        takes = "runs one instance of it" if model.addresses else "gives it to one run"
-        text = f"this machine {takes} at a time, as it binds {listed(bound)}"
-        yield Finding("note", name, f"{text}. To run more, have it bind port 0, or a socket file in /tmp")
+        if not confinement.is_confined(model):
+            yield Finding("note", name, "it runs unconfined, so its runs share any fixed path, port or key")
+        elif model.access.network == "host" and config.policy_of(name).host_seats != 1:
+            text = "its instances share this machine's network. If it uses a fixed port, add `host_seats = 1`"
+            yield Finding("note", name, text)
     rules = config.rules_of(name)
     settable = (*interface.inputs, *interface.parameters)
     if closed := [v.name for v in settable if v.type == "Binary" and not rules.opens_binary(v.name)]:

@@ -9,20 +9,20 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from convoy.errors import Refused
+from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import Evidence, evidence
+from convoy.fmi.sandbox.confinement import network_advice
 
 _LONG_RUN_STEPS = 150_000
 _NOISY = 1e-12  # some thousands of last bits
 
 
-def gather(
-    fmu: Path, steps: int, step_s: float | None, budget_s: float, shared_paths: tuple[str, ...]
-) -> Evidence:
+def gather(fmu: Path, steps: int, step_s: float | None, budget_s: float, access: Access) -> Evidence:
     if step_s is not None and not (math.isfinite(step_s) and step_s > 0):
         raise Refused(f"--step must be a number of seconds above 0, not {step_s}")
     with tempfile.TemporaryDirectory(prefix="convoy-qualify-") as folder:
-        model = replace(unpack(fmu, Path(folder, "model")), shared_paths=shared_paths)
+        model = replace(unpack(fmu, Path(folder, "model")), access=access)
         return evidence(model, steps, step_s, budget_s)
 
 
@@ -30,6 +30,9 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     probe = found.probe
     inputs = "moving inputs" if found.inputs_varied else "its inputs at their start values"
     yield f"{name}: {found.steps:,} steps of {found.step_s:g} s, with default parameters and {inputs}"
+    if probe.misses_a_server:
+        yield "It calls a server that is not forwarded to its own network."
+        yield f"{network_advice(name)}. This command takes them as --forward and --network."
     if probe.problem:
         yield f"It did not run to the end: {probe.problem}"
         return

@@ -7,13 +7,12 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from itertools import chain
 from pathlib import Path
 
 from msgspec import structs
 
 from convoy.errors import Refused
-from convoy.fmi.package.model import Model
+from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id
 from convoy.host.models import unpacked
 from convoy.host.models.former import FormerBuilds
@@ -28,7 +27,7 @@ from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
 from convoy.host.models.vault_sync import Depot, Stock
 from convoy.host.models.version import Version, lasting
 from convoy.host.owner import policy
-from convoy.host.owner.config import HostConfig, Rules, least
+from convoy.host.owner.config import HostConfig, Rules
 from convoy.scenario.model import limits, platforms
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.model.sized_variables import inlets
@@ -102,24 +101,13 @@ class Library:
         model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
         rules = self._rules(name, [sha256], customer)
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
-        return structs.replace(model, guarded_text=texts, shared_paths=self._shared_paths(name))
+        return structs.replace(model, guarded_text=texts, access=self._access(name))
 
     def prepared(self, name: str, sha256: str) -> Prepared:
         return self._prepared[name, sha256]
 
     def host_seats(self, name: str) -> int | None:
-        """The owner's limit, or 1 if any build of the model has a fixed port."""
-        builds = chain(self._prepared.items(), self._last_prepared.items())
-        has_port = any(key[0] == name and each.model.addresses for key, each in builds)
-        return least(self._config.rules_of(name).host_seats, 1 if has_port else None)
-
-    def addresses(self, spec: GroupSpec) -> set[str]:
-        """The fixed ones that the probes of its models have bound."""
-        keys = {(unit.model, unit.sha256) for unit in spec.units}
-        known = (self._prepared.get(key) or self._last_prepared.get(key) for key in keys)
-        return {
-            at for each in known if each for at in (*each.model.addresses, *each.model.optional_addresses)
-        }
+        return self._config.policy_of(name).host_seats
 
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
@@ -129,10 +117,6 @@ class Library:
         rules = self._config.rules_of(name)
         versions = [self._versions[name, sha256] for sha256 in sha256s]
         kept = [terms for each in versions for terms in each.limits(rules, customer, self._stated(each))]
-        for model in (self._known(name, sha256).model for sha256 in sha256s):
-            if model.addresses or model.optional_addresses:  # any limit tells masters that runs may queue
-                most = 1 if model.addresses else limits.UNITS
-                rules = structs.replace(rules, host_seats=least(rules.host_seats, most))
         return structs.replace(rules, terms=(*rules.terms, *kept))
 
     def _known(self, name: str, sha256: str) -> Prepared:
@@ -313,14 +297,14 @@ class Library:
                 self._report(
                     name, "it waits for a [policy] of its own, as one of a like name has lost its file"
                 )
-            elif self._rota.is_due((name, stamp)):
+            elif self._rota.is_due((name, stamp, self._access(name))):
                 terms = lasting(self._config.rules_of(name))
                 self._prepare(Version(name, "", stamp, terms, revision=self.revision), path)
 
     def _is_prepared_as_told(self, key: Key) -> bool:
         name, prepared = key[0], self._prepared.get(key)
-        told = self._text_bytes(name), self._shared_paths(name)
-        return prepared is not None and (self._text_bytes_of[name], prepared.model.shared_paths) == told
+        told = self._text_bytes(name), self._access(name)
+        return prepared is not None and (self._text_bytes_of[name], prepared.model.access) == told
 
     def _is_needed(self, key: Key) -> bool:
         return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
@@ -387,7 +371,7 @@ class Library:
         rules = self._config.rules_of(name)
         bounds = self.hang_timeout_s(name), 1 if rules.seats or rules.host_seats else None  # see `seat`
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
-        order.shared_paths, order.setting = self._shared_paths(name), where.setting
+        order.access, order.setting = self._access(name), where.setting
         order.stamp = version.stamp
         try:
             async with self.seat(name):
@@ -404,20 +388,20 @@ class Library:
                 if prepared:
                     self._add(structs.replace(version, sha256=answer.sha256), prepared, text_bytes)
                 else:
-                    self._note_failure(version, answer)
+                    self._note_failure(version, order.access, answer)
                 await self._publish(finished=version)
         except OSError as error:  # the next refresh tries again
             self._report(name, f"it cannot be prepared just now: {error}")
         finally:
             del self._preparing[name, fmu]
 
-    def _note_failure(self, version: Version, answer: Answer) -> None:
+    def _note_failure(self, version: Version, access: Access, answer: Answer) -> None:
         """No failure is final: a helper may have been killed, or a licence refused."""
         name, key = version.name, (version.name, version.sha256)
         problem = answer.problem or "its record cannot be read, or is for another platform"
         longest_s = _LONGEST_PASSING_RETRY_S if answer.is_passing or not answer.problem else _LONGEST_RETRY_S
         if version.stamp:
-            self._rota.failed((name, version.stamp), longest_s)
+            self._rota.failed((name, version.stamp, access), longest_s)
             self._report(name, problem)
         else:
             pinned = key in self.pinned.customers
@@ -450,8 +434,8 @@ class Library:
     def _text_bytes(self, name: str) -> int:
         return self._config.policy_of(name).text_bytes or TEXT_BYTES
 
-    def _shared_paths(self, name: str) -> tuple[str, ...]:
-        return self._config.policy_of(name).shared_paths or ()
+    def _access(self, name: str) -> Access:
+        return self._config.policy_of(name).access()
 
     async def _publish(self, finished: Version | None = None) -> None:
         """Call it with the lock held. `finished` is no longer being prepared."""

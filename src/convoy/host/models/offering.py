@@ -29,7 +29,6 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
         exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
         repeatable=prepared.repeatable,
         own_process=bool(model.own_process),
-        one_a_host=bool(model.addresses),
     )
     interface = narrowed(interface, rules.terms)
     platform = prepared.footing.platform(each.name for each in interface.outputs)

@@ -16,12 +16,12 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
-from convoy.errors import ConvoyError
+from convoy.errors import ConvoyError, Refused
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
-from convoy.fmi.sandbox import host_libraries
+from convoy.fmi.sandbox import confinement, host_libraries
 from convoy.host.models.model_folder import is_alike, stamp_of
 from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
 
@@ -52,7 +52,7 @@ def prepare(order: Order) -> Answer:
         lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
-            if prepared.model.shared_paths != order.shared_paths or not prepared.footing.holds(order.setting):
+            if prepared.model.access != order.access or not prepared.footing.holds(order.setting):
                 # Its files stay, as runs may be using them.
                 shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
             return Answer(sha256, stamp=before)
@@ -71,12 +71,17 @@ def prepare(order: Order) -> Answer:
 
 
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
-    model = replace(model, shared_paths=order.shared_paths)
+    model = replace(model, access=order.access)
     found = probe(model, order.hang_timeout_s, order.seats)
+    if found.misses_a_server and not (order.access.forward or order.access.network):
+        # It may go on with other results, as in a mode for demonstrations.
+        raise Refused(
+            f"it calls a server, but each instance has a network of its own. "
+            f'{confinement.network_advice(model.name)}. If it needs none, add `network = "own"` there'
+        )
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
     facts = asdict(found)
     del facts["conduct"]
-    model = replace(model, ports=facts.pop("ports"))
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 
 
@@ -94,6 +99,8 @@ def main() -> None:
         order = msgspec.json.decode(line, type=Order)
         try:
             answer = prepare(order)
+        except Refused as error:
+            answer = Answer(problem=str(error))
         except OSError as error:
             answer = Answer(problem=f"it cannot be read or unpacked: {error}", is_passing=_may_pass(error))
         answers.write(msgspec.json.encode(answer) + b"\n")

@@ -12,11 +12,11 @@ from typing import TypeVar
 
 import msgspec
 import xxhash
-from msgspec import Struct
+from msgspec import Struct, field
 
 from convoy import fmi
 from convoy.fmi.package import checksums
-from convoy.fmi.package.model import Model
+from convoy.fmi.package.model import Access, Model
 from convoy.fmi.sandbox.host_libraries import Footing, present_setting
 from convoy.host.models.version import Stamp
 from convoy.scenario.model.interface import ProbedStart
@@ -42,6 +42,7 @@ class Prepared(Struct):
     restore_problem: str | None
     scouts_problem: str | None
     start: ProbedStart
+    misses_a_server: bool = False
     fmu_checksum: int = 0
 
 
@@ -55,7 +56,7 @@ class Order(Struct):
     hang_timeout_s: float
     seats: int | None = None
     sha256: str = ""  # if it is known, a file with another is not loaded
-    shared_paths: tuple[str, ...] = ()
+    access: Access = field(default_factory=Access)
     setting: str = ""  # the agent's, which its workers inherit
     stamp: Stamp | None = None  # of the file that is meant, as its owner may switch it while the order waits
 

@@ -5,6 +5,7 @@ import ipaddress
 import os
 import re
 from collections.abc import Set
+from contextlib import suppress
 from functools import cached_property
 from ipaddress import IPv4Network, IPv6Network
 from pathlib import Path
@@ -14,6 +15,7 @@ import psutil
 from msgspec import Meta, Struct, field, structs
 
 from convoy.errors import Refused
+from convoy.fmi.package.model import Access, Network
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.patterns import fits
 from convoy.scenario.model.sized_variables import MOST_TEXT_BYTES
@@ -27,6 +29,7 @@ Cores = Annotated[float, Meta(ge=0.001, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 32)]
 Choice = bool | Names  # all models, none, or those named
 
+_MOST_FORWARDED = 256
 _HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
 _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
 
@@ -51,11 +54,43 @@ class Policy(Struct, frozen=True):
     # one instance leaves there can change another's rows. Set it for a licence manager's folder. See
     # journal/own-files.md.
     shared_paths: tuple[str, ...] | None = None  # folders outside their own that instances write, and share
+    forward: tuple[str, ...] | None = None  # "HOST:PORT" of each server that instances may call
+    # The next two let a model run that cannot be confined; no gain in speed was measured. Off, as one run can
+    # then change another's rows. Set "host" for a licence that is tied to a network card, and `unconfined`
+    # for a model that uses no fixed path, port or key. See journal/own-namespaces.md.
+    network: Network | None = None
+    unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
+
+    def access(self) -> Access:
+        if len(self.forward or ()) > _MOST_FORWARDED:
+            raise ValueError(f"forward: list at most {_MOST_FORWARDED} addresses")
+        forward = tuple(map(_server, self.forward or ()))
+        return Access(self.shared_paths or (), forward, self.network, bool(self.unconfined))
 
     def __post_init__(self) -> None:
+        self.access()
         for path in self.shared_paths or ():
             if not path.startswith("/") or "\0" in path or os.path.realpath(path) == "/":
                 raise ValueError(f'shared_paths: {quoted(path)} is not a full path such as "/srv/licences"')
+
+
+def _server(address: str) -> tuple[str, int]:
+    with suppress(Refused):
+        host, port = split_address(address)
+        try:
+            number = ipaddress.ip_address(host)
+            is_one_host = not (
+                number.is_unspecified
+                or number.is_multicast
+                or (number.is_reserved and not number.is_loopback)
+            )
+        except ValueError:
+            is_one_host = bool(_HOST_PATTERN.fullmatch(host.lower()))
+        if port and is_one_host:
+            return host, port
+    raise ValueError(
+        f'forward: {quoted(address)} is not one server\'s address, such as "licences.example.com:27000"'
+    )
 
 
 class Rules(Struct, frozen=True):

@@ -2,14 +2,12 @@
 
 It reads orders from the socket that is its standard input, and reports there how each worker ended. It
 ends with its agent, and its workers end with it. What a worker's models started ends with that worker.
-It is also its workers' switchboard.
 """
 
 import ctypes
 import errno
 import gc
 import os
-import resource
 import select
 import signal
 import socket
@@ -22,8 +20,8 @@ from typing import NoReturn
 import msgspec
 
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, namespaces, switchboard
-from convoy.host.base.worker_messages import CLASHED, OUTPUT
+from convoy.fmi.sandbox import child_programs, namespaces
+from convoy.host.base.worker_messages import OUTPUT
 from convoy.host.workers import worker
 
 _PR_SET_PDEATHSIG = 1
@@ -31,12 +29,9 @@ _NICENESS = 5  # heartbeats come before steps
 _prctl = ctypes.CDLL(None).prctl
 
 
-def _become_worker(
-    folder: Path, socket_fd: int, progress_fd: int, parent: int, family: int, board: switchboard.Switchboard
-) -> NoReturn:
+def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int, family: int) -> NoReturn:
     status = 1
     try:
-        board.leave()
         _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -59,7 +54,7 @@ def _become_worker(
         os._exit(status)
 
 
-def _serve(family: int, key_register: Path) -> None:
+def _serve(family: int) -> None:
     agent = socket.socket(fileno=sys.stdin.fileno())
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
@@ -69,16 +64,10 @@ def _serve(family: int, key_register: Path) -> None:
     endings: dict[tuple[int, int], set[int]] = {}  # by number and exit code: the processes killed with it
     me = os.getpid()
     namespaces.refusal()  # once for all workers
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # some for each instance
     child_programs.adopt_orphans()
-    board = switchboard.Switchboard(
-        lambda _, why: print(f"a worker is ended: {why}", file=sys.stderr), key_register=key_register
-    )
     gc.freeze()  # or a collection would copy every shared page into each worker
     while True:
-        ready = select.select([agent.fileno(), woken, board.fileno()], [], [], board.timeout_s)[0]
-        board.serve()
+        ready = select.select([agent.fileno(), woken], [], [])[0]
         ended: dict[int, int] = {}
         if woken in ready:
             os.read(woken, 4096)
@@ -89,8 +78,7 @@ def _serve(family: int, key_register: Path) -> None:
         if ended:
             killed = child_programs.end(family, ended)
             for pid, exit_code in ended.items():
-                endings[numbers.pop(pid), CLASHED if pid in board.clashed else exit_code] = killed
-            board.clashed.intersection_update(numbers)
+                endings[numbers.pop(pid), exit_code] = killed
         # Only then may the agent hear of it, and start another that needs the same licence.
         for ending in [each for each, killed in endings.items() if child_programs.are_gone(family, killed)]:
             agent.send(msgspec.msgpack.encode(ending))
@@ -114,7 +102,7 @@ def _serve(family: int, key_register: Path) -> None:
             agent.send(msgspec.msgpack.encode((number, None)))
         else:
             if not pid:
-                _become_worker(Path(folder), fds[0], fds[1], me, family, board)
+                _become_worker(Path(folder), fds[0], fds[1], me, family)
             numbers[pid] = number
         for fd in fds:
             os.close(fd)
@@ -123,7 +111,7 @@ def _serve(family: int, key_register: Path) -> None:
 def main() -> None:
     family = int(sys.argv[1])
     try:
-        _serve(family, Path(sys.argv[2]))
+        _serve(family)
     finally:
         child_programs.end(family)
 

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, environment, keys
+from convoy.fmi.sandbox import child_programs, environment
 from convoy.host.base.io_interface import DISK_FULL, WorkerEvents
 from convoy.host.base.worker_messages import OUTPUT, FromWorker, Reader, ToWorker, frame
 from convoy.vault.access import discard, remove
@@ -148,8 +148,6 @@ class Nursery:
         folder.parent.mkdir(parents=True, exist_ok=True)
         self._family = child_programs.family_of(folder)
         child_programs.end(self._family)  # what an earlier life left
-        self._key_register = folder.absolute() / f"keys-{self._family}"  # a copy of the folder has another
-        keys.remove_left(self._key_register)
         remove(folder)
         folder.mkdir(mode=0o700, exist_ok=True)
         self._folder = folder
@@ -166,8 +164,7 @@ class Nursery:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             try:
-                arguments = str(self._family), str(self._key_register)
-                command = [sys.executable, "-P", "-m", "convoy.host.workers.fork_server", *arguments]
+                command = [sys.executable, "-P", "-m", "convoy.host.workers.fork_server", str(self._family)]
                 self._process = subprocess.Popen(command, stdin=theirs.fileno(), env=environment.for_models())
             except OSError:
                 ours.close()
@@ -277,4 +274,3 @@ class Nursery:
         self._process.send_signal(signal.SIGKILL)
         self._process.wait()
         child_programs.end(self._family)
-        keys.remove_left(self._key_register)

@@ -20,7 +20,7 @@ from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
 from convoy.fmi.run.split_group import Ensemble
 from convoy.fmi.run.unit_process import Household
-from convoy.fmi.sandbox import confinement, host_libraries, isolate, switchboard
+from convoy.fmi.sandbox import confinement, host_libraries, isolate
 from convoy.host._native import relay
 from convoy.host.base.worker_messages import TRANSIT, Create, Reader, ToWorker, encode, frame
 from convoy.host.workers.stepper import Stepper
@@ -82,19 +82,17 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
 
 def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
-    switchboard.work_for(message.run)
     # Such a copy computes rows again, and must not draw the seed that the first one drew.
     distinct = {model.folder: model for model in models}.values()
     if message.start.moving and any(map(clock_seeds.are_possible, distinct)):
         clock_seeds.await_next_second()
-    transit = [folder.parent.with_name(TRANSIT)]
     host_libraries.Watch(models).check_before_confinement()
     with progress.noting_full_disk(progress_fd):
         if len(models) > 1 and any(model.own_process for model in models):
-            household.settle(folder, models, transit)
+            household.settle(folder, models)
             return Ensemble(message.spec, models, folder, progress_fd, care, household)
-        confinement.confine(folder, models, transit)
-    return Group(message.spec, models, folder, progress_fd, care)
+        work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
+    return Group(message.spec, models, work_dir, progress_fd, care)
 
 
 def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:

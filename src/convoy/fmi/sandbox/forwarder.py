@@ -1,0 +1,147 @@
+"""The process that carries one instance's connections and datagrams to the servers that its owner has listed.
+
+It stays in the host's network, and serves sockets that were opened in the instance's.
+"""
+
+import gc
+import os
+import selectors
+import signal
+import socket
+import struct
+import sys
+import threading
+import traceback
+from contextlib import suppress
+from functools import partial
+
+from convoy.fmi.sandbox import child_programs
+
+Servers = dict[tuple[str, int], list[str]]
+"""By each address and port that an instance may call: all the addresses of that server."""
+
+_CONNECT_S = 10.0  # for each of a server's addresses, so that several fit in a model's time for a call
+_PARTING_S = 2  # after its instance has ended, for the last words, which may give a licence back
+_MOST_CONNECTIONS = 1024  # further ones are reset
+_MOST_SENDERS = 256  # of datagrams. The one that has been silent for longest gets no more answers.
+_READ_BYTES = 64 << 10
+
+
+def start(servers: Servers) -> socket.socket:
+    """Send the sockets to serve through the one that this gives, and close it. Raises OSError."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    instance = os.pidfd_open(os.getpid())
+    if not (between := os.fork()):
+        try:
+            child_programs.spare()
+            if not os.fork():  # a model that waits for all its children must not find this one
+                _keep_only(theirs.fileno(), instance)
+                _Forwarder(servers, theirs).serve_until_end_of(instance)
+            os._exit(0)
+        except Exception:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+    theirs.close()
+    os.close(instance)
+    if os.waitpid(between, 0)[1]:
+        raise OSError("no process could be started to forward its addresses")
+    return ours
+
+
+def _keep_only(*kept: int) -> None:
+    gc.freeze()  # or an inherited file's end could close a number that has been given out again
+    for fd in {*map(int, os.listdir("/proc/self/fd"))} - {0, 1, 2, *kept}:
+        with suppress(OSError):  # the listing's own
+            os.close(fd)
+
+
+class _Forwarder:
+    """Datagrams pass through its loop. Each connection has a thread for each direction."""
+
+    def __init__(self, servers: Servers, line: socket.socket) -> None:
+        self._servers = servers
+        self._ready = selectors.DefaultSelector()
+        self._connections: list[threading.Thread] = []
+        self._senders: dict[tuple[socket.socket, object], socket.socket] = {}  # the latest last
+        while fds := socket.recv_fds(line, 1, 2)[1]:
+            for fd, serve in zip(fds, (self._accept, self._send), strict=True):
+                self._watch(inner := socket.socket(fileno=fd), partial(serve, inner))
+
+    def serve_until_end_of(self, instance: int) -> None:
+        self._ready.register(instance, selectors.EVENT_READ, partial(self._ready.unregister, instance))
+        while instance in self._ready.get_map():
+            self._serve(None)
+        signal.alarm(_PARTING_S)
+        while self._serve(0):
+            pass
+        for connection in self._connections:
+            connection.join()
+
+    def _watch(self, end: socket.socket, serve: partial[None]) -> None:
+        end.setblocking(False)
+        self._ready.register(end, selectors.EVENT_READ, serve)
+
+    def _serve(self, timeout_s: float | None) -> bool:
+        for key, _ in (ready := self._ready.select(timeout_s)):
+            with suppress(OSError):  # as on any network, a datagram may be lost
+                key.data()
+        return bool(ready)
+
+    def _accept(self, listener: socket.socket) -> None:
+        inner, (called, port) = listener.accept()[0], listener.getsockname()[:2]
+        self._connections = [each for each in self._connections if each.is_alive()]
+        if len(self._connections) >= _MOST_CONNECTIONS:
+            _reset(inner, f"it has {_MOST_CONNECTIONS} connections already")
+            return
+        # The model takes its first call for answered, and so will not try the server's other addresses.
+        addresses = sorted(self._servers[called, port], key=lambda each: each != called)
+        self._connections.append(threading.Thread(target=_connect, args=(inner, addresses, port)))
+        self._connections[-1].start()
+
+    def _send(self, inner: socket.socket) -> None:
+        data, sender = inner.recvfrom(_READ_BYTES)
+        if not (outer := self._senders.pop((inner, sender), None)):
+            if len(self._senders) >= _MOST_SENDERS:
+                with self._senders.pop(next(iter(self._senders))) as oldest:
+                    self._ready.unregister(oldest)
+            outer = socket.socket(inner.family, socket.SOCK_DGRAM)
+            outer.connect(inner.getsockname())
+            self._watch(outer, partial(_answer, outer, inner, sender))
+        self._senders[inner, sender] = outer
+        outer.send(data)
+
+
+def _answer(outer: socket.socket, inner: socket.socket, sender: tuple[str, int]) -> None:
+    inner.sendto(outer.recv(_READ_BYTES), sender)
+
+
+def _connect(inner: socket.socket, addresses: list[str], port: int) -> None:
+    for address in addresses:
+        try:
+            outer = socket.create_connection((address, port), _CONNECT_S)
+        except OSError as error:
+            problem = f"{address}, port {port}: {error}"
+            continue
+        with inner, outer:
+            outer.settimeout(None)
+            (back := threading.Thread(target=_carry, args=(outer, inner))).start()
+            _carry(inner, outer)
+            back.join()
+        return
+    _reset(inner, problem)
+
+
+def _carry(source: socket.socket, sink: socket.socket) -> None:
+    with suppress(OSError):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while data := source.recv(_READ_BYTES):
+            sink.sendall(data)
+    with suppress(OSError):
+        sink.shutdown(socket.SHUT_WR)
+
+
+def _reset(inner: socket.socket, why: str) -> None:
+    with inner:
+        inner.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        print(f"a connection of the model was not forwarded: {why}", file=sys.stderr, flush=True)
