@@ -87,8 +87,6 @@ def _describe(model: Interface, offered: Models) -> None:
         f"  on {count(offered.hosts.get(model.model, 0), 'host')}, scouts {scouts}, "
         f"recovers {'from snapshots' if model.exact_state else 'by replay from step 0'}"
     )
-    if model.one_a_host:
-        say("  It listens at a fixed address, so each host runs one instance of it at a time.")
     if not model.repeatable:
         say("  It does not repeat itself, so scenarios that use it are refused.", colour="red")
     if older := [f"{m.version} ({m.sha256[:12]})".strip() for m in offered.older if m.model == model.model]:

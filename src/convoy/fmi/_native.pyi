@@ -37,9 +37,6 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
-def allow_moves(shown: bytes, kept: bytes, /) -> None:
-    """Lets models rename and link files as if `shown`, a mount of the folder `kept`, were that folder."""
-
 def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -> None:
     """In all that this process loads from now on, or else from a model's first `dlopen`.
 

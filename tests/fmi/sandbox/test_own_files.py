@@ -86,7 +86,7 @@ def test_nor_through_a_mapping_in_a_probe_or_a_qualification(tmp_path):
 
 
 def test_a_probed_instance_finds_the_folder_of_the_one_before_gone(tmp_path):
-    start = f"""y = !access("{tmp_path}/last/small", F_OK);
+    start = f"""y = !access("{tmp_path}/last/mark", F_OK), creat(resource("mark"), 0600);
         unlink("{tmp_path}/last"), symlink(resource(""), "{tmp_path}/last");"""
     assert probe(
         replace(built(tmp_path, start=start, files=FILES), access=Access((str(tmp_path),)))

@@ -7,7 +7,6 @@
  *
  * For the first two, libc's symbol table is edited, so that the loader itself binds them before any constructor runs.
  * Python's are put right after loading, and so is the `dlopen` of a model's code, whose tail calls hide the caller.
- * The same edit gives a model the calls of steady.h and moves.h.
  *
  * What a model loads by itself gets no flag, which would put a plugin's definitions before those that RTLD_GLOBAL shares
  * with it: see own_names.c. For the names that stay libc's, see libc_names.c.
@@ -15,9 +14,7 @@
 #define _GNU_SOURCE
 #include "loader.h"
 #include "libc_names.h"
-#include "moves.h"
 #include "own_names.h"
-#include "steady.h"
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -72,34 +69,13 @@ static void divert(void *from, void *to) {
     }
 }
 
-static void *plain_rename, *plain_link;
-
-static const struct Call {
-    const char *name;
-    void *plain; /* where libc's is noted */
-    void *ours;
-} CALLS[] = {
-    {"bind", &plain_bind, steady_bind},       {"connect", &plain_connect, steady_connect},
-    {"sendto", &plain_sendto, steady_sendto}, {"sendmsg", &plain_sendmsg, steady_sendmsg},
-    {"shmget", &plain_shmget, steady_shmget}, {"semget", &plain_semget, steady_semget},
-    {"msgget", &plain_msgget, steady_msgget}, {"rename", &plain_rename, moving_rename},
-    {"link", &plain_link, moving_link},       {"renameat", &plain_renameat, moving_renameat},
-    {"linkat", &plain_linkat, moving_linkat}, {"shmctl", &plain_shmctl, steady_shmctl},
-};
-#define EACH_CALL(each) for (const struct Call *each = CALLS; each < CALLS + sizeof CALLS / sizeof *CALLS; each++)
-
-static void *steadied(const void *call) {
-    EACH_CALL(each) if (!memcmp(each->plain, &call, sizeof call)) return each->ours;
-    return call == plain_dlclose ? watchful_dlclose : NULL;
-}
-
-/* For a library that is already bound to libc's own calls, as Python's `socket` and `ctypes` are. */
-static int steady_earlier(struct dl_phdr_info *info, size_t size, void *unused) {
+/* For a library that is already bound to libc's own `dlclose`, as Python's `ctypes` is. */
+static int divert_earlier(struct dl_phdr_info *info, size_t size, void *unused) {
     Object object = object_of(info);
     EACH_RELOCATION(each, &object) {
         if (!HOLDS_ADDRESS(ELF64_R_TYPE(each->r_info))) continue;
-        void **slot = (void **)(object.base + each->r_offset), *call = steadied(*slot);
-        if (call) object_write(&object, slot, (uintptr_t)call);
+        void **slot = (void **)(object.base + each->r_offset);
+        if (*slot == plain_dlclose) object_write(&object, slot, (uintptr_t)watchful_dlclose);
     }
     return 0;
 }
@@ -109,13 +85,7 @@ static void divert_libc(void) {
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
     divert(plain_dlopen, discerning_dlopen);
     divert(plain_dlclose = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlclose"), watchful_dlclose);
-    void *libc = dlopen(LIBC_SO, RTLD_NOW);
-    EACH_CALL(each) {
-        void *plain = dlsym(libc, each->name);
-        memcpy(each->plain, &plain, sizeof plain);
-        divert(plain, each->ours);
-    }
-    dl_iterate_phdr(steady_earlier, NULL);
+    dl_iterate_phdr(divert_earlier, NULL);
     own_names_hook_start_up();
 }
 

@@ -1,6 +1,5 @@
 /* The Python module, and its type Resident: a loop in this process. See _native.pyi. */
 #include "line.h"
-#include "moves.h"
 #include "own_names.h"
 
 enum { SPARE_REPLY_BYTES = 256 };
@@ -55,13 +54,6 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *allow_moves(PyObject *module, PyObject *arguments) {
-    const char *shown, *kept;
-    if (!PyArg_ParseTuple(arguments, "yy", &shown, &kept)) return NULL;
-    if (!moves_allow(shown, kept)) return PyErr_SetFromErrno(PyExc_OSError);
-    Py_RETURN_NONE;
-}
-
 static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
     const char *never_own, *allocating;
     int at_once;
@@ -73,7 +65,6 @@ static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef FUNCTIONS[] = {
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
-    METHOD("allow_moves", allow_moves, METH_VARARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 

@@ -14,8 +14,7 @@ from convoy.fmi.run.loop import Failure
 from convoy.fmi.run.loop import Rows as Rows
 from convoy.fmi.run.scout_process import ScoutProcess, Window
 from convoy.fmi.run.scouts import Answer, Scouts, thread_ids
-from convoy.fmi.sandbox import host_libraries, switchboard
-from convoy.fmi.sandbox.addresses import Taken
+from convoy.fmi.sandbox import host_libraries
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec
@@ -25,8 +24,8 @@ from convoy.scenario.semantics.initialisation import Care, Gaps
 class ModelError(ConvoyError):
     """A unit failed. `detail` may quote the model's log, so it is for the model's owner alone.
 
-    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range", "load" or
-    that of a Clash. Step 0 is initialisation.
+    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range" or "load".
+    Step 0 is initialisation.
     """
 
     def __init__(self, unit: str, step: int, kind: str, detail: str) -> None:
@@ -76,16 +75,11 @@ class Group:
         self._input_bytes = spec.input_cells * CELL_BYTES
         other_threads, care = thread_ids(), care or Care()
         try:
-            switchboard.join(models, spec.units[0].name)
             with self._naming_failures():
                 self._loop, members = assemble(
                     spec, models, work_dir, -1 if progress_fd is None else progress_fd, care, first_index
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
-        except Taken as taken:
-            unit = spec.units[0].name
-            kind = "port" if switchboard.has_rival_for(taken.address, unit) else "busy_port"
-            raise Clash(f"{unit} cannot run: {taken}", unit, kind) from taken
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error

@@ -85,8 +85,6 @@ class Blame:
                 raise Deadlocked
             case Action.SHUN | Action.QUEUE:
                 crew.shun(copy)
-            case Action.RETRY if mishap.kind == "port" and self._clashes_everywhere(copy):
-                self._fail_now(failure.describe(slot.marks, mishap).sentence)
             case Action.RETRY:
                 slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishap)
                 if slot.history.suspicion:
@@ -107,11 +105,6 @@ class Blame:
                 self._fail(slot, mishap)
             case Action.STRIKE:
                 self._strike(copy, mishap)
-
-    def _clashes_everywhere(self, copy: Copy) -> bool:
-        """Only working copies count, as any other can give way."""
-        alone = not any(slot.second or slot.successor for slot in self._roster.slots)
-        return alone and self._crew.clashes_everywhere(copy)
 
     def _recheck(self, copy: Copy, mishap: Mishap) -> None:
         slot, marks, differences = copy.slot, copy.slot.marks, self._differences

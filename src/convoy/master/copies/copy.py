@@ -104,7 +104,6 @@ class History:
     futile_host: str = ""  # of the last of those
     last_reference: str = ""
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
-    clashed: dict[str, int] = field(default_factory=dict)  # by host: the step when a unit there had its port
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
     restored_until_step: int = 0  # rows up to here may stem from a restored copy that is gone

@@ -321,9 +321,6 @@ class Crew:
         losses.shun(copy.slot, copy.host, self._clock.now_s)
         self.drop(copy)
 
-    def clashes_everywhere(self, copy: Copy) -> bool:
-        return losses.clashes_everywhere(copy.slot, copy.host, self._hosts)
-
     def is_deadlocked(self, slot: Slot) -> bool:
         return self._has_work(slot) and losses.is_deadlocked(slot, self._clock.now_s)
 

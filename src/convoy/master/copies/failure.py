@@ -16,7 +16,6 @@ _DEEDS = {
     "too_long": "gave a text or binary value longer than its owner allows",
     "drifted": "lost track of the time, so it needs the run's step to be its own fixed one,",
     "load": "could not be loaded or instantiated",
-    "port": "needs a fixed port that another of the run's units has, on each machine that could run it,",
     "path": "was given a text that could name a file, which its owner does not allow",
     "range": "was given, by a connection, a parameter value outside the range that its model declares",
     "crashed": "crashed, and did so again when rebuilt,",
@@ -29,8 +28,6 @@ _STANDSTILLS = {"stopped": "has been stopped", "disk": "waits for a disk that do
 _TROUBLES = {
     "crashed": "crashed",
     "hung": "hung",
-    "port": "found that another of the run's units has its fixed port",
-    "busy_port": "found that another instance has its fixed port",
 }
 
 

@@ -55,13 +55,6 @@ def shun(slot: Slot, host: Host, now_s: float) -> None:
     slot.history.shunned[host.name] = now_s + _SHUN_S
 
 
-def clashes_everywhere(slot: Slot, host: Host, hosts: Hosts) -> bool:
-    """Notes that another of the run's units has the group's port there. Hosts that are away count too."""
-    group, clashed, step = slot.marks.group, slot.history.clashed, slot.marks.real
-    clashed[host.name] = step  # once the group has got further, the other unit may be elsewhere
-    return all(clashed.get(h.name) == step for h in hosts.by_supplier[group.supplier] if h.runs(group))
-
-
 def candidates(slot: Slot, hosts: Hosts, now_s: float) -> list[Host]:
     avoid = {host for host, until_s in slot.history.shunned.items() if until_s > now_s}
     return hosts.candidates(slot.marks.group, avoid)

@@ -7,7 +7,6 @@ from convoy.master.copies.table import Event, Role
 from convoy.wire.messages.stepping import Declined, Failed, Lost
 
 _WRONG_ROWS = ("differs", "nan", "terminate")  # no trouble of a host's makes a model do these
-_CLASHES = ("port", "busy_port")  # its model was not even loaded
 
 
 class Mishap(NamedTuple):
@@ -27,7 +26,6 @@ def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
         return Mishap(Event.DECLINED)
     if isinstance(message, Failed):
         event = Event.SUSPECT if message.restored else _from_step_0(copy, message.kind, message.step)
-        event = Event.TROUBLE if message.kind in _CLASHES else event
         where = message.unit, message.step, message.reference, message.digest
         return Mishap(event or Event.FAILED, message.kind, *where)
     return Mishap(_of_loss(copy, message), message.cause, message.unit, message.step, message.reference)
@@ -38,7 +36,7 @@ def before_row_0(message: Failed | Lost | Declined, repeating: bool) -> Mishap:
     if isinstance(message, Declined):
         return Mishap(Event.DECLINED)
     if isinstance(message, Failed):
-        event, kind = Event.TROUBLE if repeating or message.kind in _CLASHES else Event.FAILED, message.kind
+        event, kind = Event.TROUBLE if repeating else Event.FAILED, message.kind
     elif message.cause == "disk_full":
         event, kind = Event.TROUBLE, message.cause
     else:

@@ -206,9 +206,7 @@ class Starter:
         self._stuck_at[slot] = stuck_at
         self._drop_keeper(slot)  # the trouble may last, and be this run's alone
         losses.shun(slot, host, self._clock.now_s)
-        if mishap.kind == "port" and losses.clashes_everywhere(slot, host, self._hosts):
-            self.outcome = failure.describe(slot.marks, mishap)
-        elif losses.is_deadlocked(slot, self._clock.now_s):
+        if losses.is_deadlocked(slot, self._clock.now_s):
             slot.history.lost_on[host] += 1
             raise Deadlocked
 
