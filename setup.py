@@ -1,19 +1,56 @@
-"""Builds each folder `src/convoy/PACKAGE/native/` into the extension module `convoy.PACKAGE._native`."""
+"""Builds each folder `src/convoy/PACKAGE/native/` into `convoy.PACKAGE._native`, and the runner."""
 
+import platform
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+
+SOURCE = Path("src/convoy")
+RUNNER = SOURCE / "fmi/runner"
+KNOW_PYTHON = {"module.c", "line.c", "platform.c"}
+# A fused multiply-add would round `factor * x + offset` once, not twice.
+FLAGS = ["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-Wall"]
+
+
+class Program(Extension):
+    """An executable. It has a module's file name, so that it is built, packed and installed as one."""
+
+
+class Build(build_ext):
+    def build_extension(self, ext):
+        if not isinstance(ext, Program):
+            return super().build_extension(ext)
+        objects = self.compiler.compile(
+            ext.sources, f"{self.build_temp}/{ext.name}", extra_postargs=ext.extra_compile_args
+        )
+        path = self.get_ext_fullpath(ext.name)
+        return self.compiler.link_executable(objects, path, extra_postargs=ext.extra_link_args)
+
+
+def described(kind, name, sources, flags=(), **more):
+    headers = sorted(map(str, SOURCE.glob("*/*/*.h")))
+    return kind(name, sorted(map(str, sources)), depends=headers, extra_compile_args=[*FLAGS, *flags], **more)
+
+
+def modules():
+    for folder in sorted(SOURCE.glob("*/native")):
+        name = f"convoy.{folder.parent.name}._native"
+        yield described(Extension, name, folder.glob("*.c"), libraries=["m", "dl"])
+
+
+def programs():
+    loop = [path for path in SOURCE.glob("fmi/native/*.c") if path.name not in KNOW_PYTHON]
+    # It exports own_names.c's hooks, and has libm loaded, as some models use that without saying so.
+    linking = "-pie -rdynamic -Wl,-z,now,--wrap=loop_step,--wrap=monotonic_s,--no-as-needed -lm -ldl"
+    sources = [RUNNER / "runner.c", RUNNER / "stack.c", *loop]
+    yield described(Program, "convoy.fmi.runner._runner", sources, extra_link_args=linking.split())
+    linking = "-static -nostdlib -no-pie -Wl,-Ttext-segment=0x200000"
+    sources, flags = [RUNNER / "loader.c"], ["-fno-stack-protector"]
+    yield described(Program, "convoy.fmi.runner._loader", sources, flags, extra_link_args=linking.split())
+
 
 setup(
-    ext_modules=[
-        Extension(
-            f"convoy.{folder.parent.name}._native",
-            sources=sorted(map(str, folder.glob("*.c"))),
-            depends=sorted(map(str, Path("src/convoy").glob("*/native/*.h"))),
-            # A fused multiply-add would round `factor * x + offset` once, not twice.
-            extra_compile_args=["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-Wall"],
-            libraries=["m", "dl"],
-        )
-        for folder in sorted(Path("src/convoy").glob("*/native"))
-    ]
+    cmdclass={"build_ext": Build},
+    ext_modules=[*modules(), *(programs() if platform.machine() == "x86_64" else ())],
 )

@@ -30,6 +30,7 @@ typedef struct {
     double cost_s, due_s;
 } Marks;
 
+bool scouts_are_siblings;
 static volatile Board *board;
 
 void scout_end(Ending ending, int64_t detail) {
@@ -161,9 +162,9 @@ static __attribute__((noinline)) void serve(Scout scout, Probe *probe) {
 }
 
 static __attribute__((noinline, noreturn)) void live(Scout scout) {
-    prctl(PR_SET_NAME, "convoy-scout");
-    setpriority(PRIO_PROCESS, 0, NICENESS);
-    sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}); /* being woken, it interrupts nobody */
+    OWN_CALL(SYS_prctl, PR_SET_NAME, "convoy-scout");
+    OWN_CALL(SYS_setpriority, PRIO_PROCESS, 0, NICENESS);
+    OWN_CALL(SYS_sched_setscheduler, 0, SCHED_BATCH, &(struct sched_param){0}); /* being woken, it interrupts nobody */
     Probe *probe = scout.rewinds ? probe_new(&scout) : NULL;
     if ((scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) || !seal_calls(&scout))
         scout_end(NOT_SEALED, errno);
@@ -201,15 +202,15 @@ bool read_all(int fd, void *buffer, size_t size) {
  * or a pipe that one of them closes must be free at once. */
 pid_t scout_clone(const Scout *scout, bool as_sibling) {
     int ready[2];
-    if (pipe2(ready, O_CLOEXEC)) return -1;
-    pid_t original = getpid(), thread = syscall(SYS_gettid), parent = as_sibling ? getppid() : original;
-    pid_t child = syscall(SYS_clone, as_sibling ? (long)CLONE_PARENT : 0L, 0L, 0L, 0L, 0L);
+    if (OWN_CALL(SYS_pipe2, ready, O_CLOEXEC)) return -1;
+    pid_t original = getpid(), thread = syscall(SYS_gettid), parent = as_sibling ? OWN_CALL(SYS_getppid) : original;
+    pid_t child = OWN_CALL(SYS_clone, as_sibling ? CLONE_PARENT : 0);
     if (child) {
         close(ready[1]), read_all(ready[0], &(char){0}, 1), close(ready[0]);
         return child;
     }
     board = scout->board;
-    if (prctl(PR_SET_PDEATHSIG, SIGKILL) || getppid() != parent) scout_end(NOT_SEALED, errno);
+    if (OWN_CALL(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL) || OWN_CALL(SYS_getppid) != parent) scout_end(NOT_SEALED, errno);
     replace_signal_handlers();
     scout->loop->progress = &scout->loop->unshared_progress;
     seal_pass_for(original, thread);
@@ -223,7 +224,7 @@ pid_t scout_fork(Scout scout, int shared_fd) {
     void *shared = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED, shared_fd, 0);
     if (shared == MAP_FAILED) return -1;
     scout_lay_out(&scout, shared);
-    pid_t child = scout_clone(&scout, false);
+    pid_t child = scout_clone(&scout, scouts_are_siblings);
     if (child == 0) live(scout);
     munmap(shared, size);
     return child;

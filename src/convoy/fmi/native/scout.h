@@ -6,6 +6,7 @@
 
 #include "../../wire/native/linear.h"
 #include "loop.h"
+#include "own_call.h"
 
 /* Why a scout is gone. In the order of scout_process.Ending. */
 typedef enum { ALIVE, CRASHED, FORBIDDEN_CALL, MAP_CHANGED, NOT_SEALED, VANISHED } Ending;
@@ -54,6 +55,7 @@ static inline Cell *scout_inputs(const Scout *scout, int64_t step) {
 }
 
 /* scout.c */
+extern bool scouts_are_siblings; /* a runner's are children of its worker */
 size_t scout_lay_out(Scout *, char *shared); /* gives that memory's size, and sets the pointers into it if it is there */
 pid_t scout_clone(const Scout *, bool as_sibling); /* returns 0 in the copy, where seal_calls is still to come */
 pid_t scout_fork(Scout, int shared_fd);

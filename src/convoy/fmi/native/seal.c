@@ -19,6 +19,8 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
+#include <time.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -35,16 +37,14 @@
 #define RESULT(m) m.regs[0]
 #endif
 
-/* In mprotect's unused fourth argument. Without it, a model could make a shared mapping writable again. */
-enum { OUR_MPROTECT = 0x5c0a7ed };
-
+/* A model's own could make a shared mapping writable again. */
 bool protect(uintptr_t start, uintptr_t end, int protection) {
-    return start >= end || !syscall(SYS_mprotect, start, end - start, protection, (long)OUR_MPROTECT);
+    return start >= end || !OWN_CALL(SYS_mprotect, start, end - start, protection);
 }
 
 /* Allocates nothing, as that could change the map that it reads. */
 bool each_mapping(bool (*visit)(Mapping, void *), void *argument) {
-    int fd = open("/proc/self/maps", O_RDONLY);
+    int fd = OWN_CALL(SYS_openat, AT_FDCWD, "/proc/self/maps", O_RDONLY);
     if (fd < 0) return false;
     char text[16384];
     size_t held = 0;
@@ -102,11 +102,27 @@ static pid_t real_process, real_thread;
 
 void seal_pass_for(pid_t process, pid_t thread) { real_process = process, real_thread = thread; }
 
+/* For a process with no vdso. The kernel could not write the time into a page that rewind.c has protected. */
+static bool tell_time(int call, const long argument[3], long *result) {
+    struct timespec now;
+    if (OWN_CALL(SYS_clock_gettime, call == SYS_clock_gettime ? argument[0] : CLOCK_REALTIME, &now)) return false;
+    *result = 0;
+    if (call == SYS_clock_gettime) return *(struct timespec *)argument[1] = now, true;
+    if (call == SYS_gettimeofday && argument[0]) {
+        if (argument[1]) *(struct timezone *)argument[1] = (struct timezone){0};
+        return *(struct timeval *)argument[0] = (struct timeval){now.tv_sec, now.tv_nsec / 1000}, true;
+    }
+#ifdef SYS_time
+    if (call == SYS_time) return *result = *(argument[0] ? (time_t *)argument[0] : result) = now.tv_sec, true;
+#endif
+    return false;
+}
+
 /* Answers in the kernel's place. The call itself is never made. */
 static bool answer(int call, const long argument[3], long *result) {
     if (call == SYS_getpid) return *result = real_process, true;
     if (call == SYS_gettid) return *result = real_thread, true;
-    return logs_answer(call, argument, result);
+    return logs_answer(call, argument, result) || tell_time(call, argument, result);
 }
 
 static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
@@ -145,7 +161,8 @@ bool seal_calls(const Scout *scout) {
         LOAD(nr),
         ON_FD(read, scout->request_fd, allow),
         ON_FD(write, scout->reply_fd, allow),
-        WHEN(mprotect, 3, ~0u, OUR_MPROTECT, allow),
+        WHEN(mprotect, 5, ~0u, OWN_CALL_MARK, allow),
+        WHEN(clock_gettime, 5, ~0u, OWN_CALL_MARK, allow),
         ALWAYS(rt_sigreturn, allow),
         ALWAYS(exit_group, allow),
         ON_OUTPUT(write, allow),
@@ -162,8 +179,6 @@ bool seal_calls(const Scout *scout) {
         ALWAYS(rt_sigaction, unless_fixed),
         ALWAYS(rt_sigprocmask, allow),
         WHEN(futex, 1, ~0u, FUTEX_WAKE_PRIVATE, allow), /* pthread_once does this, even with one thread */
-        ALWAYS(clock_gettime, allow),
-        ALWAYS(gettimeofday, allow),
         ALWAYS(getrusage, allow),
         ALWAYS(times, allow),
         ALWAYS(clock_nanosleep, allow),
@@ -175,6 +190,6 @@ bool seal_calls(const Scout *scout) {
     map_is_fixed = scout->rewinds;
     struct sigaction action = {.sa_sigaction = on_forbidden_call, .sa_flags = SA_SIGINFO | SA_ONSTACK};
     struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
-    return !sigaction(SIGSYS, &action, NULL) && !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&
-           !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+    return !sigaction(SIGSYS, &action, NULL) && !OWN_CALL(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1) &&
+           !OWN_CALL(SYS_prctl, PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
 }

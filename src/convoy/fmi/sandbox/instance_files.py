@@ -26,13 +26,13 @@ def lay_out(model: Model, folder: Path) -> None:
 def _place(model: Model, file: File, path: str) -> bool:
     """False if the unpacked file is not pristine. The copy is verified, as the original may yet change."""
     try:
-        _copy(f"{model.folder}/{file.path}", path)
+        copy_file(f"{model.folder}/{file.path}", path)
     except (FileNotFoundError, PermissionError):
         return False
     return checksums.is_pristine(path, file)
 
 
-def _copy(original: str, path: str) -> None:
+def copy_file(original: str, path: str) -> None:
     with open(original, "rb", buffering=0) as source, open(path, "wb") as copy:
         try:
             fcntl.ioctl(copy, _FICLONE, source.fileno())  # where it works, the copy takes no room

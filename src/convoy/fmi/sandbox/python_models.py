@@ -7,6 +7,7 @@ from convoy.fmi.package import library_copies
 
 # The toolchain's names, and those that stay the process's.
 _NEVER_OWN = rb"^(_.*|Py.*|environ|%b)$" % library_copies.ALLOCATOR.pattern
+EXCEPTED_NAMES = _NEVER_OWN, rb"^(%b)$" % library_copies.ALLOCATING.pattern
 
 
 def is_python_model(resources: Path) -> bool:
@@ -15,5 +16,4 @@ def is_python_model(resources: Path) -> bool:
 
 def prepare(resources: Path) -> None:
     """Call it before a unit is instantiated. One that loads libraries has its process to itself."""
-    allocating = rb"^(%b)$" % library_copies.ALLOCATING.pattern
-    _native.put_own_names_first(_NEVER_OWN, allocating, is_python_model(resources))
+    _native.put_own_names_first(*EXCEPTED_NAMES, is_python_model(resources))

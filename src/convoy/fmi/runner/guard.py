@@ -1,0 +1,208 @@
+"""Holds a runner, from its birth, to system calls that leave all its state in its memory and its folder.
+
+Only what is known to do so is allowed. Any other call is not carried out, and raises Uncontained.
+This is for careless models, and is no sandbox for hostile ones.
+"""
+
+import errno
+import fcntl
+import os
+import signal
+import struct
+from contextlib import suppress
+from pathlib import Path
+
+import xxhash
+
+from convoy.errors import ConvoyError
+from convoy.fmi.runner import script
+from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK, name_of
+
+# These never leave the kernel. A descriptor was judged when it was made.
+_ALLOWED = """
+    read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate getdents64
+    mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
+    futex set_robust_list set_tid_address exit exit_group
+    gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
+    getrandom uname sysinfo getuid geteuid getgid getegid sched_getaffinity getcpu
+"""
+# So with these, if an argument has one of some values under a mask.
+_ALLOWED_IF = {
+    "mmap": (3, 0x4010F, [2]),  # private, of ordinary pages, and not growing
+    "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
+    "fcntl": (1, 0xFFFFFFFF, [fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL]),
+    "ioctl": (1, 0xFFFFFFFF, [0x5401, 0x802C542A]),  # "is this a terminal?"
+    "arch_prctl": (0, 0xFFFFFFFF, [0x1002, 0x3001]),  # ARCH_SET_FS, and a question about CET
+}
+_DEVICES = ("/dev/null", "/dev/zero", "/dev/random", "/dev/urandom")
+# What lies here tells of this process, or is not what a confined instance would find.
+_NOT_THE_HOSTS = ("/proc/", "/dev/", "/run/", "/tmp/", "/var/tmp/")
+_OF_THE_MACHINE = ("/proc/cpuinfo/", "/proc/meminfo/", "/proc/stat/", "/proc/sys/")
+
+_NOTE, _RESPONSE = struct.Struct("QI4xi12x6q"), struct.Struct("QqiI")
+_STAT = struct.Struct("3Q3I4x4q6q24x")
+_RECEIVE, _SEND, _SET_FLAGS, _SWITCH_AT_ONCE = 0xC0502100, 0xC0182101, 0x40082104, 1
+_WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
+_NO_FOLLOW = 0x100
+_CHANGES = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
+
+
+class Uncontained(ConvoyError):
+    """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
+
+
+def _filter() -> bytes:
+    load, mask, equal, at_least, give = 0x20, 0x54, 0x15, 0x35, 0x06
+    allow, notify, fail = (give, 0, 0, 0x7FFF0000), (give, 0, 0, 0x7FC00000), 0x50000
+    number, architecture = (load, 0, 0, 0), (load, 0, 0, 4)
+    argument = [(load, 0, 0, 16 + 8 * index) for index in range(6)]
+    code = [architecture, (equal, 1, 0, 0xC000003E), notify, number]
+    for name in _ALLOWED.split():
+        code += (equal, 0, 1, NUMBERS[name]), allow
+    code += argument[5], (equal, 0, 1, OWN_CALL_MARK), allow, number
+    for name, (index, bits, values) in _ALLOWED_IF.items():
+        tests = [line for value in values for line in ((equal, 0, 1, value), allow)]
+        code += (equal, 0, len(tests) + 3, NUMBERS[name]), argument[index], (mask, 0, 0, bits), *tests, notify
+    # With restartable sequences the kernel writes into the process. glibc does without, as on an old kernel.
+    code += (equal, 0, 1, NUMBERS["rseq"]), (give, 0, 0, fail | errno.ENOSYS)
+    code += (equal, 0, 3, NUMBERS["close"]), argument[0], (at_least, 1, 0, script.CONTROL_FD), allow, notify
+    return b"".join(struct.pack("HBBI", *line) for line in code)
+
+
+FILTER = _filter()
+
+
+class Guard:
+    """Judges the calls that the filter does not allow by itself."""
+
+    def __init__(self, listener: int, pid: int, folder: Path, known_pid: int) -> None:
+        """A restored runner goes on knowing itself by its first pid, as a model may have kept that."""
+        self.listener = listener
+        self.known_pid = known_pid
+        self.shares_memory = False  # with its worker, in a command that runs no model
+        self._pid = self._caller = pid
+        self._folder = f"{folder}/"
+        with suppress(OSError):  # before Linux 6.6
+            fcntl.ioctl(listener, _SET_FLAGS, _SWITCH_AT_ONCE)
+
+    def answer(self) -> None:
+        """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
+        with suppress(FileNotFoundError, ProcessLookupError):  # it has been killed, or stopped
+            fcntl.ioctl(self.listener, _RECEIVE, note := bytearray(_NOTE.size))
+            key, self._caller, number, *arguments = _NOTE.unpack(note)
+            name, result = name_of(number), None
+            if self._caller == self._pid or name in ("fstat", "newfstatat"):  # others are sealing themselves
+                result = self._judge(name, *arguments[:4])
+            fcntl.ioctl(self.listener, _SEND, _RESPONSE.pack(key, result or 0, 0, result is None))
+
+    def _judge(self, name: str, a: int, b: int, c: int, d: int) -> int | None:
+        """The call's result if it is answered here, or None to have the kernel make it."""
+        fd = a % (1 << 32)
+        match name:
+            case "openat" if fd == _WORKING_FOLDER:
+                self._open(b, c)
+            case "open":
+                self._open(a, b)
+            case "newfstatat" if fd == _WORKING_FOLDER:
+                path = self._readable(b)
+                return None if d & _NO_FOLLOW and os.path.islink(path) else self._describe(path, c)
+            case "newfstatat" if not self._text(b):
+                return self._describe(f"/proc/{self._caller}/fd/{fd}", c)
+            case "fstat":
+                return self._describe(f"/proc/{self._caller}/fd/{fd}", b)
+            case "stat":
+                return self._describe(self._readable(a), b)
+            case "access":
+                self._readable(a)
+            case "creat" | "unlink" | "mkdir" | "rmdir" | "truncate" | "chmod" | "chdir":
+                self._require_own(a)
+            case "rename":
+                self._require_own(a)
+                self._require_own(b)
+            case "getcwd":
+                return self._tell_working_folder(a, b)
+            case "getpid" | "gettid":
+                return self.known_pid
+            case "tgkill" if (a, b, c) == (self.known_pid, self.known_pid, signal.SIGABRT):
+                os.kill(self._pid, signal.SIGABRT)
+                return 0
+            case "prlimit64" if a == c == 0:  # it only asks
+                pass
+            case "mmap" if self.shares_memory:
+                pass
+            case "close" if fd > script.PROGRAM_FD:
+                pass
+            case _:
+                raise Uncontained(f"it calls {name}")
+        return None
+
+    def _text(self, address: int) -> str:
+        with open(f"/proc/{self._caller}/mem", "rb", buffering=0) as memory:
+            try:
+                return os.fsdecode(os.pread(memory.fileno(), script.PAGE_BYTES, address).partition(b"\0")[0])
+            except OSError as error:
+                raise Uncontained("it names a file by a bad address") from error
+
+    def _write(self, address: int, data: bytes) -> bool:
+        with open(f"/proc/{self._caller}/mem", "r+b", buffering=0) as memory, suppress(OSError):
+            return os.pwrite(memory.fileno(), data, address) == len(data)
+        return False
+
+    def _find(self, address: int) -> tuple[str, bool]:
+        """A path by which this process reaches what the caller names, and whether that is its own.
+
+        No instance can make a link, so in its own folder a path means what it says.
+        """
+        named = self._text(address)
+        named = f"/{named.lstrip('/')}" if named.startswith("/") else named  # as from a URI
+        if f"{named}/".startswith(f"{script.FOLDER}/"):
+            path = self._folder + named[len(script.FOLDER) :]
+        elif not named.startswith("/"):
+            path = f"{os.readlink(f'/proc/{self._caller}/cwd')}/{named}"
+        else:
+            return named, False
+        if not f"{os.path.normpath(path)}/".startswith(self._folder):
+            raise Uncontained(f"it leaves its folder for {named}")
+        return path if named else "", True
+
+    def _require_own(self, address: int) -> None:
+        path, is_own = self._find(address)
+        if not is_own:
+            raise Uncontained(f"it changes or enters {path}")
+
+    def _readable(self, address: int) -> str:
+        path, is_own = self._find(address)
+        if not is_own and path not in (script.PROGRAM, *_DEVICES):
+            for spelling in {f"{path}/", f"{os.path.realpath(path)}/"}:
+                if spelling.startswith(_NOT_THE_HOSTS) and not spelling.startswith(_OF_THE_MACHINE):
+                    raise Uncontained(f"it looks at {path}")
+        return path
+
+    def _open(self, address: int, flags: int) -> None:
+        path = self._readable(address)
+        if not path or path.startswith(self._folder) or path in (script.PROGRAM, *_DEVICES):
+            return
+        if flags & _CHANGES:
+            raise Uncontained(f"it writes {path}")
+        if os.path.exists(path) and not os.path.isfile(path):
+            raise Uncontained(f"it opens {path}, which is no plain file")
+
+    def _describe(self, path: str, address: int) -> int | None:
+        """With no number that differs on another host. ld.so tells libraries apart by their inodes."""
+        try:
+            found = os.stat(path)
+        except OSError:
+            return None
+        name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
+        inode = xxhash.xxh3_64_intdigest(os.fsencode(name.removeprefix(self._folder)))
+        owner, times = (found.st_uid, found.st_gid), divmod(found.st_mtime_ns, 10**9) * 3
+        sizes = found.st_size, script.PAGE_BYTES, -(-found.st_size // 512)
+        answer = _STAT.pack(1, inode, found.st_nlink, found.st_mode, *owner, found.st_rdev, *sizes, *times)
+        return 0 if self._write(address, answer) else None
+
+    def _tell_working_folder(self, address: int, room_bytes: int) -> int:
+        real = os.readlink(f"/proc/{self._caller}/cwd")
+        name = os.fsencode(script.FOLDER + real[len(self._folder) - 1 :]) + b"\0"
+        if len(name) > room_bytes:
+            return -errno.ERANGE
+        return len(name) if self._write(address, name) else -errno.EFAULT

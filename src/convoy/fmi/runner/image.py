@@ -1,0 +1,256 @@
+"""An image: a runner between two commands, as a file. It is executable code, so restore only one you trust.
+
+It holds the pages that are no file's, what the kernel keeps for the process, and the files that the instance
+has changed. Of its libraries and its other files it has only checksums, and these must match at a restore.
+The file is `_MAGIC`, those pages and files, a `Contents`, that one's offset, and a checksum of all before.
+"""
+
+import os
+import re
+import signal
+import stat
+import struct
+from collections.abc import Iterator
+from functools import cache
+from pathlib import Path
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from convoy.errors import ConvoyError, Refused
+from convoy.fmi.runner import guard, script
+from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer, pack_folder, unpack_folder
+from convoy.fmi.runner.process import PROGRAM, Runner
+from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
+
+_MAGIC = b"convoy-image-1\0\0"
+_TRAILER = struct.Struct("<QQ")
+_KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
+_ACTION_BYTES = 32
+_MOST_RUN_PAGES = 4096
+_DELETED = " (deleted)"
+_KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_PATH
+# By the top byte of a page's entry in `pagemap`: it is present or swapped, and is not its file's own page.
+_IS_PRIVATE = bytes(bool(top & 0xC0) and not top & 0x20 for top in range(256))
+# Those of /proc/cpuinfo's flags by which programs pick their code.
+_INSTRUCTIONS = re.compile(
+    r"s?sse.*|pni|avx.*|amx.*|fma4?|f16c|bmi\d|abm|popcnt|movbe|adx"
+    r"|v?aes|v?pclmulqdq|sha_ni|gfni|rtm|xsavec?|rdrand|rdseed"
+)
+
+
+class NoImage(ConvoyError):
+    """None can be taken just now. The reason may name files, so it is for the model's owner alone."""
+
+
+class Region(Struct, array_like=True):
+    """A mapping."""
+
+    start: int
+    end: int
+    protection: int
+    file: str | None  # files have the names by which the runner knows them
+    offset: int
+    pages: list[tuple[int, Span]]  # by address
+
+
+class Descriptor(Struct, array_like=True):
+    """An open file."""
+
+    number: int
+    file: str | Span  # its content, if it has been deleted
+    flags: int
+    position: int
+
+
+class Contents(Struct):
+    """All of an image but its pages and its files' bytes."""
+
+    note: bytes  # of the caller's
+    instructions: frozenset[str]  # that the CPU had, and the libraries may have chosen to use
+    checksums: dict[str, int]  # of the host's files that are mapped or open
+    entry: int
+    pid: int
+    kernel: bytes
+    regions: list[Region]
+    descriptors: list[Descriptor]
+    closed: list[int]  # of the standard streams
+    working_folder: str
+    folder: list[Entry]
+
+
+def is_image(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(len(_MAGIC)) == _MAGIC
+
+
+@cache
+def _instructions() -> frozenset[str]:
+    with open("/proc/cpuinfo") as lines:
+        flags = next(line for line in lines if line.startswith("flags"))
+    return frozenset(filter(_INSTRUCTIONS.fullmatch, flags.split()))
+
+
+def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None:
+    """The runner notices nothing. Raises NoImage and OSError."""
+    process = Path(f"/proc/{runner.pid}")
+    with path.open("wb") as file:
+        out = Writer(file)
+        out.add(_MAGIC)
+        kernel, regions = runner.ask(b""), list(_regions(runner, process, out))
+        numbers = sorted(map(int, os.listdir(process / "fd")))
+        descriptors = list(_descriptors(runner, process, numbers, out))
+        files = {each.file for each in regions} | {each.file for each in descriptors}
+        hosts = (name for name in files if isinstance(name, str) and not name.startswith(script.FOLDER))
+        contents = Contents(
+            note,
+            _instructions(),
+            {
+                name: checksums.of(_on_this_host(name))
+                for name in sorted(hosts)
+                if not name.startswith("/dev/")
+            },
+            runner.entry,
+            runner.known_pid,
+            kernel,
+            regions,
+            descriptors,
+            [number for number in range(FIRST_FREE_FD) if number not in numbers],
+            _name(runner, os.readlink(process / "cwd")),
+            pack_folder(runner.folder, checksums, out),
+        )
+        offset, _ = out.add(msgspec.msgpack.encode(contents))
+        out.add(offset.to_bytes(8, "little"))
+        file.write(out.checksum.intdigest().to_bytes(8, "little"))
+
+
+def _name(runner: Runner, path: str) -> str:
+    if path.endswith(_DELETED) or not path.isprintable() or "\\" in path:  # /proc escapes some characters
+        raise NoImage(f"it uses {path!a}")
+    if Path(path).is_relative_to(runner.folder):
+        return str(runner.shown(Path(path)))
+    return script.PROGRAM if path == _real_program() else path
+
+
+@cache
+def _real_program() -> str:
+    return os.path.realpath(PROGRAM)
+
+
+def _on_this_host(name: str) -> str:
+    return _real_program() if name == script.PROGRAM else name
+
+
+def _regions(runner: Runner, process: Path, out: Writer) -> Iterator[Region]:
+    with open(process / "mem", "rb", 0) as memory, open(process / "pagemap", "rb", 0) as page_map:
+        for line in os.fsdecode((process / "maps").read_bytes()).split("\n")[:-1]:
+            span, rights, offset, _, inode, *path = line.split(maxsplit=5)
+            start, end = (int(each, 16) for each in span.split("-"))
+            if not script.is_models(start):
+                continue
+            entries = os.pread(page_map.fileno(), (end - start) // PAGE_BYTES * 8, start // PAGE_BYTES * 8)
+            if len(entries) * PAGE_BYTES != (end - start) * 8:
+                raise NoImage("its map of pages is too large to read")
+            pages = []
+            for run in re.finditer(b"\1{1,%d}" % _MOST_RUN_PAGES, entries[7::8].translate(_IS_PRIVATE)):
+                at, size = start + run.start() * PAGE_BYTES, len(run[0]) * PAGE_BYTES
+                if len(data := os.pread(memory.fileno(), size, at)) != size:
+                    raise NoImage("some of its memory cannot be read")
+                pages.append((at, out.add(data)))
+            protection = sum(1 << bit for bit in range(3) if rights[bit] != "-")
+            file = None if inode == "0" else _name(runner, path[0])
+            yield Region(start, end, protection, file, int(offset, 16), pages)
+
+
+def _descriptors(runner: Runner, process: Path, numbers: list[int], out: Writer) -> Iterator[Descriptor]:
+    for number in numbers:
+        link = process / f"fd/{number}"
+        path, found = link.readlink(), link.stat()
+        is_inherited = number < FIRST_FREE_FD and not path.is_relative_to(runner.folder)
+        if is_inherited or script.CONTROL_FD <= number <= script.PROGRAM_FD:
+            continue
+        _, position, _, flags, *_ = (process / f"fdinfo/{number}").read_text().split()
+        if int(position) and (stat.S_ISDIR(found.st_mode) or path.parts[1] in ("proc", "sys")):
+            raise NoImage(f"it is half way through {path}")
+        is_deleted = stat.S_ISREG(found.st_mode) and not found.st_nlink
+        file = out.add_file(link) if is_deleted else _name(runner, str(path))
+        yield Descriptor(number, file, int(flags, 8), int(position))
+
+
+def read(path: Path, checksums: Checksums) -> Contents:
+    """Raises Refused if the image is damaged, or cannot run on this host."""
+    with path.open("rb") as file:
+        left, checksum = os.fstat(file.fileno()).st_size - 8, xxhash.xxh3_64()
+        while left > 0 and (data := file.read(min(left, 1 << 20))):
+            checksum.update(data)
+            left -= len(data)
+        if file.read() != checksum.intdigest().to_bytes(8, "little") or not is_image(path):
+            raise Refused(f"{path}: the image is damaged")
+        end = file.seek(-_TRAILER.size, os.SEEK_END)
+        offset = file.seek(_TRAILER.unpack(file.read())[0])
+        contents = msgspec.msgpack.decode(file.read(end - offset), type=Contents)
+    if unlike := contents.instructions ^ _instructions():  # ld.so has sized its register saves by these too
+        raise Refused(f"the image is from a CPU that differs in {', '.join(sorted(unlike))}")
+    for name, expected in contents.checksums.items():
+        if not os.path.isfile(here := _on_this_host(name)) or checksums.of(here) != expected:
+            raise Refused(f"the image is from a host with another {here}")
+    return contents
+
+
+def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
+    """In a new `folder`, to which unchanged files are copied from `pristine`. Raises Refused and OSError."""
+    plan = Script(guard.FILTER)
+    with path.open("rb") as file:
+        unpack_folder(contents.folder, file, pristine, checksums, folder)
+        _plan_memory(plan, contents.regions, path.resolve())
+        _plan_kernel(plan, contents.kernel)
+        plan.call("chdir", contents.working_folder)
+        # Each is opened as the first free one, and then moved. So that one comes last.
+        for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
+            name = each.file
+            if not isinstance(name, str):
+                file.seek(name[0])
+                (folder / f"deleted-{each.number}").write_bytes(file.read(name[1]))
+                name = f"{script.FOLDER}/deleted-{each.number}"
+            _plan_descriptor(plan, each, name)
+    for number in contents.closed:
+        plan.call("close", number)
+    return Runner(folder, plan.finish(contents.entry), contents.pid)
+
+
+def _plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
+    for each in regions:
+        protection = script.READ | script.WRITE if each.pages else each.protection
+        plan.map(each.start, each.end, protection, each.file, each.offset)
+    plan.call("open", path, os.O_RDONLY)
+    for each in regions:
+        for address, (offset, size) in each.pages:
+            plan.call("pread64", FIRST_FREE_FD, address, size, offset)
+        if each.pages:
+            plan.call("mprotect", each.start, each.end - each.start, each.protection)
+    plan.call("close", FIRST_FREE_FD)
+
+
+def _plan_kernel(plan: Script, kernel: bytes) -> None:
+    heap_end, thread_block, *robust_list, blocked, signal_stack = _KERNEL.unpack_from(kernel)
+    plan.end_heap_at(heap_end)
+    plan.call("arch_prctl", 0x1002, thread_block)  # ARCH_SET_FS
+    plan.call("set_robust_list", *robust_list)
+    for number, at in enumerate(range(_KERNEL.size, len(kernel), _ACTION_BYTES), 1):
+        if any(action := kernel[at : at + _ACTION_BYTES]):
+            plan.call("rt_sigaction", number, action, 0, len(blocked))
+    plan.call("sigaltstack", signal_stack, 0)
+    plan.call("rt_sigprocmask", signal.SIG_SETMASK, blocked, 0, len(blocked))
+
+
+def _plan_descriptor(plan: Script, descriptor: Descriptor, name: str) -> None:
+    closes_at_exec = descriptor.flags & os.O_CLOEXEC
+    plan.call("open", name, descriptor.flags & _KEPT_FLAGS | closes_at_exec)
+    if name != descriptor.file:
+        plan.call("unlink", name)
+    if descriptor.position:
+        plan.call("lseek", FIRST_FREE_FD, descriptor.position, os.SEEK_SET)
+    if descriptor.number != FIRST_FREE_FD:
+        plan.call("dup3", FIRST_FREE_FD, descriptor.number, closes_at_exec)
+        plan.call("close", FIRST_FREE_FD)

@@ -1,0 +1,17 @@
+/* What a runner has beside its models. No image holds any of it. script.py has the same numbers. */
+#ifndef CONVOY_LAYOUT_H
+#define CONVOY_LAYOUT_H
+
+enum { CONTROL_FD = 900, SCRIPT_FD };
+
+#define SCRIPT_AT (1L << 36)
+#define COMMAND_AT (2L << 36)
+#define REPLY_AT (3L << 36)
+#define STACK_AT (4L << 36)
+#define ROW_AT (5L << 36)
+
+/* stack.c */
+extern char *models_stack;
+_Bool call_on_stack(void *argument, _Bool (*function)(void *), char *top); /* with all other registers cleared */
+
+#endif

@@ -1,0 +1,107 @@
+"""A runner's folder in an image. A file that is as its FMU has it is only named."""
+
+import os
+import stat
+import time
+from collections.abc import Collection, Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import xxhash
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.fmi.package.checksums import checksum
+from convoy.fmi.sandbox.instance_files import copy_file
+
+Span = tuple[int, int]  # of an image's bytes: the offset and the size
+
+_COPY_BYTES = 1 << 20
+_SETTLED_NS = 2 * 10**9  # a file that is older shows its next change in its time, on any file system
+
+
+class Entry(Struct, array_like=True):
+    """A file or a folder."""
+
+    path: bytes
+    mode: int
+    modified_ns: int
+    content: Span | int | None  # only the checksum of an unchanged file, and nothing of a folder
+
+
+class Writer:
+    """Appends to an image, and sums up what it has written."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self.checksum = xxhash.xxh3_64()
+        self._file = file
+
+    def add(self, data: bytes) -> Span:
+        self.checksum.update(data)
+        return self._file.tell(), self._file.write(data)
+
+    def add_file(self, path: Path) -> Span:
+        offset = self._file.tell()
+        with path.open("rb", buffering=0) as source:
+            while data := source.read(_COPY_BYTES):
+                self.add(data)
+        return offset, self._file.tell() - offset
+
+
+class Checksums:
+    """Of files, each read again only once it has changed."""
+
+    def __init__(self) -> None:
+        self.pristine: dict[Path, tuple[int, int]] = {}  # size and checksum, by path in a runner's folder
+        self._known: dict[tuple[int, ...], int] = {}
+
+    def of(self, path: Path | str) -> int:
+        found = os.stat(path)
+        if time.time_ns() - found.st_mtime_ns < _SETTLED_NS:
+            return checksum(path)
+        key = found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
+        if key not in self._known:
+            self._known[key] = checksum(path)
+        return self._known[key]
+
+
+def _walk(folder: Path) -> Iterator[Path]:
+    for path in sorted(folder.iterdir()):
+        yield path
+        if path.is_dir():
+            yield from _walk(path)
+
+
+def pack_folder(folder: Path, checksums: Checksums, out: Writer) -> list[Entry]:
+    entries = []
+    for path in _walk(folder):
+        found, name = path.stat(), path.relative_to(folder)
+        content: Span | int | None = None
+        if stat.S_ISREG(found.st_mode):
+            size, expected = checksums.pristine.get(name, (-1, 0))
+            is_unchanged = found.st_size == size and checksums.of(path) == expected
+            content = expected if is_unchanged else out.add_file(path)
+        entries.append(Entry(bytes(name), found.st_mode, found.st_mtime_ns, content))
+    return entries
+
+
+def unpack_folder(
+    entries: Collection[Entry], image: BinaryIO, pristine: Path, checksums: Checksums, folder: Path
+) -> None:
+    folder.mkdir(0o700)
+    named = [(entry, os.fsdecode(entry.path)) for entry in entries]
+    for entry, name in named:
+        if entry.content is None:
+            (folder / name).mkdir()
+        elif isinstance(entry.content, int):
+            if not (pristine / name).is_file() or checksums.of(pristine / name) != entry.content:
+                raise Refused(f"the image is from an instance with another {name}")
+            copy_file(str(pristine / name), str(folder / name))
+        else:
+            offset, left = entry.content
+            with (folder / name).open("wb") as file:
+                while left and (sent := os.sendfile(file.fileno(), image.fileno(), offset, left)):
+                    offset, left = offset + sent, left - sent
+    for entry, name in reversed(named):
+        os.utime(folder / name, ns=(entry.modified_ns, entry.modified_ns))
+        os.chmod(folder / name, stat.S_IMODE(entry.mode))

@@ -1,0 +1,158 @@
+"""Starts a runner, passes it commands, and guards it while it works on them. runner.c is the other end."""
+
+import ctypes
+import os
+import select
+import signal
+import socket
+import struct
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from importlib.machinery import EXTENSION_SUFFIXES
+from pathlib import Path
+
+from convoy.errors import ConvoyError
+from convoy.fmi.runner import calls, guard, script
+from convoy.fmi.sandbox import python_models
+
+PROGRAM, _LOADER = (Path(__file__).with_name(name + EXTENSION_SUFFIXES[0]) for name in ("_runner", "_loader"))
+
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_WORD = struct.Struct("q")
+_READ_BYTES = 64 << 10
+_FIXED_ADDRESSES, _QUERY = 0x40000, 0xFFFFFFFF  # for personality(2)
+_MFD_CLOEXEC = 1
+
+
+class Died(ConvoyError):
+    """A runner has ended: its model crashed or exited, or it was killed."""
+
+    def __init__(self, exit_code: int) -> None:
+        super().__init__(f"the runner ended with {exit_code}")
+        self.exit_code = exit_code  # a signal's number is negative
+
+
+def memory_file(name: bytes) -> int:
+    """Pythons built against an old glibc, as conda's are, have no `os.memfd_create`."""
+    fd: int = _LIBC.memfd_create(name, _MFD_CLOEXEC)
+    if fd < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return fd
+
+
+@contextmanager
+def _fixed_addresses() -> Iterator[None]:
+    """For the programs started meanwhile. Containers may refuse that, and images work all the same."""
+    before = _LIBC.personality(ctypes.c_ulong(_QUERY))
+    _LIBC.personality(before | _FIXED_ADDRESSES)
+    try:
+        yield
+    finally:
+        _LIBC.personality(before)
+
+
+def start(folder: Path) -> "Runner":
+    """A new runner. Its environment gets into its images, so the vault's keys are left out."""
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    return Runner(
+        folder, script.to_start(guard.FILTER, [*map(os.fsdecode, python_models.EXCEPTED_NAMES)], environment)
+    )
+
+
+class Runner:
+    """A child of this process. Whatever waits for it can raise Died or guard.Uncontained, which end it."""
+
+    def __init__(self, folder: Path, planned: bytes, known_pid: int = 0) -> None:
+        """`planned` is a finished script. Raises OSError if the kernel refuses a line of it."""
+        self.folder = folder.resolve()
+        self.pid = 0
+        self._guard: guard.Guard | None = None
+        self._events = select.poll()
+        self._socket, theirs = socket.socketpair()
+        self._events.register(self._socket, select.POLLIN)
+        with self._ending_on_error():
+            with theirs:
+                self._spawn(planned, theirs)
+            first, listeners, _, _ = socket.recv_fds(self._socket, 1, 1)
+            for listener in listeners:
+                os.set_inheritable(listener, False)
+                self._guard = guard.Guard(listener, self.pid, self.folder, known_pid or self.pid)
+                self._events.register(listener, select.POLLIN)
+            self.known_pid = known_pid or self.pid
+            (self.entry,) = _WORD.unpack(self._reply(b"" if listeners else first))  # for a restore
+
+    def _spawn(self, planned: bytes, control: socket.socket) -> None:
+        with ExitStack() as stack:
+            file = stack.enter_context(open(memory_file(b"convoy-script"), "wb"))
+            file.write(planned)
+            file.flush()
+            stack.enter_context(_fixed_addresses())
+            files = [
+                (os.POSIX_SPAWN_DUP2, control.fileno(), script.CONTROL_FD),
+                (os.POSIX_SPAWN_DUP2, file.fileno(), script.SCRIPT_FD),
+                (os.POSIX_SPAWN_OPEN, script.FOLDER_FD, self.folder, os.O_PATH, 0),
+                (os.POSIX_SPAWN_OPEN, script.PROGRAM_FD, PROGRAM, os.O_PATH, 0),
+                (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+            ]
+            self.pid = os.posix_spawn(
+                _LOADER,
+                ["convoy-runner"],
+                {},
+                file_actions=files,
+                setsigdef=signal.valid_signals(),
+                setsigmask=(),
+            )
+
+    def shown(self, path: Path) -> Path:
+        """The name by which the runner knows something in its folder."""
+        return script.FOLDER / path.relative_to(self.folder)
+
+    def ask(self, command: bytes, takes_long: bool = False, /, *fds: int) -> bytes:
+        assert self._guard, "it has ended"
+        self._guard.shares_memory = bool(fds)
+        with self._ending_on_error():
+            message = _WORD.pack(len(command)) + command
+            with suppress(ConnectionError):
+                sent = socket.send_fds(self._socket, [message], fds) if fds else 0
+                self._socket.sendall(message[sent:])
+            return self._reply()
+
+    def _reply(self, first: bytes = b"") -> bytes:
+        data, size = bytearray(first), 0
+        while len(data) < _WORD.size + size:
+            data += self._receive(max(_READ_BYTES, size - len(data)))
+            if len(data) >= _WORD.size and (size := _WORD.unpack_from(data)[0]) < 0:
+                _, number, result = struct.unpack("3q", data)
+                raise OSError(
+                    -result, f"a runner could not call {calls.name_of(number)}: {os.strerror(-result)}"
+                )
+        return bytes(memoryview(data)[_WORD.size :])
+
+    def _receive(self, most_bytes: int) -> bytes:
+        while self._guard and self._socket.fileno() not in (ready := dict(self._events.poll())):
+            if ready[self._guard.listener] & select.POLLIN:
+                self._guard.answer()
+            elif ready[self._guard.listener] & select.POLLHUP:
+                break
+        with suppress(ConnectionError):
+            if part := self._socket.recv(most_bytes):
+                return part
+        pid, self.pid = self.pid, 0
+        raise Died(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+
+    @contextmanager
+    def _ending_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        if self.pid:
+            os.kill(self.pid, signal.SIGKILL)
+            os.waitpid(self.pid, 0)
+        if self._guard:
+            os.close(self._guard.listener)
+        self._socket.close()
+        self.pid, self._guard = 0, None

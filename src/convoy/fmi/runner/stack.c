@@ -1,0 +1,46 @@
+/* Gives the models a stack that nothing else uses.
+ *
+ * A model that reads a variable before it sets it gets whatever was on its stack. Here that depends only on the steps
+ * so far: not on how they were cut into blocks, on images, or on whether this is a scout.
+ * The linker puts the two `__wrap_` functions in the place of loop.c's; see setup.py.
+ */
+#define _GNU_SOURCE
+#include <string.h>
+#include <time.h>
+
+#include "../native/loop.h"
+#include "../native/own_call.h"
+#include "layout.h"
+
+char *models_stack;
+
+__asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
+        "call_on_stack: .cfi_startproc; .cfi_undefined rip\n" /* a backtrace ends here */
+        "  .irp r,rbp,rbx,r12,r13,r14,r15; push %\\r; .endr\n"
+        "  mov %rsp,outer_stack(%rip); mov %rdx,%rsp\n"
+        "  .irp r,eax,ebx,ecx,edx,ebp,r8d,r9d,r10d,r11d,r12d,r13d,r14d,r15d; xor %\\r,%\\r; .endr\n"
+        "  .irp n,0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15; pxor %xmm\\n,%xmm\\n; .endr\n"
+        "  call *%rsi\n"
+        "  mov outer_stack(%rip),%rsp; movq $0,outer_stack(%rip)\n"
+        "  .irp r,r15,r14,r13,r12,rbx,rbp; pop %\\r; .endr\n"
+        "  ret; .cfi_endproc\n"
+        ".lcomm outer_stack,8");
+
+bool __real_loop_step(Loop *, const char *input_row, char *output_row);
+
+static bool step_on_given(void *loop) { return __real_loop_step(loop, (const char *)ROW_AT, NULL); }
+
+/* The rows are copied, or their places in a block would be left on that stack. */
+bool __wrap_loop_step(Loop *loop, const char *input_row, char *output_row) {
+    memcpy((char *)ROW_AT, input_row, loop->input_cells * sizeof(Cell));
+    if (!call_on_stack(loop, step_on_given, models_stack)) return false;
+    if (output_row) memcpy(output_row, loop->reading, loop->output_cells * sizeof(Cell));
+    return true;
+}
+
+/* With no vdso this is a system call, which a scout's seal would otherwise take for a model's. */
+double __wrap_monotonic_s(void) {
+    struct timespec now;
+    OWN_CALL(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+    return (double)now.tv_sec + 1e-9 * (double)now.tv_nsec;
+}
