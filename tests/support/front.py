@@ -224,7 +224,8 @@ class Cluster:
         self.replicas, self.witness, self.unix_offset_s = replicas, witness, UNIX_OFFSET_S
         names = [f"b{number}" for number in range(1, brokers + 1)]
         self.founders = {
-            name: Location(f"{name}:443", machine_of(name), site) for name, site in zip_longest(names, sites)
+            name: Location(f"{name}:443", machine_of(name), site=site)
+            for name, site in zip_longest(names, sites)
         }
         self.machines, self.hosts, self.vault, self.traffic = {}, {}, {}, Counter()
         self.flaw = lambda what, step: False

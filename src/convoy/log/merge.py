@@ -53,7 +53,9 @@ class Merge:
         self._answers: dict[str, set[frozenset[str]]] = {}  # only those given knowing every life that we know
         self._forgetful: dict[str, list[frozenset[str]]] = {}  # of those peers, with what each remembers
         self._veterans: set[str] = set()  # brokers that held data in an earlier life, as the answers show
-        self._sets: set[frozenset[str]] = set()  # of members, as the answers show
+        self._sets: set[frozenset[str]] = set()  # of members, as peers that have forgotten nothing show
+        self._positions: dict[str, Position] = {}  # by log, the best that those peers show
+        self._old_copies: dict[tuple[str, str], Summary] = {}  # by log and forgetful peer
         self._accepted: set[str] = set()  # losses accepted while this broker has been forgetful
         self._wanted: dict[frozenset[str], None] = {}
         self._recovered: set[tuple[str, ...]] = set()
@@ -234,8 +236,8 @@ class Merge:
         self._ask_at_s[peer] = self._state.now_s + ASK_SOON_S
         if answer.lives != self._ledger.lives:
             return False
-        if self._ledger.forgetful:
-            self._count_forgetful(peer, answer)
+        if self._ledger.forgetful and not self._count_forgetful(peer, answer):
+            return False  # as if it were lost, so it is asked for again
         self._state.reported |= answer.brokers
         self._state.removed |= answer.removed
         for log in self._may_give_way():
@@ -260,30 +262,53 @@ class Merge:
             self._ledger.veterans = self._ledger.veterans | {name: life}
             self._state.outbox.store_ledger(self._ledger)
 
-    def _count_forgetful(self, peer: str, answer: Answer) -> None:
-        """Brokers that are new have empty disks too, so only those that held data before are counted."""
-        own, lives = self._state.name, self._ledger.lives
-        if answer.remembered is not None:
-            self._forgetful.setdefault(peer, answer.remembered)
+    def _count_forgetful(self, peer: str, answer: Answer) -> bool:
+        """Notes a loss for each set of members that has mostly forgotten. False if it cannot tell yet.
+
+        A log may have left the members that an old or empty disk names. The brokers of one site hear each
+        other first, so their word counts only once the others have had time to show a later copy.
+        """
+        state, lives = self._state, self._ledger.lives
         for veterans in (answer.veterans, self._ledger.veterans):
             self._veterans.update(name for name, life in veterans.items() if life != lives.get(name))
+        if answer.remembered is not None:
+            self._forgetful.setdefault(peer, answer.remembered)
         # Without records, a log's members are only its founders, and it may have moved on.
-        named = {each.members for each in answer.summaries if each.length or each.log == DIRECTORY}
-        self._sets.update(frozenset(names) for members in named if members for names in members.sets)
-        for names in sorted(self._sets, key=sorted):
-            if own in names and not self._recovered_for(names):
-                forgetful = {
-                    name
-                    for name, remembered in self._forgetful.items()
-                    if not any(names - {name} <= others for others in remembered)
-                }
-                self._judge(names, forgetful | {own})
+        for each in answer.summaries:
+            if each.members and (each.length or each.log == DIRECTORY):
+                if answer.remembered is None:
+                    self._sets.update(map(frozenset, each.members.sets))
+                    self._positions[each.log] = max(each.position, self._positions.get(each.log, START))
+                else:
+                    self._old_copies[each.log, peer] = each
+        last_known = {
+            s.members for s in self._old_copies.values() if s.position >= self._positions.get(s.log, START)
+        }
+        old_sets = {frozenset(names) for members in last_known if members for names in members.sets}
+        lost = {names: most for names in self._sets | old_sets if (most := self._forgetful_majority(names))}
+        is_listening = self._listens_until_s is not None and state.now_s < self._listens_until_s
+        if lost and is_listening and self._sets.isdisjoint(lost):
+            return False
+        for most in sorted(lost.values()):
+            self._note_loss(most)
+        return True
 
-    def _judge(self, names: frozenset[str], forgetful: set[str]) -> None:
-        if 2 * len(lost := sorted(names & forgetful & self._veterans)) > len(names):
-            evidence = f"{' and '.join(lost)} came back with empty or old data, and the others may lag"
-            if evidence not in self._accepted:
-                self._state.note_loss(evidence)
+    def _forgetful_majority(self, names: frozenset[str]) -> list[str]:
+        """Or none. New brokers have empty disks too, so only those that held data before are counted."""
+        if self._state.name not in names or self._recovered_for(names):
+            return []
+        forgetful = {
+            name
+            for name, remembered in self._forgetful.items()
+            if not any(names - {name} <= others for others in remembered)
+        }
+        lost = sorted(names & (forgetful | {self._state.name}) & self._veterans)
+        return lost if 2 * len(lost) > len(names) else []
+
+    def _note_loss(self, forgetful: list[str]) -> None:
+        evidence = f"{' and '.join(forgetful)} came back with empty or old data, and the others may lag"
+        if evidence not in self._accepted:
+            self._state.note_loss(evidence)
 
     def excuse_losses(self) -> None:
         """They are being accepted. A merge that waited for a removed broker would find them again."""
@@ -293,8 +318,7 @@ class Merge:
     def _stop_being_forgetful(self) -> None:
         state, own = self._state, self._state.name
         if own in self._ledger.veterans and any(r.members == Members((own,)) for r in state.active.values()):
-            self._veterans.add(own)
-            self._judge(frozenset([own]), {own})  # no answer shows a log that has no other member
+            self._note_loss([own])  # no answer shows a log that has no other member
         self._ledger.forgetful = False
         self._accepted.clear()
         state.outbox.store_ledger(self._ledger)
@@ -320,6 +344,8 @@ class Merge:
         self._forgetful.clear()
         self._veterans.clear()
         self._sets.clear()
+        self._positions.clear()
+        self._old_copies.clear()
         self._newer.clear()
         self._ready = {(peer, names) for peer, names in self._ready if peer not in newer}
         self._state.outbox.store_ledger(self._ledger)

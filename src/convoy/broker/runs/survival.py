@@ -26,9 +26,11 @@ async def survey(cluster: Cluster) -> Survival | None:
     if not answers or None in answers:
         return None
     vital = set[str]().union(*(each.vital_sites for each in answers))
+    topology = cluster.topology()
+    working = sorted({site for name in question.up if (site := topology.sites.get(name))})
     return Survival(
         machines=min(each.spare_machines for each in answers),
-        sites={site: site not in vital for site in cluster.topology().site_names},
+        sites={site: site not in vital for site in working or topology.site_names},
         logs_to_move=sum(each.logs_to_move for each in answers),
         not_up=sorted(listed - question.up),
         sees_all_logs=len(listed) - len(heard) < cluster.replicas,

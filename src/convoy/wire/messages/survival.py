@@ -9,7 +9,7 @@ class Survival(Struct):
     """A cluster survives a loss if every log keeps a majority: nothing is lost, and no operator is needed."""
 
     machines: int  # any so many at once
-    sites: dict[str, bool]  # whether it survives the loss of each, by itself
+    sites: dict[str, bool]  # whether it survives the loss of each that is not lost already
     logs_to_move: int = 0
     not_up: list[str] = []  # the brokers that were counted as lost already
     sees_all_logs: bool = True  # false if so many are down that they may have all the replicas of one

@@ -1,0 +1,224 @@
+"""The rule for placing replicas in sites, and what an operator does and learns about them."""
+
+from collections import Counter
+from itertools import combinations
+from random import Random
+
+import msgspec
+import pytest
+from sim.disk import Image
+from support.front import OPERATOR, Cluster, ring
+
+from convoy.broker.base.topology import Topology
+from convoy.broker.cluster.addresses import Addresses
+from convoy.broker.directory.entries import AnyEntry, BrokerAdded, Location
+from convoy.broker.upkeep import rereplication
+from convoy.cli import broker
+from convoy.errors import Refused
+from convoy.log.model import DIRECTORY
+from convoy.wire.messages import requests as rq
+
+THREE = {"b1": "x", "b2": "x", "b3": "y", "b4": "y", "b5": "z", "b6": "z"}
+
+
+def with_sites(sites, replicas=3, **options):
+    return Cluster(brokers=len(sites), replicas=replicas, sites=sites, **options)
+
+
+def finished(cluster, count):
+    runs = cluster.submit([ring(2)] * count)
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
+    return runs
+
+
+def survives(cluster):
+    return cluster.demand(rq.GetBrokers(survival=True), who=OPERATOR).survives
+
+
+def spreads(cluster):
+    """The sites of each log's members."""
+    return {
+        "".join(sorted(each.broker.cluster.directory.brokers[name].site for name in each.logs.members(log)))
+        for each in map(cluster.__getitem__, cluster.live())
+        for log in each.logs.names()
+    }
+
+
+def kill(cluster, *names):
+    for name in names:
+        cluster[name].kill()
+    cluster.run(3)
+
+
+def test_the_rule_is_kept_whenever_any_choice_of_members_keeps_it():
+    random, outcomes = Random(1), Counter()
+    for _ in range(1500):
+        replicas = random.choice([1, 3, 5])
+        site_of = {
+            f"m{n}": random.choice("wxyz"[: random.randint(1, 4)]) for n in range(random.randint(5, 7))
+        }
+        machines = {f"b{n}": each for n, each in enumerate([*site_of, *random.choices(list(site_of), k=2)])}
+        sites = {name: site_of[machine] for name, machine in machines.items()}
+
+        def is_right(members, machines=machines, sites=sites, replicas=replicas):
+            counts, all_sites = Counter(sites[name] for name in members), len({*sites.values()})
+            spread = 2 * max(counts.values()) < replicas if all_sites >= 3 else len(counts) == all_sites
+            return spread and len({machines[name] for name in members}) == replicas
+
+        topology, possible = (
+            Topology(machines, sites, replicas),
+            any(map(is_right, combinations(sites, replicas))),
+        )
+        assert (topology.problem() is None) == possible
+        order = random.sample(list(sites), len(sites))
+        assert is_right(topology.fill(order[:1], order)) == possible
+        outcomes[replicas, possible] += 1
+    assert min(outcomes[5, False], outcomes[5, True], outcomes[1, False]) > 20
+
+
+def test_a_cluster_gains_sites_and_promises_nothing_until_its_logs_have_moved():
+    cluster = Cluster(brokers=6)
+    runs = finished(cluster, 12)
+    assert "It has no sites" in survives(cluster).sentences()[1]
+    cluster.demand(rq.SetSites(THREE), who=OPERATOR)
+    logs = {log: cluster[name].logs.members(log) for name in THREE for log in cluster[name].logs.names()}
+    said = survives(cluster)
+    assert said.logs_to_move == sum(len({THREE[name] for name in each}) < 3 for each in logs.values()) > 1
+    assert not said.sites["x"] and "any one site" not in said.sentences()[0]
+    cluster.run(10)
+    assert survives(cluster).sentences() == [
+        "The cluster survives the loss of any one site, or of any one machine."
+    ]
+    assert spreads(cluster) == {"xyz"}
+    kill(cluster, "b1", "b2")
+    assert all(cluster.rows(run) for run in runs)
+    assert survives(cluster).sentences()[0].startswith("With b1, b2 not up, the cluster may not survive")
+
+
+@pytest.mark.parametrize("disks", ["empty", "old"])
+def test_a_site_that_once_had_majorities_returns_without_its_data_and_halts_nothing(disks):
+    cluster = Cluster(brokers=6)
+    runs = finished(cluster, 12)
+    backups = {
+        name: cluster[name].disk.platter.copy() if disks == "old" else Image() for name in ("b1", "b2")
+    }
+    cluster.demand(rq.SetSites(THREE), who=OPERATOR)
+    cluster.run(10)
+    kill(cluster, *backups)
+    cluster.network.cut(list(backups), ["b3", "b4", "b5", "b6"])  # they hear each other before the far sites
+    for name, image in backups.items():
+        cluster[name].disk.swap(image)
+        cluster[name].boot()
+    cluster.run(1.5)
+    cluster.network.heal()
+    cluster.run(15)
+    assert {cluster[name].broker.state for name in THREE} == {"up"}
+    assert all(survives(cluster).sites.values()) and all(cluster.rows(run, "b1") for run in runs)
+
+
+def test_repair_gives_no_site_a_majority_until_the_lost_one_is_retired(monkeypatch):
+    monkeypatch.setattr(rereplication, "_LOST_S", 3.0)
+    cluster = with_sites("xxyyzz")
+    runs = finished(cluster, 6)
+    kill(cluster, "b5")
+    cluster.until(lambda: cluster["b6"].runs() == set(runs))
+    kill(cluster, "b6")
+    finished(cluster, 6)
+    cluster.run(15)
+    assert spreads(cluster) == {"xyz"}
+    assert "only x and y left" in cluster.demand(rq.RetireSite("z"), who=OPERATOR).text
+    cluster.until(lambda: cluster["b1"].broker.cluster.directory.removed == {"b5", "b6"})
+    assert spreads(cluster) == {"xxy", "xyy"}
+    assert (survives(cluster).machines, survives(cluster).sites) == (1, {"x": False, "y": False})
+
+
+def test_a_fourth_site_takes_the_place_of_a_lost_one(monkeypatch):
+    monkeypatch.setattr(rereplication, "_LOST_S", 5.0)
+    cluster = with_sites("wxyz")
+    finished(cluster, 6)
+    kill(cluster, "b1")
+    assert not survives(cluster).sites["x"]
+    cluster.run(15)
+    assert spreads(cluster) == {"xyz"} and all(survives(cluster).sites.values())
+
+
+def test_while_a_site_is_down_new_runs_avoid_a_broker_that_has_rebooted_since():
+    cluster = with_sites("xxyyzz", witness=False)
+    finished(cluster, 1)
+    kill(cluster, "b5", "b6", "b2")
+    cluster["b2"].boot()
+    cluster.run(8)
+    assert cluster["b2"].broker.state == "starting"
+    finished(cluster, 12)
+
+
+def test_runs_that_are_handed_to_a_new_broker_stay_in_all_sites():
+    cluster = with_sites("xyz")
+    cluster.submit([ring(100_000)] * 12)
+    cluster.demand(rq.AddBroker("b4", "b4:443", "b4", site="x"), who=OPERATOR)
+    cluster.start_machine("b4")
+    cluster.until(lambda: "b4" in cluster["b4"].broker.cluster.directory.brokers)
+    cluster.until(lambda: spreads(cluster) - {""} != {"xyz"} or cluster.masters()["b4"] >= 3)
+    assert spreads(cluster) == {"xyz"}
+
+
+def test_of_two_sites_the_one_without_the_directory_goes_on_after_an_override():
+    cluster = with_sites("xxxyyy")
+    runs = finished(cluster, 12)
+    assert spreads(cluster) == {"xxy", "xyy"} and cluster["b1"].logs.members(DIRECTORY) == ("b1", "b2", "b4")
+    cluster.run(1)
+    kill(cluster, "b1", "b2", "b3")
+    assert "Never start b1, b2, b3" in cluster.demand(rq.Override(["x"], True), who=OPERATOR).text
+    cluster.run(20)
+    assert {status.state for status in cluster.status(runs)} == {"finished"} and spreads(cluster) == {"yyy"}
+
+
+@pytest.mark.parametrize(
+    ("sites", "request_", "words"),
+    [
+        ("", rq.SetSites({"b1": "x"}), "none is given for b2, b3"),
+        ("", rq.SetSites({"b11": "x"}), 'did you mean "b1"'),
+        ("", rq.SetSites({"b1": "x y"}), "not a valid name"),
+        ("", rq.AddBroker("b9", "b9:1", site="x"), "convoy broker sites"),
+        ("xxxyyz", rq.AddBroker("b9", "b9:1"), "with --site"),
+        ("xxxyyz", rq.AddBroker("b9", "b1:1", site="y"), "b1 cannot be in both x and y"),
+        ("xxxxxy", rq.AddBroker("b9", "b9:1", site="z"), "room for 4 only"),
+        ("xxxyyz", rq.RemoveBroker("b4"), "room for 4 only"),
+        ("xxxyyz", rq.AddBroker("b9", "b9:1", site="x", replaces="b4"), "room for 4 only"),
+        ("xxxyyz", rq.SetSites({"b4": "x"}), "room for 4 only"),
+        ("xxxyyz", rq.RetireSite("y"), "too few brokers or machines"),
+        ("xxxyyz", rq.RetireSite("w"), "choose from x, y, z"),
+    ],
+)
+def test_a_change_that_would_break_the_rule_is_refused(sites, request_, words):
+    assert words in Cluster(brokers=6, replicas=5, sites=sites).refusal(request_, who=OPERATOR)
+
+
+def test_a_new_broker_is_in_the_site_of_its_machine():
+    assert "b2 in the site y" in with_sites("xyz").demand(rq.AddBroker("b4", "b2:1"), who=OPERATOR).text
+
+
+@pytest.mark.parametrize("groups", [["x"], ["=b1"], ["x=b1,"], ["x=b1", "y=b1"]])
+def test_the_command_refuses_what_it_cannot_read(groups):
+    with pytest.raises(Refused, match=r"not of the form|two sites"):
+        broker.sites(groups)
+
+
+def test_a_broker_does_not_start_if_sites_in_its_file_would_found_another_directory():
+    cluster = Cluster(brokers=6)
+    cluster["b6"].kill()
+    cluster.founders = {name: Location(f"{name}:443", name, site=site) for name, site in THREE.items()}
+    with pytest.raises(Refused, match=r"founded by b1, b2, b3.*b1, b3, b5.*convoy broker sites"):
+        cluster["b6"].boot()
+
+
+def test_a_broker_that_was_stored_before_there_were_sites_is_read():
+    stored = {"type": "BrokerAdded", "name": "b4", "site": {"address": "b4:1", "machine": "m"}}
+    assert msgspec.convert(stored, AnyEntry) == BrokerAdded("b4", Location("b4:1", "m"))
+
+
+def test_heartbeats_without_news_merge_no_lists_of_addresses(monkeypatch):
+    cluster, merges = Cluster(), []
+    monkeypatch.setattr(Addresses, "others", lambda addresses: merges.append(addresses))
+    cluster.run(2)
+    assert not merges
