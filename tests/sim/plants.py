@@ -4,7 +4,6 @@ import itertools
 
 from msgspec import structs
 
-from convoy.broker.cluster.clock import Clock
 from convoy.broker.cluster.idempotency import Tickets
 from convoy.broker.runs import replica_survey
 from convoy.host.agent import Agent
@@ -151,5 +150,5 @@ def a_retention_outlives_an_override(patch):
     )
 
 
-def one_clock_decides_the_retention(patch):
-    patch.setattr(Clock, "passed_unix_s", Clock.own_unix_s)
+def the_date_alone_decides_the_retention(patch):
+    patch.setattr("convoy.broker.directory.running_time.RunningTime.held_s", lambda *_: float("inf"))

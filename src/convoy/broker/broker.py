@@ -110,7 +110,7 @@ class Broker:
         self._peers = peers = Peers(name, tasks, shell.to_peer, self._answer, random.getrandbits(60))
         self._directory = directory = Directory(founders)
         self._directory_log = directory_log = DirectoryLog(directory, logs, peers, tasks, self._applied)
-        self._clock = Clock(tasks, peers, directory, logs)
+        self._clock = Clock(name, tasks, directory, logs, seed % (1 << 63))
         self._clock.tick(now_s, unix_s)
         self.cluster = cluster = Cluster(
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
@@ -152,7 +152,7 @@ class Broker:
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
-        self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.expire))
+        self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
         self._tasks.repeat(PROVE_S, self._host_lists.prove)
@@ -361,6 +361,8 @@ class Broker:
                 return await survival.answer(self.cluster, question)
             case peer_wire.Vouch():
                 return self._probation.answer(question)
+            case peer_wire.ReadStopwatch():
+                return self._clock.stopwatch()
             case peer_wire.GetHistory():
                 return self.operators.holding()
             case peer_wire.AtRisk():

@@ -1,8 +1,11 @@
-"""No one broker's clock deletes a batch or ends an invitation."""
+"""No wall clock deletes a batch early, and no one machine's decides a stamp or ends an invitation."""
 
 import pytest
 from support.front import OPERATOR, Cluster, ring
 
+from convoy.broker.cluster.clock import Clock
+from convoy.broker.directory.entries import Counted
+from convoy.broker.directory.running_time import RunningTime
 from convoy.wire.messages import requests as rq
 
 DAY_S = 86_400
@@ -20,7 +23,7 @@ def retaining():
     return cluster
 
 
-@pytest.mark.parametrize("ahead", ["b1", "b2", "b3", "b1 b2"])
+@pytest.mark.parametrize("ahead", ["b1", "b1 b3", "b1 b2 b3"])
 @pytest.mark.parametrize("dead", [None, "b2"])
 def test_a_clock_that_is_ahead_deletes_nothing(ahead, dead):
     cluster = retaining()
@@ -53,16 +56,104 @@ def test_a_clock_that_was_behind_makes_no_batch_look_old(behind, has_a_third_clo
     assert [status.id for status in cluster.status()] == runs
 
 
-def test_a_batch_expires_once_every_clock_that_is_heard_says_so(caplog):
-    cluster = retaining()
+def test_a_machine_has_one_vote_on_the_date_however_many_brokers_it_runs(caplog):
+    cluster = Cluster(brokers=6, machine_of=lambda name: min(name, "b3"))
+    for name in "b3", "b4", "b5", "b6":
+        skew(cluster, name, -40)
+    ended = cluster.finish(cluster.submit([ring(2)] * 6))
+    assert all(abs(each.ended_at - cluster.unix_s) < 60 for each in ended)
+    assert "clocks disagree" in caplog.text
+
+
+def test_two_slow_clocks_beside_two_dead_brokers_delete_nothing():
+    cluster = Cluster(brokers=5, replicas=5)
+    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+    for machine in cluster.machines.values():
+        machine.kill()
+    for name in "b1", "b2", "b3":
+        cluster[name].boot()
+    for name in "b1", "b2":
+        skew(cluster, name, -40)
+    cluster.run(5)
+    cluster.finish(runs := cluster.submit([ring(2)]))
+    for name in "b1", "b2":
+        skew(cluster, name, 0)
+    cluster.run(25)
+    assert [status.id for status in cluster.status()] == runs
+
+
+def with_an_old_date(period_s, **options):
+    """A cluster with one batch that has just ended, and is overdue by the date."""
+    cluster = Cluster(**options)
+    cluster.demand(rq.SetRetention(period_s / DAY_S), who=OPERATOR)
     cluster.finish(cluster.submit([ring(2)]))
-    skew(cluster, "b3", -31)
-    cluster.unix_offset_s += 31 * DAY_S
-    cluster.run(25)
-    assert cluster.status() and "clocks disagree" in caplog.text
-    cluster["b3"].kill()
-    cluster.run(25)
+    cluster.unix_offset_s += DAY_S
+    return cluster
+
+
+def test_a_batch_must_be_due_by_the_date_as_well():
+    cluster = with_an_old_date(20)
+    cluster.unix_offset_s -= 2 * DAY_S
+    cluster.run(50)
+    assert cluster.status()
+    cluster.unix_offset_s += DAY_S
+    cluster.run(10)
     assert not cluster.status()
+
+
+def test_a_machine_whose_monotonic_clock_races_deletes_nothing_early(monkeypatch):
+    def racing(clock):
+        reading = stopwatch(clock)
+        reading.running_s *= 100 if clock.machines()[clock._name] == "fast" else 1
+        return reading
+
+    stopwatch = Clock.stopwatch
+    monkeypatch.setattr(Clock, "stopwatch", racing)
+    cluster = with_an_old_date(40, brokers=5, machine_of=lambda name: "fast" if name < "b4" else name)
+    cluster.run(39)
+    assert cluster.status()
+    cluster.run(20)
+    assert not cluster.status()
+
+
+def test_time_in_which_most_machines_are_down_counts_as_none():
+    cluster = with_an_old_date(40, replicas=1)
+    cluster.run(10)
+    for name in "b2", "b3":
+        cluster[name].process.pause()
+    cluster.run(60)
+    for name in "b2", "b3":
+        cluster[name].process.resume()
+    cluster.run(25)
+    assert cluster.status()
+    cluster.run(35)
+    assert not cluster.status()
+
+
+def test_the_count_outlives_every_broker_that_held_the_batch():
+    cluster = with_an_old_date(120)
+    due_s = cluster.now_s + 120
+    cluster.run(60)
+    for old, new in ("b1", "b4"), ("b2", "b5"), ("b3", "b6"):
+        cluster.demand(rq.AddBroker(new, f"{new}:443", new), who=OPERATOR)
+        cluster.start_machine(new)
+        cluster.demand(rq.RemoveBroker(old), old, OPERATOR)
+        cluster.until(lambda old=old, new=new: old in cluster[new].broker.cluster.directory.removed)
+        cluster[old].kill()
+    cluster.run(due_s - 1 - cluster.now_s)
+    assert cluster.status()
+    cluster.run(50)
+    assert not cluster.status()
+
+
+def test_a_late_count_and_an_undone_end_earn_a_batch_no_time():
+    time = RunningTime()
+    time.count(1, Counted(0.0, ("batch",), follows=0), bool)
+    time.count(2, Counted(3000.0, (), follows=0), bool)  # a deposed master's, of time before that end
+    time.count(3, Counted(10.0, (), follows=1), bool)
+    assert (time.held_s("batch", waivers=0), time.held_s("batch", waivers=1)) == (10, 0)
+    time.count(4, Counted(20.0, ("batch",), follows=3, waivers=1), bool)
+    assert time.held_s("batch", waivers=1) == 0
 
 
 def test_a_clock_that_is_ahead_ends_no_invitation():

@@ -243,13 +243,13 @@ def test_retention_is_off_until_it_is_set_and_spares_batches_under_way():
     cluster = Cluster()
     old, going = cluster.submit([ring(2)]), cluster.submit([ring(2), ring(100_000)])
     cluster.finish(old)
-    cluster.unix_offset_s += 10 * 86_400
+    cluster.run(140)
     fresh = cluster.submit([ring(2)])
     cluster.run(12)
     assert len(cluster.status()) == 4
     assert "positive" in cluster.refusal(rq.SetRetention(0), who=OPERATOR)
-    cluster.demand(rq.SetRetention(7), who=OPERATOR)
-    assert cluster.demand(rq.GetBrokers()).retention_days == 7
+    cluster.demand(rq.SetRetention(70 / 86_400), who=OPERATOR)
+    assert cluster.demand(rq.GetBrokers()).retention_days == 70 / 86_400
     cluster.run(12)
     assert [status.id for status in cluster.status()] == going + fresh
 

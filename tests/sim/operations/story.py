@@ -17,6 +17,7 @@ from sim.disk import Image
 
 PATIENCE_S = 90.0
 LOST_S = 20.0  # in place of the five minutes after which a dead broker's logs are copied
+DAY_S = 86_400
 STEPS, LONG_STEPS = 3, 600
 
 
@@ -29,6 +30,7 @@ class Operations:
         self.cluster = Cluster(random.getrandbits(64), count, self.replicas, witness)
         self.names = list(self.cluster.machines)  # those that are to stay
         self.finished, self.deleted = [], []  # runs, and batches
+        self.unended_at_s = {}  # by batch: the last time at which it is known not to have ended
         self.lost = []  # the brokers that have last died for good
         self.long_run = None  # one that goes on throughout
         acts = [
@@ -36,6 +38,8 @@ class Operations:
             self.refill_in_turn, self.restore, self.restore, self.skew_clock,
         ]  # fmt: skip
         self.acts = random.choices(acts, k=random.randint(2, 4))
+        # Drawn apart, so that a seed that once failed keeps its other acts.
+        self.acts += Random(f"{seed}").choice([[], [], [], [], [self.expire_under_any_clocks]])
         self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
 
     def run(self):
@@ -89,7 +93,9 @@ class Operations:
         """A few runs finish, and an older batch may be deleted."""
         cluster, earlier = self.cluster, list(self.finished)
         request = cluster.submission([ring(STEPS)] * self.random.randint(1, 6), scouts=False)
+        began_s = cluster.now_s
         runs = [run.id for run in self.insist(request, "a submission", CUSTOMER).runs]
+        self.unended_at_s[batch_of(runs)] = began_s
         self.wait(lambda: set(self.states(runs).values()) == {"finished"}, f"{runs} finishing")
         self.finished += runs
         if earlier and self.random.random() < 0.3:
@@ -336,7 +342,7 @@ class Operations:
         self.insist(rq.SetRetention(30))
         master = self.cluster[self.up()].logs.master(DIRECTORY)
         machine = self.cluster[master if master and self.random.random() < 0.7 else self.up()]
-        machine.skew_s = self.random.choice([-100, 100]) * 86_400
+        machine.skew_s = self.random.choice([-100, 100]) * DAY_S
         self.note(f"the clock of {machine.name} is out by {machine.skew_s} s")
         self.work()
         self.cluster.run(12.0)
@@ -345,6 +351,54 @@ class Operations:
         self.cluster.run(12.0)
         machine.skew_s = 0.0
         self.cluster.run(12.0)
+
+    def expire_under_any_clocks(self):
+        """Every wall clock jumps at will. Each batch goes, but only once it has been held long enough."""
+        cluster, random, period_s = self.cluster, self.random, self.random.uniform(10, 40)
+        self.check_long_run()
+        self.long_run = None
+        self.insist(rq.SetRetention(period_s / DAY_S))
+        [slow] = cluster.submit([ring(random.randint(1, 200))], self.up())
+        self.unended_at_s[batch_of([slow])] = cluster.now_s
+        due_s = {
+            batch: self.unended_at_s[batch] + period_s
+            for batch in (batch_of([run]) for run in [*self.finished, slow])
+        }
+
+        def are_gone():
+            if (
+                batch_of([slow]) in due_s
+                and self.holders(slow, self.names, Kind.JOB)
+                and not self.holders(slow, self.names)
+            ):
+                due_s[batch_of([slow])] = cluster.now_s + period_s
+            for batch in list(due_s):
+                if any(self.directory(name).fate(batch) == "gone" for name in self.names):
+                    early_s = due_s.pop(batch) - cluster.now_s
+                    require(early_s <= 0, f"{batch} was deleted by the retention {early_s:.1f} s early")
+                    self.deleted.append(batch)
+            return not due_s
+
+        for _ in range(random.randint(1, 3)):
+            skew_s = random.uniform(-100, 100) * DAY_S
+            for name in self.some(self.names, 1, len(self.names)):
+                cluster[name].skew_s = random.choice([skew_s, skew_s, random.uniform(-100, 100) * DAY_S])
+            calm = self.disturb(self.names)
+            cluster.clock.run_until(are_gone, 15.0, 0.25)
+            calm()
+            if random.random() < 0.3:
+                self.cut_power(self.names)
+                due_s |= {batch: at_s + period_s for batch, at_s in due_s.items() if at_s > cluster.now_s}
+                cluster.run(period_s)
+                for name in self.names:
+                    cluster[name].boot()
+        for name in self.names:
+            cluster[name].skew_s = 101 * DAY_S
+        self.wait(are_gone, "the deletion of every batch")
+        self.finished = []
+        self.insist(rq.SetRetention(None))
+        for name in self.names:
+            cluster[name].skew_s = 0.0
 
     def cut_power(self, names):
         self.note(f"{names} lose power")

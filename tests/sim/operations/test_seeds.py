@@ -28,7 +28,7 @@ def test_one_override_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 56
         ),
         (plants.a_merge_waits_for_every_set_that_there_ever_was, "refill_in_turn", "halted in vain"),
         (plants.lost_runs_are_not_ended, "write_off", "the end of"),
-        (plants.one_clock_decides_the_retention, "skew_clock", "was deleted by the retention"),
+        (plants.the_date_alone_decides_the_retention, "expire_under_any_clocks", "deleted by the retention"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, act, words, monkeypatch):

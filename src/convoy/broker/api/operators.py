@@ -305,7 +305,5 @@ class OperatorRequests:
         if days is None:
             return Proposal(entries.Retention(None), "batches are kept until they are deleted")
         entry = entries.Retention(days, self._cluster.logs.overrides)
-        text = f"a batch is deleted {days:g} days after its last run ended"
-        if self._cluster.clock.is_lone():
-            text += ". With one machine's clock, only days in which it runs with a retention count"
+        text = f"a batch is deleted {days:g} days after its last run ended, plus any downtime"
         return Proposal(entry, text)

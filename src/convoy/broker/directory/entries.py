@@ -122,10 +122,12 @@ class Vouched(Entry, frozen=True):
 
 
 class Counted(Entry, frozen=True):
-    """Time that a broker has seen pass on its monotonic clock. See `retention`."""
+    """The cluster's running time, as most machines have measured it. See `upkeep.retention`."""
 
     total_s: float
     ended: tuple[str, ...]  # batches whose runs had all ended by then, and that no earlier entry names
+    follows: int | None = None  # the entry that it adds to; it is void after any other. None before 0.6.0
+    waivers: int = 0  # how many overrides had given up data when those ends were seen
 
 
 class Invited(Entry, frozen=True):

@@ -42,6 +42,7 @@ from convoy.broker.directory.entries import (
 )
 from convoy.broker.directory.identities import Register
 from convoy.broker.directory.outcomes import Decisions
+from convoy.broker.directory.running_time import RunningTime
 from convoy.wire.messages.access_policy import Shared, Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.trust.identity import Identity
@@ -90,8 +91,7 @@ class Directory:
         self.retention_days: float | None = None
         self._retention_overrides = 0
         self._vouched_version = 0
-        self.counted_s = 0.0
-        self.ended_by_count_s: dict[str, float] = {}  # by batch
+        self.running_time = RunningTime()
         self.register = Register()
         self.metrics_token_sha256: str | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
@@ -143,9 +143,7 @@ class Directory:
                 for token in self.register.invitations:
                     self.register.withdraw(token)
             case Counted():
-                self.counted_s = max(self.counted_s, entry.total_s)
-                for batch in entry.ended:
-                    self.ended_by_count_s.setdefault(batch, self.counted_s)
+                self.running_time.count(self.version, entry, lambda batch: self.fate(batch) == "committed")
             case BrokerAdded() | BrokerLeaving() | BrokerRemoved() | SitesSet():
                 self._change_brokers(entry)
             case LossesSettled():
@@ -254,7 +252,7 @@ class Directory:
         if entry.index is None or len(deleted) == batch.runs:
             self.batches[batch.id] = structs.replace(batch, packed=b"")
             del self._deleted[batch.id]
-            self.ended_by_count_s.pop(batch.id, None)
+            self.running_time.forget(batch.id)
 
     # Brokers
 

@@ -175,8 +175,20 @@ class Vouch(Part):
     overrides: int  # that the asker knows of
 
 
+class ReadStopwatch(Part):
+    """Answer: Stopwatch."""
+
+
+class Stopwatch(Struct, array_like=True):
+    """How long a broker has run since it started, on its monotonic clock, without pauses."""
+
+    start: int  # differs at every start
+    running_s: float
+
+
 Question = (
     Vouch
+    | ReadStopwatch
     | Store
     | Propose
     | Survey
