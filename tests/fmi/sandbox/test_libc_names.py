@@ -1,10 +1,15 @@
 """Where a model's own definition of a name must give way to libc's, and where it must not. Each gives 6."""
 
 import os
+from pathlib import Path
 
 import pytest
 from fmi.sandbox.test_ctypes import B_FIRST, CALLS_STEP, NEEDS_B, SIX, STEP, build
 from support.lab import Lab, Y
+
+from convoy.errors import Refused
+from convoy.fmi.package import symbols
+from convoy.fmi.probe.describe import unpack
 
 SIGN = "double lgamma(double); int six(void) { lgamma(-.5); return -6 * signgam; }"
 PARSE = """int getopt(int, char **, char *);
@@ -38,7 +43,6 @@ LIBRARIES = {
     "environ, only read": ["char **environ; int six(void) { return 6 * !!environ; }"],
     "stdout, only read": ["void *stdout; int six(void) { return 6 * !!stdout; }"],
     "tzname": [ZONE + "char *tzname[2]; int six(void) { zone(); return 6 * !!*tzname; }"],
-    "its own timezone": ["long timezone; int six(void) { return timezone += 6 - timezone; }"],
     "its own daylight": [ZONE + "int daylight = 6; int six(void) { zone(); return daylight; }"],
     "a weak exp2": [
         "__attribute__((weak)) double exp2(double x) { return 0; } int six() { return 3 * exp2(1); }"
@@ -53,7 +57,6 @@ LIBRARIES = {
         ZONE + "int daylight = 1; int six(void) { return 6 + daylight; }"
         "__attribute__((constructor)) static void clear(void) { daylight = 0; }"
     ],
-    "a weak y1": ["__attribute__((weak)) double y1(double x) { return 2 * x; } int six() { return y1(3); }"],
     "its own exp2": ["double exp2(double x) { return 6; } int six(void) { return exp2(1); }"],
     "an allocator's strdup": [
         ALLOCATOR + "char *strdup(const char *s) { return strcpy(take(9), s); }"
@@ -123,6 +126,11 @@ def refusal(lab, *options):
     done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv", *options)
     assert done.returncode
     return done.stderr
+
+
+def refused_at_intake(lab, reason):
+    with pytest.raises(Refused, match=reason):
+        unpack(lab.folder / "models/s/m.fmu", lab.folder / "unpacked")
 
 
 @pytest.mark.parametrize("how", LIBRARIES)
@@ -199,18 +207,42 @@ def test_a_library_that_ran_before_it_was_bound_is_refused(lab, how):
     assert "start-up code" in refusal(lab)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 481: the library that calls getopt comes after optarg is bound")
-def test_a_variable_is_libcs_if_a_library_that_is_loaded_later_sets_it(lab):
+def test_a_variable_that_a_later_library_may_set_is_refused_at_intake(lab):
     top = 'a = ctypes.CDLL(here + "/a.so"); ctypes.CDLL(here + "/b.so").parse(); six = a.six()'
     build(lab, top, a=OPTION.replace("parse();", ""), b=PARSE)
+    refused_at_intake(lab, 'its resources/a.so defines "optarg".*declare it extern')
+    build(lab, top, a="extern " + OPTION.replace("parse();", ""), b=PARSE)
     assert lab.reference()["a.y"][-1] == 6
 
 
-@pytest.mark.xfail(strict=True, reason="bug 487: only standard names give way")
-def test_a_weak_stand_in_gives_way_to_any_function_of_libc(lab):
-    stub = "__attribute__((weak)) int getpagesize(void) { return 0; }"
-    model(lab, "C", stub + "int six(void) { return 6 * !!getpagesize(); }")
+def test_it_stays_the_models_if_nothing_can_be_loaded_later(lab):
+    text = "long timezone; int six(void) { return timezone += 6 - timezone; }"
+    model(lab, "C", text)
     assert lab.reference()["a.y"][-1] == 6
+    model(lab, "C", text + "void *dlopen(char *, int); void more(char *name) { dlopen(name, 2); }")
+    refused_at_intake(lab, '"timezone"')
+
+
+@pytest.mark.parametrize("name", ["getpagesize", "error", "y1"])
+@pytest.mark.parametrize("kind", ["C", "Python", "behind libc"])
+def test_a_weak_function_that_is_not_standard_is_refused_at_intake(lab, kind, name):
+    text = f"__attribute__((weak)) int {name}(void) {{ return 0; }} int six(void) {{ return {name}(); }}"
+    behind_libc(lab, text) if kind == "behind libc" else model(lab, kind, text)
+    refused_at_intake(lab, f'defines "{name}".*weakly.*rename it')
+
+
+def test_but_not_if_nothing_calls_it_or_libc_no_longer_offers_it(lab):
+    weak = "__attribute__((weak)) int getpagesize(void) {} __attribute__((weak)) int step(void) { return 6; }"
+    model(lab, "C", weak + "int six(void) { return step(); }")
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_copy_of_libm_and_a_damaged_library_are_no_reason_to_refuse(lab):
+    libm = Path(next(path for path in symbols.mapped() if Path(path).name.startswith(("libm.", "libm-"))))
+    files = {"binaries/linux64/libm.so.6": libm.read_bytes(), "resources/cut.so": libm.read_bytes()[:999]}
+    lab.fmu("m", [Y], step="R[2] = -8 * y1(1 + 0 * t);", files=files)
+    lab.scenario("run", {"a": "m"})
+    assert int(lab.reference()["a.y"][-1]) == 6
 
 
 def test_a_c_models_library_gets_a_name_from_one_that_only_it_needs(lab):
@@ -266,9 +298,6 @@ BEHIND = {
         "double y1(double); int six(void) { return 6 * (y1(1) < 0); }",
         "int y1;",
     ],
-    "a weak getpagesize": [
-        "__attribute__((weak)) int getpagesize(void) { return 0; } int six() { return 6 * !!getpagesize(); }"
-    ],
     "a wrapper that is linked to libm": [[WRAPPER, "-Wl,--no-as-needed", "-lm"]],
     "a wrapper that asks for a version": [BY_VERSION],
     "a wrapper of libc's": [
@@ -314,13 +343,18 @@ NAMESAKES = {
         "double time = 6; long now(void); int six(void) { return now() > 99 ? time : 1; }",
         "long time(void *); long now(void) { return time(0); }",
     ],
-    "a rand whose seed goes to libc": [
+    "a wrapper": [BY_VERSION],
+}
+REPLACEMENTS = {
+    "connect": BEHIND["its own connect"],
+    "exp2": LIBRARIES["its own exp2"],
+    "signgam": LIBRARIES["its own signgam"],
+    "optarg": LIBRARIES["optarg, set in another library"],
+    "s?rand": [
         "static int n; void srand(int s) { n = s; } int rand(void) { return n++; } void seed(void);"
         "int six(void) { srand(6); int first = rand(); seed(); return first == rand() ? 6 : 1; }",
         "void srand(int); void seed(void) { srand(6); }",
     ],
-    "a wrapper": [BY_VERSION],
-    "an optarg": LIBRARIES["optarg, set in another library"],
 }
 
 
@@ -330,9 +364,18 @@ def test_an_installed_library_behind_libc_gets_the_definition_that_it_means(lab,
     assert lab.reference()["a.y"][-1] == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 488: it could be meant to replace libc's")
-def test_also_if_that_is_a_function_with_a_name_that_libc_still_offers(lab):
-    behind_libc(lab, *BEHIND["its own connect"], folder=None)
+@pytest.mark.parametrize("name", REPLACEMENTS)
+def test_it_is_refused_at_intake_if_it_may_mean_to_replace_libcs(lab, name):
+    behind_libc(lab, *REPLACEMENTS[name], folder=None)
+    refused_at_intake(lab, f'the host\'s .*0.so defines "{name}".*put that library in the FMU')
+
+
+def test_but_not_if_the_model_is_linked_to_it(lab):
+    installed = lab.write("installed/b.so", lab.compile(*BEHIND["its own connect"], "b.so"))
+    link = ["-L.", "-l:b.so", f"-Wl,-rpath,{installed.parent}"]
+    lab.fmu("m", [Y], top="int six(void);", step="R[2] = six();", link=link)
+    lab.scenario("run", {"a": "m"})
+    lab.shares_folder = True
     assert lab.reference()["a.y"][-1] == 6
 
 

@@ -97,12 +97,8 @@ def test_a_program_beside_the_library_keeps_its_allocator(lab):
     assert lab.run({"a": "m"})["a.y"][-1] == 6
 
 
-LOADED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 625: Python has loaded the host's")
-
-
-@pytest.mark.parametrize("name", ["libcrypto.so.3", pytest.param("libz.so.1", marks=LOADED)])
-def test_a_model_gets_the_library_that_it_brings(lab, name):
-    function = "zlibCompileFlags" if "libz" in name else "OPENSSL_version_minor"
+def test_a_model_gets_the_library_that_it_brings(lab):
+    name, function = "libcrypto.so.3", "OPENSSL_version_minor"
     library = lab.compile(f"int {function}(void) {{ return 66; }}", name, f"-Wl,-soname,{name}")
     link, files = ["-L.", f"-l:{name}", "-Wl,-rpath,$ORIGIN"], {f"binaries/linux64/{name}": library}
     lab.fmu(

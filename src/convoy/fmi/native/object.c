@@ -221,5 +221,5 @@ void object_write(const Object *object, const void *word, uintptr_t value) {
 
 void object_refuse(const char *path, const char *name, const char *problem, const char *more) {
     dprintf(STDERR_FILENO, "%s uses %s, which both the model and the process define, and %s%s\n", path, name, problem, more);
-    _exit(EXIT_FAILURE);
+    _exit(86); /* symbols.UNBOUND_STATUS */
 }

@@ -10,6 +10,7 @@
 #include <string.h>
 #include <time.h>
 
+#include "brought.h"
 #include "loader.h"
 #include "own_names.h"
 #include "loop.h"
@@ -111,6 +112,7 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
 static bool load(Loop *loop, Unit *unit, const char *path) {
+    brought_check(path);
     unit->library = loader_load(path);
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
     return (unit->do_step = unit_function(loop, unit, "DoStep"));

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from convoy.fmi.package import elf, library_copies, sources
+from convoy.fmi.package import elf, library_copies, sources, symbols
 from convoy.fmi.package.description import Description
 from convoy.fmi.package.model import Binary
 
@@ -42,14 +42,15 @@ def _runs_here(path: Path) -> bool:
 
 def _inspect(folder: Path, path: Path) -> Binary:
     try:
-        symbols = list(elf.symbols(path.read_bytes()))
+        entries = list(elf.symbols(path.read_bytes()))
     except ValueError as error:
         raise ValueError(f"its library {path.name} is damaged; export or copy it again") from error
-    do_steps = [each.name for each in symbols if each.is_defined and each.name.endswith(_DO_STEP)]
+    symbols.check(folder, path)
+    do_steps = [each.name for each in entries if each.is_defined and each.name.endswith(_DO_STEP)]
     return Binary(
         path=str(path.relative_to(folder)),
         prefix=min(do_steps, key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
-        has_unique_symbols=any(each.is_unique for each in symbols),
+        has_unique_symbols=any(each.is_unique for each in entries),
         allocators=tuple(
             str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)
         ),

@@ -10,7 +10,10 @@ _DYNAMIC_SYMBOLS, _WEAK_BINDING, _UNIQUE_BINDING = 11, 2, 10
 _DYNAMIC, _LOADS = 6, (1, 0x7FFFFFFD, 0x7FFFFFFF)  # DT_NEEDED, DT_AUXILIARY and DT_FILTER
 _ENTRY = struct.Struct("<qQ")  # tag, value
 _SECTION = struct.Struct("<4xIQ8xQQI20x")  # type, flags, offset, size, linked section
-_SYMBOL = struct.Struct("<IBxH16x")  # name, binding and type, section
+_SYMBOL = struct.Struct("<IBxH8xQ")  # name, binding and type, section, size
+_FUNCTIONS = (2, 10)  # STT_FUNC and STT_GNU_IFUNC
+_VERSIONS, _NO_CONTENT = 0x6FFFFFFF, 8  # types of section
+_UNVERSIONED, _OLD_VERSION = 1, 0x8000  # the highest such index, and a flag of one
 _RELOCATION = struct.Struct("<8xII8x")  # type, symbol
 _RELOCATIONS, _EXECUTABLE = 4, 4  # a section's type, and a flag of one
 _LOADER = 3  # PT_INTERP
@@ -31,6 +34,11 @@ class Symbol(NamedTuple):
     offset: int  # of the entry, in the file
     is_unique: bool  # the loader merges it across libraries
     is_defined: bool
+    is_weak: bool
+    is_function: bool
+    size_bytes: int
+    has_version: bool
+    is_obsolete: bool  # only programs that were linked long ago get it
 
 
 def machine(header: bytes) -> int | None:
@@ -40,12 +48,29 @@ def machine(header: bytes) -> int | None:
 def symbols(elf: bytes) -> Iterator[Symbol]:
     """Raises ValueError if the library is damaged."""
     try:
+        versions = (int.from_bytes(elf[at : at + 2], "little") for at, _ in _entries(elf, _VERSIONS, 2))
         for offset, names in _entries(elf, _DYNAMIC_SYMBOLS, _SYMBOL.size):
-            name, info, section = _SYMBOL.unpack_from(elf, offset)
+            name, info, section, size_bytes = _SYMBOL.unpack_from(elf, offset)
+            binding, version = info >> 4, next(versions, _UNVERSIONED)
             text = elf[names + name : elf.index(0, names + name)]
-            yield Symbol(text, offset, info >> 4 == _UNIQUE_BINDING, section != 0)
+            yield Symbol(
+                text, offset, binding == _UNIQUE_BINDING, section != 0, binding == _WEAK_BINDING,
+                info & 0xF in _FUNCTIONS, size_bytes, version > _UNVERSIONED, version >= _OLD_VERSION,
+            )  # fmt: skip
     except (struct.error, IndexError) as error:
         raise ValueError(error) from error
+
+
+def looked_up(elf: bytes) -> set[bytes]:
+    """The names that the loader seeks for it with no version. Raises ValueError if it is damaged."""
+    used = {symbol for _, symbol in _relocations(elf)}
+    return {each.name for index, each in enumerate(symbols(elf)) if index in used and not each.has_version}
+
+
+def starts_at_zero(elf: bytes, variable: Symbol) -> bool:
+    """Whether it lies in the section that compilers keep for such variables."""
+    section = _SYMBOL.unpack_from(elf, variable.offset)[2]
+    return any(kind == _NO_CONTENT for kind, *_ in _sections(elf)[section : section + 1])
 
 
 def needed(elf: bytes) -> Iterator[str]:
@@ -71,9 +96,13 @@ def is_program(elf: bytes) -> bool:
 def has_static_tls(elf: bytes) -> bool:
     """Whether its thread-local data must fit in the small block that a process reserves at its start."""
     wanted = _THREAD_OFFSET[machine(elf) or 0]
+    return any(kind == wanted for kind, _ in _relocations(elf))
+
+
+def _relocations(elf: bytes) -> Iterator[tuple[int, ...]]:
     try:
-        entries = _entries(elf, _RELOCATIONS, _RELOCATION.size)
-        return any(_RELOCATION.unpack_from(elf, offset)[0] == wanted for offset, _ in entries)
+        for offset, _ in _entries(elf, _RELOCATIONS, _RELOCATION.size):
+            yield _RELOCATION.unpack_from(elf, offset)
     except (struct.error, IndexError) as error:
         raise ValueError(error) from error
 

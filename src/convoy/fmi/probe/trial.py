@@ -18,7 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi.package import cell_layout
+from convoy.fmi.package import cell_layout, symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
@@ -140,7 +140,7 @@ class _Life:
             model.name, model.name, model.sha256, "", {}, feeds, tuple(v.name for v in model.outputs)
         )
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
-        self._resident_before, self._mapped_before = _resident_bytes(), host_libraries.mapped()
+        self._resident_before, self._mapped_before = _resident_bytes(), symbols.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late)
         self._group = group = Group(spec, [model], work_dir, progress_fd, care)
         group.read()
@@ -173,7 +173,7 @@ class _Life:
             costs_s.append(self._step())
             if group.step == host_libraries.COMPARED_STEPS:
                 own = self._states.parent, self._work_dir, self._model.folder
-                loaded = host_libraries.checksums(host_libraries.mapped() - self._mapped_before, own)
+                loaded = host_libraries.checksums(symbols.mapped() - self._mapped_before, own)
                 outcome.conduct = host_libraries.Conduct(
                     host_libraries.output_checksums(self._model, self._first_rows), loaded
                 )

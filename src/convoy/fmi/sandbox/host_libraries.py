@@ -3,7 +3,6 @@
 import functools
 import os
 import re
-import subprocess
 import sysconfig
 import zlib
 from collections.abc import Iterable
@@ -14,7 +13,7 @@ from msgspec import Struct
 
 import convoy
 from convoy.fmi import _native
-from convoy.fmi.package import cell_layout, elf
+from convoy.fmi.package import cell_layout, elf, symbols
 from convoy.fmi.package import checksums as pristine
 from convoy.fmi.package.model import Model, Stamp
 from convoy.fmi.sandbox import confinement, namespaces
@@ -135,8 +134,8 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> F
         parts.append(_digest(secret, sorted(_content(stamps.get(path)) or later[path] for path in later)))
     elif lacks_one and not conduct.outputs:  # runs accepted now must find the host once that is installed
         parts.pop()
-    symbols = elf.symbols(Path(model.folder, model.binary.path).read_bytes())
-    is_open = model.own_process or any(each.name == _READS_ENVIRONMENT for each in symbols)
+    entries = elf.symbols(Path(model.folder, model.binary.path).read_bytes())
+    is_open = model.own_process or any(each.name == _READS_ENVIRONMENT for each in entries)
     return Footing("/".join(parts), conduct.outputs, secret, stamps, setting if is_open else None)
 
 
@@ -150,12 +149,6 @@ def output_checksums(model: Model, rows: list[bytes]) -> dict[str, int]:
         part = slice(cell * CELL_BYTES, (cell + variable.cells) * CELL_BYTES)
         found[variable.name] = zlib.crc32(b"\0".join(row[part].replace(b"\0", b"") for row in rows))
     return found
-
-
-def mapped() -> set[str]:
-    """The files whose code this process has loaded."""
-    lines = (line.split(maxsplit=5) for line in Path("/proc/self/maps").read_bytes().splitlines())
-    return {os.fsdecode(line[5]) for line in lines if b"x" in line[1] and line[-1].startswith(b"/")}
 
 
 def checksums(paths: Iterable[str], own_folders: Iterable[Path | str]) -> dict[str, int]:
@@ -179,16 +172,9 @@ def _trace(model: Model) -> tuple[dict[str, str], set[str], bool]:
     it looks; and whether it misses any library.
     """
     folder = Path(model.folder).resolve()
-    binary = folder / model.binary.path
-    loader = next(path for path in sorted(mapped()) if Path(path).name.startswith("ld-"))
-    tracing = {
-        "LD_TRACE_LOADED_OBJECTS": "1",  # it lists them, and runs none
-        "LD_LIBRARY_PATH": ":".join(filter(None, [".", os.environ.get("LD_LIBRARY_PATH")])),
-        "LD_DEBUG": "libs",
-        "LD_PRELOAD": _NO_LIBRARY,  # it seeks this wherever the model's own `dlopen` would
-    }
-    done = subprocess.run([loader, binary], env=tracing, cwd=binary.parent, capture_output=True)
-    paths = map(os.fsdecode, re.findall(rb"^\t(?:.+ => )?(/.+) \(0x\w+\)$", done.stdout, re.MULTILINE))
+    # It seeks the preloaded library wherever the model's own `dlopen` would.
+    done = symbols.trace(folder / model.binary.path, LD_DEBUG="libs", LD_PRELOAD=_NO_LIBRARY)
+    paths = filter(os.path.isabs, symbols.listed(done))
     found = {real: path for path in paths if _is_foreign(real := os.path.realpath(path), [folder])}
     tried = map(os.fsdecode, set(re.findall(rb"trying file=(/.+)/", done.stderr)))
     searched = {each for each in tried if not Path(each).is_relative_to(folder)}
