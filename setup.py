@@ -8,7 +8,7 @@ from setuptools.command.build_ext import build_ext
 
 SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
-KNOW_PYTHON = {"module.c", "line.c", "platform.c"}
+NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c"}
 # A fused multiply-add would round `factor * x + offset` once, not twice.
 FLAGS = ["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-Wall"]
 
@@ -40,11 +40,13 @@ def modules():
 
 
 def programs():
-    loop = [path for path in SOURCE.glob("fmi/native/*.c") if path.name not in KNOW_PYTHON]
+    loop = [path for path in SOURCE.glob("fmi/native/*.c") if path.name not in NOT_IN_RUNNER]
     # It exports own_names.c's hooks, and has libm loaded, as some models use that without saying so.
     linking = "-pie -rdynamic -Wl,-z,now,--wrap=loop_step,--wrap=monotonic_s,--no-as-needed -lm -ldl"
-    sources = [RUNNER / "runner.c", RUNNER / "stack.c", *loop]
-    yield described(Program, "convoy.fmi.runner._runner", sources, extra_link_args=linking.split())
+    sources = [RUNNER / "runner.c", RUNNER / "stack.c", RUNNER / "scout_folder.c", *loop]
+    yield described(
+        Program, "convoy.fmi.runner._runner", sources, ["-DRUNNER"], extra_link_args=linking.split()
+    )
     linking = "-static -nostdlib -no-pie -Wl,-Ttext-segment=0x200000"
     sources, flags = [RUNNER / "loader.c"], ["-fno-stack-protector"]
     yield described(Program, "convoy.fmi.runner._loader", sources, flags, extra_link_args=linking.split())

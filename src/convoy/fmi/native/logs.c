@@ -24,14 +24,15 @@ typedef struct {
 static Log logs[MOST_LOGS];
 static int log_count;
 
-void logs_note(int fd) {
+bool logs_note(int fd) {
     int flags = fcntl(fd, F_GETFL);
     Log log = {fd, flags & O_APPEND, false, lseek(fd, 0, SEEK_CUR)};
-    if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || fstat(fd, &log.found) || !S_ISREG(log.found.st_mode)) return;
+    if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || fstat(fd, &log.found) || !S_ISREG(log.found.st_mode)) return false;
     for (Log *other = logs; other < logs + log_count; other++)
         if (other->found.st_dev == log.found.st_dev && other->found.st_ino == log.found.st_ino)
             other->has_twin = log.has_twin = true;
     if (log_count < MOST_LOGS) logs[log_count++] = log;
+    return false;
 }
 
 static long written(Log *log, long size) {
@@ -45,7 +46,7 @@ static bool described(const Log *log, long buffer, long *result) {
     return !log->has_twin && (*(struct stat *)buffer = log->found, *result = 0, true);
 }
 
-bool logs_answer(int call, const long argument[3], long *result) {
+bool logs_answer(int call, const long argument[4], long *result) {
     Log *log = logs;
     while (log < logs + log_count && log->fd != (int)argument[0]) log++;
     if (log == logs + log_count) return false;

@@ -95,8 +95,8 @@ bool seal_memory_and_files(const Scout *, int also_kept_fd);
 bool seal_calls(const Scout *);
 
 /* logs.c */
-void logs_note(int fd); /* before it is closed */
-bool logs_answer(int call, const long argument[3], long *result); /* false if the answer is not known */
+bool logs_note(int fd); /* before it is closed; true if it must stay open */
+bool logs_answer(int call, const long argument[4], long *result); /* false if the answer is not known */
 
 /* rewind.c. The stack below `live_stack` belongs to the scout itself, and is never rewound. */
 enum { CHECKPOINTS = 8, BLOCK_START = CHECKPOINTS, BLOCK_END, SLOTS }; /* the last two slots serve a probe */

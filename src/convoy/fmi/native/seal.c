@@ -29,11 +29,11 @@
 
 #if defined(__x86_64__)
 #define ARCHITECTURE AUDIT_ARCH_X86_64
-#define ARGUMENTS(m) {m.gregs[REG_RDI], m.gregs[REG_RSI], m.gregs[REG_RDX]}
+#define ARGUMENTS(m) {m.gregs[REG_RDI], m.gregs[REG_RSI], m.gregs[REG_RDX], m.gregs[REG_R10]}
 #define RESULT(m) m.gregs[REG_RAX]
 #else
 #define ARCHITECTURE AUDIT_ARCH_AARCH64
-#define ARGUMENTS(m) {m.regs[0], m.regs[1], m.regs[2]}
+#define ARGUMENTS(m) {m.regs[0], m.regs[1], m.regs[2], m.regs[3]}
 #define RESULT(m) m.regs[0]
 #endif
 
@@ -79,8 +79,7 @@ static bool close_files(const Scout *scout, int also_kept_fd) {
         int fd = atoi(entry->d_name);
         if (fd <= STDERR_FILENO || fd == dirfd(folder) || fd == scout->request_fd || fd == scout->reply_fd) continue;
         if (fd == also_kept_fd) continue;
-        logs_note(fd);
-        close(fd);
+        if (!logs_note(fd)) close(fd);
     }
     close(STDIN_FILENO);
     return !closedir(folder);
@@ -103,7 +102,7 @@ static pid_t real_process, real_thread;
 void seal_pass_for(pid_t process, pid_t thread) { real_process = process, real_thread = thread; }
 
 /* For a process with no vdso. The kernel could not write the time into a page that rewind.c has protected. */
-static bool tell_time(int call, const long argument[3], long *result) {
+static bool tell_time(int call, const long argument[4], long *result) {
     struct timespec now;
     if (OWN_CALL(SYS_clock_gettime, call == SYS_clock_gettime ? argument[0] : CLOCK_REALTIME, &now)) return false;
     *result = 0;
@@ -119,7 +118,7 @@ static bool tell_time(int call, const long argument[3], long *result) {
 }
 
 /* Answers in the kernel's place. The call itself is never made. */
-static bool answer(int call, const long argument[3], long *result) {
+static bool answer(int call, const long argument[4], long *result) {
     if (call == SYS_getpid) return *result = real_process, true;
     if (call == SYS_gettid) return *result = real_thread, true;
     return logs_answer(call, argument, result) || tell_time(call, argument, result);
@@ -148,6 +147,7 @@ static void on_forbidden_call(int signal, siginfo_t *call, void *context) {
 #define WHEN(call, argument, mask, value, action)                                                     \
     SKIP_UNLESS(SYS_##call, 5), LOAD(args[argument]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, mask), \
         SKIP_UNLESS(value, 1), RETURN(action), LOAD(nr)
+#define OURS(call) WHEN(call, 5, ~0u, OWN_CALL_MARK, SECCOMP_RET_ALLOW)
 #define ON_FD(call, fd, action) WHEN(call, 0, ~0u, fd, action)
 #define ON_OUTPUT(call, action) ON_FD(call, STDOUT_FILENO, action), ON_FD(call, STDERR_FILENO, action)
 
@@ -161,8 +161,11 @@ bool seal_calls(const Scout *scout) {
         LOAD(nr),
         ON_FD(read, scout->request_fd, allow),
         ON_FD(write, scout->reply_fd, allow),
-        WHEN(mprotect, 5, ~0u, OWN_CALL_MARK, allow),
-        WHEN(clock_gettime, 5, ~0u, OWN_CALL_MARK, allow),
+        OURS(mprotect),
+        OURS(clock_gettime),
+#ifdef RUNNER
+        OURS(openat), OURS(pread64), OURS(fstat), OURS(close), /* for scout_folder.c */
+#endif
         ALWAYS(rt_sigreturn, allow),
         ALWAYS(exit_group, allow),
         ON_OUTPUT(write, allow),

@@ -12,8 +12,6 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 
-import xxhash
-
 from convoy.errors import ConvoyError
 from convoy.fmi.runner import script
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK, name_of
@@ -70,6 +68,14 @@ def _filter() -> bytes:
 
 
 FILTER = _filter()
+
+
+def _inode_of(name: bytes) -> int:
+    """A hash in the manner of FNV, as scout_folder.c has it too."""
+    number = 0
+    for letter in name:
+        number = (number ^ letter) * 0x100000001B3 % (1 << 64)
+    return number
 
 
 class Guard:
@@ -194,7 +200,7 @@ class Guard:
         except OSError:
             return None
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
-        inode = xxhash.xxh3_64_intdigest(os.fsencode(name.removeprefix(self._folder)))
+        inode = _inode_of(os.fsencode(name.removeprefix(self._folder)))
         owner, times = (found.st_uid, found.st_gid), divmod(found.st_mtime_ns, 10**9) * 3
         sizes = found.st_size, script.PAGE_BYTES, -(-found.st_size // 512)
         answer = _STAT.pack(1, inode, found.st_nlink, found.st_mode, *owner, found.st_rdev, *sizes, *times)

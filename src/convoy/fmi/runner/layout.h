@@ -2,7 +2,8 @@
 #ifndef CONVOY_LAYOUT_H
 #define CONVOY_LAYOUT_H
 
-enum { CONTROL_FD = 900, SCRIPT_FD };
+enum { CONTROL_FD = 900, SCRIPT_FD, FOLDER_FD, PROGRAM_FD };
+#define FOLDER "/proc/self/fd/902"
 
 #define SCRIPT_AT (1L << 36)
 #define COMMAND_AT (2L << 36)

@@ -5,6 +5,7 @@
  */
 #define _GNU_SOURCE
 #include <asm/prctl.h>
+#include <fcntl.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -63,6 +64,8 @@ static size_t await_command(int fds[MOST_FDS]) {
                              .msg_control = &control, .msg_controllen = sizeof control};
     if (OWN_CALL(SYS_recvmsg, CONTROL_FD, &message, MSG_WAITALL) != sizeof size) _exit(0);
     if (message.msg_controllen) memcpy(fds, CMSG_DATA(&control.head), control.head.cmsg_len - CMSG_LEN(0));
+    for (int i = 0, low; i < MOST_FDS && (low = fds[i]) >= 0; i++) /* the low numbers are the models' */
+        fds[i] = OWN_CALL(SYS_fcntl, low, F_DUPFD, PROGRAM_FD + 1), close(low);
     return size;
 }
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
 
 PAGE_BYTES = 4096
-CONTROL_FD, SCRIPT_FD, FOLDER_FD, PROGRAM_FD = range(900, 904)  # the first two are in layout.h too
+CONTROL_FD, SCRIPT_FD, FOLDER_FD, PROGRAM_FD = range(900, 904)  # these are in layout.h too
 FIRST_FREE_FD = 3
 # A runner knows its folder by this name wherever that lies, so the paths in its memory hold on any host.
 FOLDER = f"/proc/self/fd/{FOLDER_FD}"
