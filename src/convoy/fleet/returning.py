@@ -7,7 +7,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from convoy.client.api import Client
-from convoy.fleet import startup
+from convoy.fleet import processes, startup
 from convoy.fleet.layout import AUTHORITY_FOLDER, OPERATOR_PROFILE, Node, node_folder
 from convoy.host.owner import config
 from convoy.wire.link import enrolment
@@ -21,10 +21,10 @@ _INVITATION_S = 3600
 
 
 def mark(folder: Path) -> None:
-    """Call it before the nodes' files are written. A fleet deletes the file of a host that it revokes."""
-    for data in folder.glob("nodes/*/data"):
-        if not any(data.with_name(f"{role}.toml").exists() for role in ("host", "broker")):
-            data.with_name(REVOKED_FILE).touch()
+    """Call it before the nodes' files are written. A revoked host has a log, but no file or keys."""
+    for log in folder.glob(f"nodes/*/{processes.LOG_FILE}"):
+        if not any(log.with_name(name).exists() for name in ("host.toml", "broker.toml", "credentials")):
+            log.with_name(REVOKED_FILE).touch()
 
 
 def bring_back(folder: Path, hosts: list[Node]) -> None:
