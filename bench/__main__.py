@@ -20,6 +20,7 @@ BENCHMARKS = {
     "recovery": "how long runs pause when a host or a link fails, and what snapshots cost",
     "heir": "how long runs pause when one busy host must take over another's units",
     "takeover": "how long runs pause when a broker is killed, cut off or paused",
+    "sites": "how long runs and submissions pause when a whole site of brokers is lost",
     "upgrade": "a rolling upgrade from an earlier release, with runs under way",
 }
 

@@ -75,6 +75,30 @@ def test_writing_again_keeps_keys_and_founders(tmp_path):
         write(tmp_path, SITES.replace("c.test", "d.test"))
 
 
+def with_sites(sites):
+    text = SITES
+    for machine, site in zip("abc", sites, strict=True):
+        text = text.replace(f"[brokers.{machine}]", f'[brokers.{machine}]\nsite = "{site}"')
+    return text
+
+
+@pytest.mark.parametrize(("sites", "survived"), [("xyz", True), ("xyy", False)])
+def test_founders_get_their_sites_and_the_operator_learns_what_may_be_lost(tmp_path, sites, survived):
+    deployment = write(tmp_path, with_sites(sites))
+    assert (deployment.survives.sites, deployment.sites_to_set) == (dict.fromkeys(sites, survived), {})
+    assert broker_config.load(tmp_path / "out/machines/a/a-2/broker.toml").brokers["c-1"].site == sites[2]
+
+
+def test_sites_that_come_later_change_no_founder_and_give_the_commands(tmp_path):
+    write(tmp_path, SITES)
+    before = (tmp_path / "out/machines/a/a-1/broker.toml").read_text()
+    (tmp_path / "sites.toml").write_text(with_sites("xxy") + '[brokers.d]\naddress = "d.test:1"\nsite = "z"')
+    said = convoy("deploy", "sites.toml", "-o", "out", cwd=tmp_path).stdout
+    assert said.index("broker sites x=a,b y=c\n") < said.index("add d-1 d.test:1 --machine d --site z")
+    assert said.index("only once its logs have moved") < said.index("any one site")
+    assert (tmp_path / "out/machines/a/a-1/broker.toml").read_text() == before
+
+
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
@@ -86,6 +110,8 @@ def test_writing_again_keeps_keys_and_founders(tmp_path):
         ("customers", 'program = "/bin/x\\nUser=root"\ncustomers', "program: must be an absolute path"),
         ('"/srv/fmus"', '"fmus"', "models: must be an absolute path"),
         ('"v2"', '"v1"', '2 nodes would be named "voltcell-v1"'),
+        ("[brokers.b]", '[brokers.b]\nsite = "x"', "brokers: .* none is given for a, c"),
+        ("[brokers.b]", '[brokers.b]\nsite = "x,y"', "site.* is not a valid name"),
         ("scouts", "scout", 'unknown key "scout"'),
     ],
 )

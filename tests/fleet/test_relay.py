@@ -89,6 +89,19 @@ def test_each_way_takes_half_the_round_trip(network):
         assert time.monotonic() - started_s > 0.0299
 
 
+def test_only_bytes_between_sites_are_delayed(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
+        addresses = [f"127.0.0.1:{free_port()}", address_of(here), address_of(there)]
+        with relay(tmp_path, addresses, {}, sites="aab", round_trip_ms=1000) as fleet:
+            local, remote = (Network(fleet, each, None).connect("broker-1") for each in (here, there))
+            started_s = time.monotonic()
+            remote[0].sendall(b"x")
+            time.sleep(0.02)
+            local[0].sendall(b"y")
+            assert select.select([local[1], remote[1]], [], [])[0] == [local[1]]
+            assert remote[1].recv(1) == b"x" and time.monotonic() - started_s > 0.499
+
+
 @pytest.mark.parametrize("dialler", ["far-1", "fast-1", "broker-2", "client"])
 def test_streams_arrive_whole_both_ways_and_then_end(network, dialler):
     chance = random.Random(1)

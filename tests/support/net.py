@@ -6,6 +6,7 @@ import functools
 import socket
 import time
 from contextlib import asynccontextmanager, contextmanager
+from itertools import zip_longest
 from pathlib import Path
 
 import uvloop
@@ -83,13 +84,14 @@ def on_uvloop(test):
 
 
 @contextmanager
-def relay(folder, broker_addresses, lines, hosts=1):
+def relay(folder, broker_addresses, lines, hosts=1, sites=(), round_trip_ms=0):
     """A fleet with only its relay running. The caller plays the brokers and the hosts SUPPLIER-N."""
-    nodes = [Node(f"broker-{n}", "broker", "convoy", at) for n, at in enumerate(broker_addresses, 1)]
+    brokers = enumerate(zip_longest(broker_addresses, sites), 1)
+    nodes = [Node(f"broker-{n}", "broker", "convoy", at, site) for n, (at, site) in brokers]
     nodes += [Node(f"{name}-{n + 1}", "host", name) for name in lines for n in range(hosts)]
     port = free_port()
     (folder / RELAY_FOLDER).mkdir(parents=True)
-    Layout(f"127.0.0.1:{port}", len(broker_addresses), nodes, lines).save(folder)
+    Layout(f"127.0.0.1:{port}", len(broker_addresses), nodes, lines, round_trip_ms).save(folder)
     processes.start(folder / RELAY_FOLDER, "convoy.fleet.relay", str(folder))
     with Fleet(folder) as fleet:
         wait_for_port(port, lambda: processes.is_running(folder / RELAY_FOLDER))

@@ -36,6 +36,8 @@ class Setup(Event, kw_only=True):
     began_empty: bool = False  # no host held a unit, so nobody else seems to use the cluster
     seats: int | None = None  # of each model
     start_s: dict[str, float] = {}  # how long the models that are built to start slowly take
+    sites: dict[str, str] = {}  # each broker's
+    logs_follow_sites: bool = False  # none had yet to move, so none should have a majority in one of three
 
 
 class End(Event, kw_only=True):

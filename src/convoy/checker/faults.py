@@ -45,4 +45,6 @@ def _nodes(name: str, setup: Setup) -> list[str]:
         return [name]
     if hosts := [host for host, supplier in setup.hosts.items() if supplier == name]:
         return sorted(hosts)
+    if brokers := [broker for broker, site in setup.sites.items() if site == name]:
+        return sorted(brokers)
     raise ValueError(f"the record knows no broker, host or supplier called {name}")

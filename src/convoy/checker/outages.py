@@ -214,7 +214,16 @@ def _may_lack_majority(record: Record, spell: Spell) -> bool:
     since_s = min(began_s, default=float("inf")) - SETTLE_S
     overlapping = [f for f in record.all(Fault) if f.ended_s > since_s and f.began_s < spell.to_s]
     hit = {node for fault in overlapping if fault.effect not in _MEMBERSHIP for node in fault.nodes}
-    return len(brokers & hit) > record.setup.replicas // 2
+    return len(brokers & hit) > record.setup.replicas // 2 and not _share_a_spare_site(record, brokers & hit)
+
+
+def _share_a_spare_site(record: Record, brokers: set[str]) -> bool:
+    """Whether they are all in one site, of three or more that outlast the record."""
+    sites = record.setup.sites
+    removed = {node for fault in record.all(Fault) if fault.effect == "removal" for node in fault.nodes}
+    lasting = {site for broker, site in sites.items() if broker not in removed}
+    theirs = {sites.get(broker) for broker in brokers}
+    return record.setup.logs_follow_sites and len(lasting) >= 3 and len(theirs) == 1 and None not in theirs
 
 
 def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:

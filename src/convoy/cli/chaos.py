@@ -36,6 +36,7 @@ def chaos(
     seconds: Seconds = 60,
     gap: Annotated[float, typer.Option(min=0.1, help="The mean seconds between short faults.")] = 2,
     brokers: int = 3,
+    sites: Annotated[int, typer.Option(min=1, help="With several, whole sites fail too.")] = 1,
     replicas: Replicas = 3,
     witness: bool = True,
     open_runs: OpenRuns = 6,
@@ -50,8 +51,9 @@ def chaos(
         signal.signal(number, signal.default_int_handler)
     say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
     chosen = chaos.Options(
-        example, runs, steps, seed, brokers, replicas, witness, open_runs, seats, scoutless=scoutless
-    )
+        example, runs, steps, seed, brokers, replicas, witness, open_runs, seats, scoutless=scoutless,
+        sites=sites,
+    )  # fmt: skip
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 
 

@@ -28,10 +28,18 @@ def deploy(
     table(["folder", "nodes"], ([out / "machines" / m, listed(n)] for m, n in deployment.machines.items()))
     say(f"Copy each folder to its machine and enable its units. {out} holds every key: keep it private.")
     say(f"  export CONVOY_PROFILE={shlex.quote(str((out / 'operator.toml').absolute()))}")
+    if groups := [f"{site}={','.join(machines)}" for site, machines in deployment.sites_to_set.items()]:
+        say("If these machines' sites are new to the running cluster, tell it:")
+        say(f"  convoy broker sites {shlex.join(groups)}")
     if deployment.added:
         say("Tell the running cluster of the brokers that did not found it:")
     for name, peer in deployment.added.items():
-        public = ["--public-address", peer.public_address] if peer.public_address else []
-        say(f"  convoy broker add {shlex.join([name, peer.address, '--machine', peer.machine, *public])}")
+        more = ["--site", peer.site] if peer.site else []
+        more += ["--public-address", peer.public_address] if peer.public_address else []
+        say(f"  convoy broker add {shlex.join([name, peer.address, '--machine', peer.machine, *more])}")
     if deployment.left_over:
         say(f"No longer described, so remove or revoke them, then delete: {listed(deployment.left_over)}")
+    if groups or deployment.added:
+        say("This holds only once its logs have moved, which `convoy broker list` shows:")
+    for line in deployment.survives.sentences():
+        say(line)

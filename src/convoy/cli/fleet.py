@@ -15,7 +15,7 @@ from convoy.fleet.fleet import Fleet
 app = typer.Typer(help="Run a whole deployment on this machine, and inject faults.", no_args_is_help=True)
 
 Folder = Annotated[Path, typer.Option("--dir", help="The fleet's folder: its data, keys and logs.")]
-Names = Annotated[list[str], typer.Argument(metavar="NAME...", help="Nodes or suppliers.")]
+Names = Annotated[list[str], typer.Argument(metavar="NAME...", help="Nodes, suppliers or sites.")]
 
 
 @app.command()
@@ -123,14 +123,16 @@ def link(
 
 
 @app.command()
-def add_broker(folder: Folder) -> None:
+def add_broker(
+    folder: Folder, site: Annotated[str | None, typer.Option(help="By default, the smallest.")] = None
+) -> None:
     """Add a broker to the running fleet, and print its name."""
 
     def note(absent: list[str]) -> None:
         for broker in absent:
             say(f"The new broker serves, but shows `starting` until {broker} is back or removed.", err=True)
 
-    say(Fleet(folder).add_broker(note))
+    say(Fleet(folder).add_broker(note, site))
 
 
 app.add_typer(chaos.app)

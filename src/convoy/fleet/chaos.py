@@ -17,7 +17,7 @@ from convoy.checker.outages import SETTLE_S
 from convoy.examples.catalogue import START_S
 from convoy.examples.write import make, save
 from convoy.fleet.chaos_clients import Customers, Workload, require_empty
-from convoy.fleet.chaos_faults import KINDS, Faults
+from convoy.fleet.chaos_faults import KINDS, SITE_KINDS, Faults
 from convoy.fleet.chaos_watch import LOOK_S
 from convoy.fleet.fleet import Fleet
 
@@ -25,6 +25,7 @@ RECORD_FOLDER = "record"
 _COSTLY_SUBSTEPS = 8000  # cheap models are quicker to replay, and never get a snapshot
 _BYSTANDER_STEPS = 1500  # half a minute without scouts
 _LONG_EVERY_S = 20.0  # of short faults, between long ones
+_BETWEEN_SITES_MS = 10
 _RECOVERY_TARGET_S = 0.1  # so that even these short runs take snapshots
 
 
@@ -43,18 +44,20 @@ class Options:
     seats: int | None = None  # of each model
     cancels: bool = True  # and deletes
     scoutless: float = 0.15
+    sites: int = 1
 
 
 def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
     """Random faults for that long. Returns the record's folder."""
     with stage(folder, options) as faults, ThreadPoolExecutor(64) as pool:
         dice, started_s = Random(options.seed), time.monotonic()
+        kinds = KINDS | (SITE_KINDS if options.sites > 1 else {})
         under_way: list[Future[None]] = []
         try:
             at_s = 2.0
             while at_s < seconds:
                 time.sleep(max(started_s + at_s - time.monotonic(), 0.0))
-                (kind,) = dice.choices(list(KINDS), list(KINDS.values()))
+                (kind,) = dice.choices(list(kinds), list(kinds.values()))
                 if (
                     dice.random() < mean_gap_s / _LONG_EVERY_S
                 ):  # alone, so the checker can say what must stall
@@ -123,6 +126,7 @@ def _write_example(folder: Path, options: Options) -> list[Path]:
         files[-1].write_text(example.scenarios[-1].text(min(options.steps, _BYSTANDER_STEPS)))
     fleet = tomllib.loads(example.fleet_text())
     fleet["brokers"] = {"count": options.brokers, "replicas": options.replicas, "witness": options.witness}
+    fleet["brokers"] |= {"sites": options.sites, "round_trip_ms": _BETWEEN_SITES_MS}
     for supplier in fleet["suppliers"].values():
         supplier |= {"hosts": max(supplier["hosts"], 2), "recovery_target_s": _RECOVERY_TARGET_S}
         if options.seats:

@@ -101,12 +101,16 @@ class Customers:
         self, replicas: int, all_faults_recorded: bool, seats: int | None, start_s: dict[str, float]
     ) -> None:
         brokers = [name for name in self._profiles if name]
+        with Client(self._profiles[None]) as client:
+            listed = client.session.ask(requests.GetBrokers(survival=True), requests.BrokerList)
         self.writer.add(
             Setup(
                 tag=self._tag,
                 brokers=brokers,
                 hosts={host.name: host.supplier for host in self._hosts},
                 replicas=replicas,
+                sites={each.name: each.site for each in listed.brokers if each.site},
+                logs_follow_sites=bool(listed.survives and not listed.survives.logs_to_move),
                 all_faults_recorded=all_faults_recorded,
                 marks_its_end=True,
                 notes_priorities=True,

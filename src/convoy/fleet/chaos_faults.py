@@ -60,6 +60,21 @@ class Faults:
         survivor = self._busy_broker(dice)
         self.outage(dice, seconds, [name for name in self.brokers if name != survivor])
 
+    def site(self, dice: Random, seconds: float) -> None:
+        self.outage(dice, seconds, self._site_of(self._busy_broker(dice))[1])
+
+    def site_disks(self, dice: Random, seconds: float) -> None:
+        """A whole site comes back with empty or old disks."""
+        with self._take(self._site_of(self._busy_broker(dice))[1]) as names:
+            disk = dice.choice(_DISKS[:2]) if names and self._may_lose_data(*names) else "its own"
+            self._kill(dice, seconds, names, lose_memory=True, disk=disk)
+
+    def _site_of(self, broker: str) -> tuple[str, list[str]]:
+        """Its name, and its brokers."""
+        sites = {site: [node.name for node in nodes] for site, nodes in self.fleet.layout.sites().items()}
+        site = next(site for site, names in sites.items() if broker in names)
+        return site, [name for name in sites[site] if name in self.brokers]
+
     def broker_restart(self, dice: Random, seconds: float) -> None:
         """As for an upgrade. It goes on answering for a while, so the outage is never sure."""
         with self._take([self._busy_broker(dice)]) as names:
@@ -94,7 +109,8 @@ class Faults:
         """A broker is added for good, and a founder is removed, alive or dead. Clients know only founders."""
         with self._take(["a guest"]) as free, contextlib.ExitStack() as stack:
             began_s, founder = self._writer.now_s(), self._busy_broker(dice)
-            if not free or self.customers.leavers or not (names := self._add_broker()):
+            site = self._site_of(founder)[0]
+            if not free or self.customers.leavers or not (names := self._add_broker(site)):
                 return
             times = {"held_s": self._writer.now_s(), "lifted_s": NEVER_S, "ended_s": NEVER_S}
             guest = Fault(effect="guest", what="added", nodes=names, shared=False, began_s=began_s, **times)
@@ -116,12 +132,12 @@ class Faults:
                 self._refilling.discard(founder)
                 self._damaged.discard(founder)
 
-    def _add_broker(self) -> list[str]:
+    def _add_broker(self, site: str | None = None) -> list[str]:
         """Or none: adding needs a majority, and holds the fleet's other commands up."""
         with self._take(self.brokers) as names:
             if names != self.brokers or self._damaged:
                 return []
-            self.fleet.wait_ready(name := self.fleet.add_broker())
+            self.fleet.wait_ready(name := self.fleet.add_broker(site=site))
             return [name]
 
     def _see_off(self, dice: Random, seconds: float, name: str) -> None:
@@ -299,16 +315,18 @@ class Faults:
                 shutil.copytree(backup, data, symlinks=True)
             data.mkdir(exist_ok=True)
 
-    def _may_lose_data(self, name: str) -> bool:
-        """If so, the broker counts as lacking data until it says that it is `up`."""
+    def _may_lose_data(self, *names: str) -> bool:
+        """If so, each counts as lacking data until it says that it is `up`."""
         for other in self._refilling - self._taken:
             with contextlib.suppress(ConvoyError), Client(self.fleet.operator_profile, 1.0) as operator:
                 listed = operator.session.ask(GetBrokers(), BrokerList).brokers
                 if other not in self._taken and any(b.name == other and b.state == "up" for b in listed):
                     self._refilling.discard(other)
         with self._lock:
-            allowed = len(self._refilling | self._damaged | {name}) <= self._minority
-            self._refilling.update([name] if allowed else [])
+            lacking = self._refilling | self._damaged | {*names}
+            in_one_site = len(self.fleet.layout.sites()) >= 3 and lacking <= {*self._site_of(names[0])[1]}
+            allowed = len(lacking) <= self._minority or in_one_site
+            self._refilling.update(names if allowed else [])
         return allowed
 
     def _hit_process(self, dice: Random, seconds: float, effect: Effect, scout: bool) -> None:
@@ -375,7 +393,10 @@ class Faults:
                 self._writer.add(Fault(effect=effect, what=what, nodes=names, shared=shared, **times))
 
 
-KINDS: dict[Callable[[Faults, Random, float], None], int] = {  # and how often each is drawn
+Kinds = dict[Callable[[Faults, Random, float], None], int]  # and how often each is drawn
+
+SITE_KINDS: Kinds = {Faults.site: 10, Faults.site_disks: 5}
+KINDS: Kinds = {
     Faults.broker: 4,
     Faults.brokers_together: 1,
     Faults.all_but_one_broker: 2,

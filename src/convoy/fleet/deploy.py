@@ -16,6 +16,7 @@ from convoy.errors import Refused
 from convoy.fleet import configs, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
+from convoy.wire.messages.survival import Survival
 from convoy.wire.trust.identity import Authority, Identity, write_secret
 
 _FOUNDING_FILE = "founding.json"
@@ -35,6 +36,8 @@ class Deployment(Struct):
     machines: dict[str, list[str]]  # each one's nodes
     added: dict[str, Location]  # brokers that are not founders: the cluster must be told of them
     left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched
+    sites_to_set: dict[str, list[str]]  # by site, the machines that a running cluster may have in another
+    survives: Survival  # once the cluster is as described
 
 
 def write(path: Path, out: Path) -> Deployment:
@@ -61,7 +64,7 @@ def _found(described: Sites, path: Path, out: Path) -> _Founding:
     if founding.replicas != described.replicas:
         raise Refused(f"{path}: replicas: the cluster in {out} was founded with {founding.replicas}; {fresh}")
     for name, founder in founding.brokers.items():
-        if peers.get(name, founder) != founder:
+        if msgspec.structs.replace(peers.get(name, founder), site=founder.site) != founder:
             raise Refused(
                 f"{path}: brokers.{founder.machine}: {name} founded the cluster in {out} at other addresses; "
                 f"to move it, add a broker of a new name and remove this one; {fresh}"
@@ -73,9 +76,13 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
     authority, peers = Authority.create(out / _AUTHORITY), described.peers()
     public = {name: peer.public_address or peer.address for name, peer in peers.items()}
     machines: dict[str, list[str]] = {}
+    sites_to_set: dict[str, list[str]] = {}
+    site_names = sorted({peer.site for peer in peers.values() if peer.site})
 
     for machine, section in described.brokers.items():
         folder = out / "machines" / machine
+        if section.site and (folder / _AUTHORITY).exists():
+            sites_to_set.setdefault(section.site, []).append(machine)
         authority.save(folder / _AUTHORITY)
         for index, listen in enumerate(section.listeners()):
             name = sites.broker_name(machine, index)
@@ -117,6 +124,8 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         left_over=[
             f"{h.parent.name}/{h.name}" for h in homes if h.name not in machines.get(h.parent.name, ())
         ],
+        sites_to_set=sites_to_set,
+        survives=Survival(described.replicas // 2, dict.fromkeys(site_names, len(site_names) >= 3)),
     )
 
 

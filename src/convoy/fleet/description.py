@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
+from convoy.broker.base.topology import Topology
 from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.fleet.layout import MAX_ROUND_TRIP_MS, Line
@@ -17,17 +18,39 @@ from convoy.wire.trust.identity import check_name
 MAX_BROKERS = 256
 MAX_HOSTS = 4000
 
+BrokerCount = Annotated[int, Meta(ge=1, le=MAX_BROKERS)]
+
 
 class BrokerSettings(Struct, frozen=True):
     """The [brokers] table."""
 
-    count: Annotated[int, Meta(ge=1, le=MAX_BROKERS)] = 3
+    count: BrokerCount = 3
     replicas: Literal[1, 3, 5] | None = None  # None: 3, or 1 if there are fewer brokers than that
     witness: bool = True
+    sites: BrokerCount | list[BrokerCount] = 1  # how many, or how many brokers each has
+    round_trip_ms: Annotated[float, Meta(ge=0, le=MAX_ROUND_TRIP_MS)] = 0.0  # between sites
 
     def __post_init__(self) -> None:
         if self.replicas and self.replicas > self.count:
             raise ValueError(f"{self.replicas} replicas need at least as many brokers, not {self.count}")
+        if isinstance(self.sites, list) and sum(self.sites) != self.count:
+            raise ValueError(f"sites: their sizes add up to {sum(self.sites)}, and count is {self.count}")
+        if isinstance(self.sites, int) and self.sites > self.count:
+            raise ValueError(f"{self.sites} sites need at least as many brokers, not {self.count}")
+        sites = self.site_of_each()
+        if problem := Topology({name: name for name in sites}, sites, self.replicas_of(self.count)).problem():
+            raise ValueError(f"sites: {problem}")
+
+    def replicas_of(self, founders: int) -> int:
+        return self.replicas or (3 if founders >= 3 else 1)
+
+    def site_of_each(self) -> dict[str, str]:
+        """By broker."""
+        if isinstance(self.sites, int):
+            indexes = [index * self.sites // self.count for index in range(self.count)]
+        else:
+            indexes = [index for index, size in enumerate(self.sites) for _ in range(size)]
+        return {f"broker-{number}": f"site-{index + 1}" for number, index in enumerate(indexes, 1)}
 
 
 class FleetSupplier(Struct, kw_only=True):
@@ -63,6 +86,8 @@ def read(path: Path) -> Description:
         raise Refused(f"{path}: a fleet has at most {MAX_HOSTS:,} hosts, and this one has {hosts:,}")
 
     taken = {f"broker-{number}" for number in range(1, MAX_BROKERS + 1)} | {"broker"}
+    if len(sites := set(description.brokers.site_of_each().values())) > 1:
+        taken |= sites | {"site"}
     for name, supplier in description.suppliers.items():
         taken.update(f"{name}-{number}" for number in range(1, supplier.hosts + 1))
     for name, supplier in description.suppliers.items():
@@ -70,7 +95,7 @@ def read(path: Path) -> Description:
         check_name(f"{name}-{supplier.hosts}", f"{path}: host")
         place = f"{path}: suppliers.{name}"
         if name in taken:
-            raise Refused(f"{place}: that name would clash with a node's; choose another")
+            raise Refused(f"{place}: that name would clash with a node's or a site's; choose another")
         if not supplier.models.is_dir():
             raise Refused(f"{place}.models: {quoted(str(supplier.models))} is not a folder")
         supplier.models = supplier.models.resolve()

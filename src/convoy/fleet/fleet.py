@@ -11,6 +11,7 @@ import fcntl
 import os
 import shutil
 import signal
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -61,7 +62,7 @@ class Traffic(Struct):
 
 
 class Fleet:
-    """Wherever a method takes names, each is a node's or a supplier's."""
+    """Wherever a method takes names, each is a node's, a supplier's or a site's."""
 
     def __init__(self, folder: Path | str) -> None:
         self.folder = Path(folder).resolve()
@@ -96,6 +97,8 @@ class Fleet:
                 returning.mark(fleet.folder)
                 provision.write(fleet.folder, layout, described, path)
                 fleet._start_all(layout, on_progress)
+                if earlier and (earlier.described_sites, layout.described_sites) != (1, 1):
+                    fleet._set_sites(layout)
             except OSError as error:
                 fleet._stop()
                 raise ConvoyError(f"the fleet cannot start: {error}") from None
@@ -217,22 +220,28 @@ class Fleet:
         """Waits until those brokers are healthy and those hosts have made their offer to every broker."""
         startup.bring_up(self.folder, self._named(names), [], lambda _: None)
 
-    def add_broker(self, on_absent: Callable[[list[str]], None] = lambda brokers: None) -> str:
+    def add_broker(
+        self, on_absent: Callable[[list[str]], None] = lambda brokers: None, site: str | None = None
+    ) -> str:
         """Starts one more broker, has the cluster take it in, and returns its name.
 
         It is then healthy or, if `on_absent` is called, stays `starting` until those are back or removed.
         """
         from convoy.client.api import Client
         from convoy.fleet import provision
-        from convoy.wire.messages.requests import AddBroker
+        from convoy.wire.messages.requests import AddBroker, BrokerList, GetBrokers
 
         read_layout(self.folder)
         with self._locked(), Client(self.operator_profile) as operator:
             self._require_up()
             layout = self.layout
-            node = provision.next_broker(layout)
+            listed = operator.session.ask(GetBrokers(current=True), BrokerList).brokers
+            sizes = Counter(each.site for each in listed if each.site and not each.leaving)
+            smallest = min(sizes, key=sizes.__getitem__, default="site-1")
+            node = provision.next_broker(layout, site or smallest)
             assert node.address
-            operator.request(AddBroker(name=node.name, address=node.address, machine=node.name))
+            site = None if not sizes and node.site == smallest else node.site  # a fleet's only one is untold
+            operator.request(AddBroker(node.name, node.address, machine=node.name, site=site))
             layout.nodes.append(node)
             provision.write_added_broker(self.folder, layout, node)
             startup.start(self.folder, node)
@@ -245,6 +254,7 @@ class Fleet:
             known[node.name] = [node]
             if node.role == "host":
                 known.setdefault(node.company, []).append(node)
+        known |= {site: nodes for site, nodes in self.layout.sites().items() if site not in known}
         for name in names:
             if name not in known:
                 raise Refused(f"the fleet has no node or supplier {quoted(name)}{suggestion(name, known)}")
@@ -320,6 +330,17 @@ class Fleet:
         startup.bring_up(self.folder, brokers, hosts, lambda left: on_progress(total - left, total))
         if revoked:
             returning.bring_back(self.folder, revoked)
+
+    def _set_sites(self, layout: Layout) -> None:
+        """The brokers' files keep the sites that the cluster was founded with."""
+        from convoy.client.api import Client
+        from convoy.wire.messages.requests import BrokerList, GetBrokers, SetSites
+
+        sites = {node.name: node.site for node in layout.nodes if node.site}
+        with Client(self.operator_profile) as operator:
+            listed = operator.session.ask(GetBrokers(current=True), BrokerList).brokers
+            if changed := {b.machine: sites[b.name] for b in listed if sites.get(b.name, b.site) != b.site}:
+                operator.request(SetSites(changed))
 
     def _retire_hosts(self, layout: Layout, brokers: list[Node]) -> None:
         """Revokes those of an earlier description, or the brokers would wait for them."""

@@ -35,6 +35,7 @@ class Node(Struct, frozen=True):
     role: Literal["broker", "host"]
     company: str
     address: str | None = None  # a broker's
+    site: str | None = None  # likewise
 
 
 class Layout(Struct):
@@ -44,10 +45,20 @@ class Layout(Struct):
     founders: int  # the first so many brokers founded the cluster; others were added
     nodes: list[Node]  # only ever appended to while the fleet is up: a node's place is its slot
     lines: dict[str, Line]  # by supplier
+    round_trip_ms: float = 0.0  # between sites
+    described_sites: int | list[int] = 1  # as in the last fleet.toml
+    founding_sites: dict[str, str] = {}  # by founder, for every broker.toml; empty if it began as one site
 
     @property
     def brokers(self) -> dict[str, str]:
         return {node.name: node.address for node in self.nodes if node.address}
+
+    def sites(self) -> dict[str, list[Node]]:
+        sites: dict[str, list[Node]] = {}
+        for node in self.nodes:
+            if node.site:
+                sites.setdefault(node.site, []).append(node)
+        return sites
 
     def slots(self) -> dict[str, int]:
         return {CLIENT: CLIENT_SLOT} | {node.name: slot for slot, node in enumerate(self.nodes, 1)}

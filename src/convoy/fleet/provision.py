@@ -5,6 +5,8 @@ import resource
 import socket
 from pathlib import Path
 
+from msgspec import structs
+
 from convoy.broker.directory.entries import Location
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
@@ -31,21 +33,27 @@ _PORTS = range(10_000, 30_000)  # below those that the kernel gives to outgoing 
 
 def plan(description: Description, path: Path, earlier: Layout | None) -> Layout:
     """The fleet's nodes. Brokers keep the addresses that their stored data knows them by."""
-    count = description.brokers.count
+    count, sites = description.brokers.count, description.brokers.site_of_each()
     if earlier is None:
         # All of 127/8 is this machine. With an address of its own, a fleet never meets another.
         chance = random.SystemRandom()
         host = ".".join(["127", *(str(chance.randint(2, 254)) for _ in range(3))])
         layout = Layout(_free_address(host, chance.choice(_PORTS)), count, [], {})
-        for _ in range(count):
-            layout.nodes.append(next_broker(layout))
+        for site in sites.values():
+            layout.nodes.append(next_broker(layout, site))
+        layout.founding_sites = sites if len(layout.sites()) > 1 else {}
     elif count in (earlier.founders, len(earlier.brokers)):
         layout = Layout(earlier.relay, earlier.founders, [n for n in earlier.nodes if n.address], {})
+        layout.founding_sites = earlier.founding_sites
+        if description.brokers.sites != earlier.described_sites or not earlier.sites():
+            layout.nodes = [structs.replace(n, site=sites.get(n.name, "site-1")) for n in layout.nodes]
     else:
         raise Refused(
             f"{path}: brokers.count: the data in this folder belongs to {len(earlier.brokers)} brokers, not "
             f"{count}; use another folder, or `convoy fleet add-broker`"
         )
+    layout.round_trip_ms = description.brokers.round_trip_ms
+    layout.described_sites = description.brokers.sites
     for name, supplier in description.suppliers.items():
         layout.lines[name] = description.line(name)
         layout.nodes += [Node(f"{name}-{number}", "host", name) for number in range(1, supplier.hosts + 1)]
@@ -56,12 +64,12 @@ def plan(description: Description, path: Path, earlier: Layout | None) -> Layout
     return layout
 
 
-def next_broker(layout: Layout) -> Node:
+def next_broker(layout: Layout, site: str) -> Node:
     if len(layout.brokers) >= MAX_BROKERS:
         raise Refused(f"a fleet has at most {MAX_BROKERS} brokers")
     host, port = split_address([layout.relay, *layout.brokers.values()][-1])
     return Node(
-        f"broker-{len(layout.brokers) + 1}", "broker", OPERATOR.company, _free_address(host, port + 1)
+        f"broker-{len(layout.brokers) + 1}", "broker", OPERATOR.company, _free_address(host, port + 1), site
     )
 
 
@@ -69,7 +77,7 @@ def write(folder: Path, layout: Layout, description: Description, path: Path) ->
     layout.save(folder)  # first: it marks the folder as a fleet's
     authority = Authority.create(folder / AUTHORITY_FOLDER)
     brokers = description.brokers
-    replicas = brokers.replicas or (3 if layout.founders >= 3 else 1)
+    replicas = brokers.replicas_of(layout.founders)
     settings = {name: _host_settings(folder, name, description, path) for name in description.suppliers}
     for node in layout.nodes:
         if node.address:
@@ -111,7 +119,7 @@ def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witne
         Authority.load(folder / AUTHORITY_FOLDER),
         Identity("broker", node.company, node.name),
         Location(node.address, machine=node.name),
-        {name: Location(address, machine=name) for name, address in founders},
+        {name: Location(address, name, site=layout.founding_sites.get(name)) for name, address in founders},
         {
             "listen": node.address,
             "data": "data",

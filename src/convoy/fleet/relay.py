@@ -44,9 +44,8 @@ class Relay:
         self._orders: dict[tuple[str, int], int] = {}  # a pipe to each thread
         self._read_layout()
         for node in self._layout.nodes:
-            if node.role == "host":
-                line = self._layout.lines[node.company]
-                self._switchboard.set_round_trip_ms(self._slots[node.name], line.round_trip_ms)
+            way = self._layout.lines[node.company] if node.role == "host" else self._layout
+            self._switchboard.set_round_trip_ms(self._slots[node.name], way.round_trip_ms)
 
     async def serve(self) -> None:
         loop = asyncio.get_running_loop()
@@ -85,7 +84,10 @@ class Relay:
         if target is None:
             raise _Rejected("403 Forbidden")
 
-        await asyncio.sleep(self._switchboard.round_trip_ms(source) / 1000)  # TCP's own handshake
+        is_local = node and node.role == "broker" and node.site == self._layout.nodes[target - 1].site
+        delay_slot = CLIENT_SLOT if is_local else source
+
+        await asyncio.sleep(self._switchboard.round_trip_ms(delay_slot) / 1000)  # TCP's own handshake
         while self._switchboard.is_cut(source) or self._switchboard.is_cut(target):
             with contextlib.suppress(BlockingIOError):
                 if not dialler.recv(1, socket.MSG_PEEK):
@@ -107,8 +109,11 @@ class Relay:
             else:
                 dialler.send(b"HTTP/1.1 200 Connection established\r\n\r\n")
             thread = 0 if line.link_mbit_s else source // _HOSTS_A_THREAD
-            orders = self._thread(owner or user, thread, line)
-            os.write(orders, struct.pack("4i", dialler.detach(), dialled.detach(), source, target))
+            # A thread delivers in the order in which it read, so all that it carries needs the same delay.
+            has_two_delays = is_local and self._layout.round_trip_ms
+            orders = self._thread(f"{user} in its site" if has_two_delays else owner or user, thread, line)
+            order = dialler.detach(), dialled.detach(), source, target, delay_slot
+            os.write(orders, struct.pack("5i", *order))
 
     def _thread(self, name: str, number: int, line: Line) -> int:
         if (name, number) not in self._orders:

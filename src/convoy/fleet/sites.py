@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from convoy.broker.directory.entries import Location
+from convoy.broker.directory.entries import Location, topology_of
 from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.text import quoted
@@ -40,6 +40,7 @@ class BrokerMachine(Struct):
     listen: Addresses | None = None
     data: str | None = None
     tls: Tls | None = None
+    site: str | None = None
 
     def __post_init__(self) -> None:
         _check_paths(data=self.data)
@@ -52,9 +53,9 @@ class BrokerMachine(Struct):
     def peers(self, machine: str) -> list[Location]:
         own = self._each("address", self.address)
         if self.public_address is None:
-            return [Location(address, machine) for address in own]
+            return [Location(address, machine, site=self.site) for address in own]
         public = self._each("public_address", self.public_address)
-        return [Location(address, machine, other) for address, other in zip(own, public, strict=True)]
+        return [Location(at, machine, other, self.site) for at, other in zip(own, public, strict=True)]
 
     def listeners(self) -> list[str]:
         """All interfaces, unless processes share a port and so are told apart by address."""
@@ -142,6 +143,7 @@ def read(path: Path) -> Sites:
     for what, names in (
         ("user", [sites.user]),
         ("machine", [*sites.brokers, *(machine for machine, _ in hosts)]),
+        ("site", [each.site for each in sites.brokers.values() if each.site is not None]),
         ("supplier", list(sites.suppliers)),
         ("customer", sites.customers),
         ("node", nodes),
@@ -156,6 +158,8 @@ def read(path: Path) -> Sites:
         value, count = Counter(values).most_common(1)[0]
         if count > 1:
             raise Refused(f"{path}: {count} {what} {quoted(value)}; each needs its own")
+    if problem := topology_of(peers, sites.replicas).problem():
+        raise Refused(f"{path}: brokers: {problem}")
     for name, supplier in sites.suppliers.items():
         settings, place = configs.host_settings(supplier), f"{path}: suppliers.{name}"
         configs.check_host_settings(settings, place)

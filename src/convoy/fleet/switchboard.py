@@ -31,7 +31,7 @@ class Switchboard:
         self._words[slot * _WORDS + _CUT] = cut
 
     def round_trip_ms(self, slot: int) -> float:
-        """Of the connections that this node dials."""
+        """Of the connections that this node dials; for a broker, of those to other sites."""
         return self._words[slot * _WORDS + _ROUND_TRIP_NS] / 1e6
 
     def set_round_trip_ms(self, slot: int, round_trip_ms: float) -> None:

@@ -39,6 +39,7 @@ typedef struct {
 
 typedef struct {
     int32_t fd[2], slot[2]; /* the dialler's, then the dialled party's */
+    int32_t delay_slot;     /* the one whose round trip applies; it is the same length for a whole line */
 } Order;
 
 typedef struct Chunk {
@@ -71,7 +72,7 @@ typedef struct Pair {
     struct Pair *next_parked, *next_dead;
     Flow flow[2];
     int fd[2];
-    Slot *slot[2];
+    Slot *slot[2], *delay_slot;
     int chunks_in_flight;
     bool parked, dead;
 } Pair;
@@ -185,7 +186,7 @@ static size_t read_chunk(Line *line, Flow *flow, int64_t now) {
     if (direction->free_at_ns < now) direction->free_at_ns = now;
     direction->free_at_ns += (int64_t)(size * line->ns_per_byte);
     Chunk *chunk = allocate(sizeof(Chunk) + size);
-    line->delay_ns = pair->slot[0]->round_trip_ns / 2;
+    line->delay_ns = pair->delay_slot->round_trip_ns / 2;
     int64_t due_ns = direction->free_at_ns + line->delay_ns - line->slack_ns;
     *chunk = (Chunk){.flow = flow, .due_ns = due_ns, .size = size};
     memcpy(chunk->data, line->buffer, size);
@@ -292,8 +293,10 @@ static bool watch(Line *line, int fd, uint32_t events, void *tag) {
 static bool take_order(Line *line, int orders, Slot *slots, size_t slot_count) {
     Order order;
     if (read(orders, &order, sizeof order) != sizeof order) return false;
+    errno = EINVAL;
+    if ((size_t)order.delay_slot >= slot_count) return false;
     Pair *pair = allocate(sizeof(Pair));
-    *pair = (Pair){0};
+    *pair = (Pair){.delay_slot = &slots[order.delay_slot]};
     for (int side = 0; side < 2; side++) {
         errno = EINVAL;
         if ((size_t)order.slot[side] >= slot_count) return false;
