@@ -57,7 +57,9 @@ def test_it_is_refused_if_a_constructor_may_have_called_it_before(lab, kind):
     assert "start-up code" in refusal(lab)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 700: nothing binds a library that is loaded alone")
-def test_it_may_be_loaded_ahead_of_its_user(lab):
+def test_a_model_that_loads_it_ahead_of_its_user_is_not_offered(lab):
     build(lab, B_FIRST, b=[GAMMA, BARE], a=["", *NEEDS_B])
-    assert lab.reference()["a.y"][-1] == 6
+    lab.fmu("other", [Y])
+    said = " ".join(lab.up().split())
+    assert "its resources/b.so uses gamma" in said
+    assert lab.convoy("submit", "run.toml").returncode == 2

@@ -1,6 +1,7 @@
 """Runs a model's trials in new processes. The instances of a slow model initialise side by side."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -14,12 +15,15 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from convoy.errors import Refused
+from convoy.fmi.package import symbols
 from convoy.fmi.probe.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, environment
 
 SLOW_S = 1.0  # in one call of the model
 _LOOK_S = 0.25
+_LINE_BYTES = 4096
 _MEMORY_SHARE = 0.5  # of what is free, that spares may take
 
 
@@ -85,13 +89,14 @@ class _Child:
         (self.folder / "task").write_bytes(msgspec.msgpack.encode(task))
         (self.folder / PROGRESS).write_bytes(b"")
         command, quiet = [sys.executable, "-P", "-m", "convoy.fmi.probe.trial"], subprocess.DEVNULL
+        self._errors = tempfile.TemporaryFile(dir=parent)  # noqa: SIM115  `end` closes it
         self._process = subprocess.Popen(
             command,
             cwd=self.folder,
             env=environment.for_models(),
             stdin=quiet,
             stdout=quiet,
-            stderr=quiet,
+            stderr=self._errors,
             process_group=0,
         )
 
@@ -100,7 +105,7 @@ class _Child:
         (self.folder / "draft").rename(self.folder / PASS)
 
     def wait(self, timeout_s: float, on_slow: Callable[[int], None]) -> str:
-        """Says how it ended. `on_slow` gets its size in bytes."""
+        """Says how it ended. `on_slow` gets its size in bytes. Raises Refused if the loader did."""
         # A wait with a timeout would poll, and add up to 50 ms.
         ended = threading.Event()
         watch = threading.Thread(target=self._watch, args=(ended, timeout_s, on_slow))
@@ -110,10 +115,19 @@ class _Child:
         finally:
             ended.set()
             watch.join()
+        if status == symbols.UNBOUND_STATUS:
+            raise Refused(self._last_words())
         if self.hung:
             return f"it hung for {timeout_s:g} s"
         return (
             f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
+        )
+
+    def _last_words(self) -> str:
+        self._errors.seek(max(self._errors.seek(0, os.SEEK_END) - _LINE_BYTES, 0))
+        line = self._errors.read().decode(errors="replace").rstrip().rpartition("\n")[2]
+        return (
+            re.sub(r"/\S*/unit-\w+/fmu/", "its ", line) or f"it exited with status {symbols.UNBOUND_STATUS}"
         )
 
     def outcome(self) -> Outcome | None:
@@ -124,6 +138,7 @@ class _Child:
         self._process.kill()
         self._process.wait()
         child_programs.bury(child_programs.family_of(self.folder))
+        self._errors.close()
 
     def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:
         before, still_s = None, 0.0

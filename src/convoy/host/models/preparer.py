@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from convoy.errors import ConvoyError, Refused
+from convoy.fmi.package import symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
@@ -53,6 +54,12 @@ def prepare(order: Order) -> Answer:
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
             if prepared.model.access != order.access or not prepared.footing.holds(order.setting):
+                try:  # the host's libraries may be others now
+                    symbols.check(
+                        Path(prepared.model.folder), Path(prepared.model.folder, prepared.model.binary.path)
+                    )
+                except ValueError as error:
+                    return Answer(problem=str(error))
                 # Its files stay, as runs may be using them.
                 shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
             return Answer(sha256, stamp=before)
