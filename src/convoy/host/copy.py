@@ -19,6 +19,7 @@ from convoy.host.base.worker_messages import (
     Restore,
     Saved,
     ToWorker,
+    WarningText,
 )
 from convoy.host.load.copy_cost import Gauge
 from convoy.host.load.host_load import ANSWER_CPU_S, Meter
@@ -31,7 +32,7 @@ from convoy.host.workers.init_transcript import Transcript
 from convoy.host.workers.pending_replies import Dues
 from convoy.host.workers.stuck_worker import Standstill
 from convoy.scenario.model.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
-from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.model.plan import GroupSpec, UnitSpec
 from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.stepping import (
     Attach,
@@ -260,6 +261,10 @@ class Tenant:
             elif type(message) is Initialised:
                 self._initialising_s, self._unreported_cpu_s = message.cpu_s, 0.0
                 continue
+            elif type(message) is WarningText:
+                name = self.place.spec.units[message.unit].name
+                self.record("warned", unit=name, step=message.step, detail=message.detail)
+                continue
             elif type(message) is Attached and self._restoring:
                 self._restoring = False
                 self.snapshotting.note_restored()
@@ -267,6 +272,9 @@ class Tenant:
                 step, detail = message.failed.step, message.detail
                 self._reference = self._reference or self._record_failure(step, detail)
                 failed = replace(message.failed, reference=self._reference)
+                if failed.nan_outputs:
+                    published = self._published_outputs(self.place.spec.units[failed.unit])
+                    failed.nan_outputs = tuple(name for name in failed.nan_outputs if name in published)
                 if self._transcript and self._transcript.owes_answer:
                     self._transcript.note_answer(failed)
                 else:
@@ -278,6 +286,11 @@ class Tenant:
             self._tell(message)
         self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
         self._dues.note_answers(messages, cpu_s, now_s)
+
+    def _published_outputs(self, unit: UnitSpec) -> set[str]:
+        offered = (offer.interface for offer in self._agent.library.offers())
+        own = (each for each in offered if (each.name, each.sha256) == (unit.model, unit.sha256))
+        return {variable.name for interface in own for variable in interface.outputs}
 
     def _record_failure(self, step: int, detail: str) -> str:
         return self.record("failed", step=step, detail=detail, log=self._worker.output())

@@ -76,6 +76,7 @@ class Report:
         result = self.status(opening, state)
         result.error, result.ended_at = error, self._around.clock.unix_s
         result.saved_step = self._saver.written_step
+        result.note_warnings(self._saver.warnings.written)
         result.computed_step = max(self._exact.computed_step, result.saved_step)
         if state == "finished" and self._exact.stop:
             result.steps, result.stopped_by = self._exact.stop
@@ -86,6 +87,7 @@ class Report:
     def status(self, opening: Opening | None, end: State | None = None) -> RunStatus:
         result, queued = self.summary(opening, end), opening and opening.is_queued
         result.units, result.moves = _units(self._job), self._record.moves
+        result.note_warnings(result.warnings)
         result.loops = [loop.status(lately=not end) for loop in self._dataflow.loops.values()]
         for slot in self._slots:
             copy = None if queued else slot.working
@@ -113,6 +115,7 @@ class Report:
             result.confirmed_step = saver.confirmed_step
         result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
         result.recoveries, result.started_at = record.recoveries, record.started_at
+        result.warnings = saver.saved_warnings
         result.steps_per_s = round(saver.steps_per_s, 2)
         if self._forecast and result.state == "running":
             result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces

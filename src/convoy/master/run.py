@@ -116,6 +116,7 @@ class Run:
                     self._scouts_off(stage),
                 )
         self.opening, self.has_begun = None, True
+        self._saver.warnings.note_beginnings(exchange.beginnings)
         roster, feeder, differences = self.roster, self._feeder, self._differences
         self._repeats = repeats = Repeats(
             exact, self._log, roster, feeder, around, exchange, differences, self.job
@@ -209,6 +210,8 @@ class Run:
         try:
             self._feeder.take(copy, outputs)
         except Diverged as error:
+            if not copy.from_snapshot:  # it may yet confirm the rows before that one
+                saver.warnings.take(marks.index, outputs, error.step - outputs.first_step)
             unit = unit_of_cell(self.job.plan, marks, error.cell)
             self._blame.note_mishap(copy, mishaps.of_difference(copy, unit, error.step, error.row))
             return
@@ -219,6 +222,8 @@ class Run:
             self._differences.note(copy, outputs.first_step, outputs.first_step + outputs.count - 1)
             self.roster.attach(copy)  # it then sends the rows themselves
             return
+        if not copy.from_snapshot:
+            saver.warnings.take(marks.index, outputs, outputs.count)
         if repeated:
             self._blame.note_repeated(copy, saver.steps_per_s)
         else:

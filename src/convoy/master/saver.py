@@ -7,8 +7,10 @@ import msgspec
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import PlacesRecord, RunLog
 from convoy.master.surroundings import Clock
+from convoy.master.warning_count import WarningCount
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages.status import Warnings
 
 _SAVE_S = 0.5  # rows are saved this often, or as soon as they fill a record
 _RECORDS_PER_S = 400  # for all a broker's runs, apart from full records. Each costs as much as several steps.
@@ -31,9 +33,11 @@ class Saver:
         self.record_steps = min(_RECORD_BYTES // max(exact.plan.row_cells * CELL_BYTES, 1) + 1, _RECORD_STEPS)
         self.written_step = exact.saved_step
         self.confirmed_step = places.confirmed_step  # as the saved places have it
+        self.warnings = WarningCount(exact.plan, log, exact.saved_step)
+        self.saved_warnings = self.warnings.written
         self.saved_s = clock.now_s  # when rows were last saved, or this master began
         self._written_s = float("-inf")
-        self._unsaved_rows: deque[tuple[int, int]] = deque()  # record index, last step
+        self._unsaved_rows: deque[tuple[int, int, dict[str, Warnings]]] = deque()  # record index, last step
         self._unsaved_places: deque[tuple[int, int | None]] = deque()  # record index, confirmed step
         self._paces: deque[tuple[float, int]] = deque(maxlen=20)  # time, saved step
 
@@ -67,9 +71,9 @@ class Saver:
             data = exact.sheet.pack(self.written_step + 1, count)
             self.written_step += count
             self._written_s = self._clock.now_s
-            self._unsaved_rows.append(
-                (self._log.append(Kind.ROWS, self.written_step, data), self.written_step)
-            )
+            self.warnings.write(self.written_step)
+            index = self._log.append(Kind.ROWS, self.written_step, data)
+            self._unsaved_rows.append((index, self.written_step, self.warnings.written))
 
     def note_saved(self, index: int) -> bool:
         """True if more rows are saved."""
@@ -77,7 +81,8 @@ class Saver:
             self.confirmed_step = self._unsaved_places.popleft()[1]
         before = self._exact.saved_step
         while self._unsaved_rows and self._unsaved_rows[0][0] <= index:
-            self._exact.note_saved(self._unsaved_rows.popleft()[1])
+            _, step, self.saved_warnings = self._unsaved_rows.popleft()
+            self._exact.note_saved(step)
             self.saved_s = self._clock.now_s
             self._paces.append((self.saved_s, self._exact.saved_step))
         return self._exact.saved_step > before

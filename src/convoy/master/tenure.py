@@ -16,6 +16,7 @@ from convoy.master.exact.hindsight import Hindsight
 from convoy.master.exact.sheet import Sheet
 from convoy.master.runlog import RunLog, confirmed_step
 from convoy.master.surroundings import Surroundings
+from convoy.master.warning_count import saved_warnings
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages.status import RunStatus
 
@@ -115,6 +116,7 @@ class Tenure:
         status = report.outline(self.job, broker)
         status.state, status.ended_at = "cancelled", self._around.clock.unix_s
         status.saved_step = status.computed_step = rows[0] if rows else -1
+        status.note_warnings(saved_warnings(self._log).units)
         if (step := confirmed_step(self._log)) is not None and step < status.saved_step:
             status.confirmed_step = step
         if not self.cancelled:

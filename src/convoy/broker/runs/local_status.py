@@ -5,7 +5,10 @@ import msgspec
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.run_log import OneLog
 from convoy.broker.runs.status import outline
+from convoy.master.runlog import Unreadable
+from convoy.master.warning_count import saved_warnings
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.peers import Findings, Survey
 from convoy.wire.messages.status import RunStatus
@@ -68,6 +71,10 @@ class Reporter:
         if (served_step := self._held.reader.last_served_step(run)) is None:
             return None  # its log is being repaired
         status.confirmed_step = served_step if served_step < status.saved_step else None
+        try:
+            status.note_warnings(saved_warnings(OneLog(self._logs, run)).units)
+        except Unreadable:
+            return None
         if rest := self._held.room.rests.get(run):
             status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
             status.notes += [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]

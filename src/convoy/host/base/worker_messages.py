@@ -74,8 +74,16 @@ class Broke(Message):
     detail: str
 
 
+class WarningText(Message):
+    """What a unit said when it answered Warning. It stays on this host."""
+
+    unit: int  # its place in the group
+    step: int
+    detail: str
+
+
 ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save
-FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke
+FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | WarningText
 
 
 def frame(message: Message) -> bytes:

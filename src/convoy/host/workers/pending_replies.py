@@ -1,6 +1,6 @@
 """What a worker owes its agent. How long it takes shows the host's load, and never answering shows a hang."""
 
-from convoy.host.base.worker_messages import Broke, FromWorker, Initialised, ToWorker
+from convoy.host.base.worker_messages import Broke, FromWorker, Initialised, ToWorker, WarningText
 from convoy.host.load.host_load import Meter
 from convoy.wire.messages.stepping import Attach, Exchange, Guess, Inputs, Outputs
 
@@ -33,8 +33,8 @@ class Dues:
 
     def note_answers(self, messages: list[FromWorker], cpu_s: float, now_s: float) -> None:
         """Meters answers that took `cpu_s`, or how long a worker that never lacked work lacked a core."""
-        if len(messages) == 1 and type(messages[0]) is Initialised:
-            return  # nobody asked for that
+        if not cpu_s and messages and all(type(each) in (Initialised, WarningText) for each in messages):
+            return  # nobody asked for those
         if cpu_s and self._since_s is not None:
             if self._behind:
                 self._meter.starved_s += max(now_s - self._since_s - cpu_s, 0.0)

@@ -5,7 +5,7 @@ from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.run import Failure
 from convoy.scenario.model.plan import Plan
-from convoy.text import printable
+from convoy.text import listed, printable, quoted
 from convoy.wire.formats.records import Job
 
 _DEEDS = {
@@ -15,6 +15,7 @@ _DEEDS = {
     "nan": "gave a NaN",
     "too_long": "gave a text or binary value longer than its owner allows",
     "drifted": "lost track of the time, so it needs the run's step to be its own fixed one,",
+    "library": "could not be loaded, as its binary is faulty or needs a library that its host lacks,",
     "load": "could not be loaded or instantiated",
     "path": "was given a text that could name a file, which its owner does not allow",
     "range": "was given, by a connection, a parameter value outside the range that its model declares",
@@ -49,7 +50,11 @@ def culprit(marks: Marks, mishap: Mishap) -> int:
 def _sentence(marks: Marks, mishap: Mishap, deed: str) -> str:
     spec, supplier = marks.group.spec.units[culprit(marks, mishap)], marks.group.supplier
     when = f"at step {mishap.step}" if mishap.step > 0 else "at step 0, while initialising"
-    return f'Unit "{spec.name}" ({supplier}/{spec.model}) {deed} {when}.{_lookup(marks, mishap.reference)}'
+    sentence = f'Unit "{spec.name}" ({supplier}/{spec.model}) {deed} {when}.'
+    if mishap.nan_outputs is not None:
+        names = listed(map(quoted, mishap.nan_outputs))
+        sentence += f" It was in {names or f'an output that {supplier} does not publish'}."
+    return sentence + _lookup(marks, mishap.reference)
 
 
 def _lookup(marks: Marks, reference: str) -> str:

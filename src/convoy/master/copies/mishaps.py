@@ -19,6 +19,7 @@ class Mishap(NamedTuple):
     reference: str = ""
     digest: int | None = None
     row: bytes = b""  # that differs from the one before
+    nan_outputs: tuple[str, ...] | None = None
 
 
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
@@ -27,7 +28,7 @@ def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     if isinstance(message, Failed):
         event = Event.SUSPECT if message.restored else _from_step_0(copy, message.kind, message.step)
         where = message.unit, message.step, message.reference, message.digest
-        return Mishap(event or Event.FAILED, message.kind, *where)
+        return Mishap(event or Event.FAILED, message.kind, *where, nan_outputs=message.nan_outputs)
     return Mishap(_of_loss(copy, message), message.cause, message.unit, message.step, message.reference)
 
 
@@ -36,13 +37,16 @@ def before_row_0(message: Failed | Lost | Declined, repeating: bool) -> Mishap:
     if isinstance(message, Declined):
         return Mishap(Event.DECLINED)
     if isinstance(message, Failed):
-        event, kind = Event.TROUBLE if repeating else Event.FAILED, message.kind
-    elif message.cause == "disk_full":
-        event, kind = Event.TROUBLE, message.cause
+        event = Event.TROUBLE if repeating else Event.FAILED
+        return Mishap(
+            event, message.kind, message.unit, 0, message.reference, nan_outputs=message.nan_outputs
+        )
+    if message.cause == "disk_full":
+        event = Event.TROUBLE
     else:
         suspect = message.cause in ("crashed", "hung") or (message.cause == "killed" and message.unit >= 0)
-        event, kind = Event.CRASHED if suspect and message.step <= 0 else Event.LOST, message.cause
-    return Mishap(event, kind, message.unit, 0, message.reference)
+        event = Event.CRASHED if suspect and message.step <= 0 else Event.LOST
+    return Mishap(event, message.cause, message.unit, 0, message.reference)
 
 
 def of_difference(copy: Copy, unit: int, step: int, row: bytes) -> Mishap:

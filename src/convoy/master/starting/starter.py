@@ -239,14 +239,14 @@ class Starter:
     def _note_failure(self, slot: Slot, dialogue: Dialogue) -> None:
         symptom = dialogue.symptom
         assert dialogue.failure and symptom
-        mishap, search, spec = dialogue.failure[0], self._search, slot.marks.group.spec
+        mishap, search = dialogue.failure[0], self._search
         host = self._suspects.get(slot) or self._hosts[slot.last_host or ""]
         if not search.wants_control:
             self._failed = slot, mishap
             self._stuck_at[slot] = max(self._stuck_at.get(slot, 0), dialogue.heard)
         elif symptom.unit in slot.marks.units:  # a control may leave units out
             mishap = mishap._replace(unit=slot.marks.units.index(symptom.unit))
-        if mishap.kind == "load" and not as_probed(spec, spec.units, host):
+        if mishap.kind in ("load", "library") and self._may_load_later(slot, host, mishap):
             self._search, verdict = Search(), "trouble"  # loading takes nothing from the scenario
         else:
             verdict = search.note_failure(self._exact.plan, symptom, self._hosts.random)
@@ -258,6 +258,13 @@ class Starter:
             self._search = Search()
             self._note_trouble(slot, host, mishap, self._stuck_at.get(slot, 0))
         self._follow("fail" if verdict == "fail" else "again")
+
+    def _may_load_later(self, slot: Slot, host: Host, mishap: Mishap) -> bool:
+        """For a model that this host has never started: another has, or a licence may come free."""
+        spec, hosts = slot.marks.group.spec, self._hosts.by_supplier[slot.marks.group.supplier]
+        unit = spec.units[failure.culprit(slot.marks, mishap)]
+        able = [each for each in hosts if as_probed(spec, [unit], each)]
+        return host not in able and (bool(able) or self._deserves_patience(slot, host, mishap))
 
     def _deserves_patience(self, slot: Slot, host: Host, mishap: Mishap) -> bool:
         """For a model that has no control, and could ask for a licence. Only time can tell its troubles."""

@@ -21,6 +21,7 @@ class Kind(IntEnum):
     PLACES = 19  # where the groups run, and what has befallen them; the newest counts
     END = 20  # the final RunStatus, once, after all others
     EXCHANGE_PART = 21  # of a large exchange, before the EXCHANGE record that names it; marks count them
+    WARNINGS = 22  # the units' counts, if they have changed, before the ROWS of that mark; the newest counts
 
 
 class Job(Struct, frozen=True):

@@ -119,6 +119,12 @@ class RunStatus(Struct):
         if self.computed_step is None:  # as in the end records of earlier releases
             self.computed_step = self.saved_step
 
+    def note_warnings(self, warnings: dict[str, Warnings]) -> None:
+        self.warnings = warnings
+        for name in warnings.keys() & self.units.keys():
+            unit, own = self.units[name], warnings[name]
+            unit.warnings, unit.first_warning_step = own.steps, own.first_step
+
     @property
     def is_repeating(self) -> bool:
         """Whether all its rows are saved, and it waits only for their second computation."""

@@ -12,8 +12,10 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, structs
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
+from convoy.scenario.model import limits
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
+from convoy.wire.formats.warned_steps import Warned
 from convoy.wire.messages.hosting import (
     Amount,
     Brokers,
@@ -52,6 +54,7 @@ class Beginning(Struct, array_like=True):
     row: bytes
     care: Care = Care()
     gaps: list[Gaps] = []  # for each round, if any unit of the run was late
+    warned: tuple[int, ...] = ()  # as in the Reading of that row
 
 
 class ForCopy(Message):
@@ -211,6 +214,7 @@ class Reading(ForCopy):
     changed: bool
     unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
     unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
+    warned: Annotated[tuple[int, ...], Meta(max_length=limits.UNITS)] = ()  # with row 0: units that have
 
 
 class Resumed(ForCopy):
@@ -239,6 +243,7 @@ class Outputs(ForCopy):
     digest: int
     cpu_s: Amount
     brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place
+    warned: Warned | None = None
 
 
 class Scouted(ForCopy):
@@ -267,6 +272,7 @@ class Failed(ForCopy):
     digest: int  # of that step's input row
     restored: bool = False  # the copy had been given a snapshot
     in_setup: bool = False  # before any input was set, or any output read
+    nan_outputs: tuple[str, ...] | None = None  # its agent leaves out those that the owner does not publish
 
 
 class Lost(ForCopy):

@@ -1,0 +1,42 @@
+"""In which steps a group's units answered Warning. This travels beside their rows, and is mostly empty."""
+
+Warned = dict[int, bytes]
+"""By a unit's place in its group: a bit for each step of a block, from the lowest of the first byte on."""
+
+
+def pack(bits: dict[int, int]) -> Warned:
+    return {unit: own.to_bytes((own.bit_length() + 7) // 8, "little") for unit, own in bits.items()}
+
+
+def unpack(warned: Warned) -> dict[int, int]:
+    return {unit: int.from_bytes(own, "little") for unit, own in warned.items()}
+
+
+class WarnedSteps:
+    """A sliding range of steps. A block is a whole number a unit, whose lowest bit is its first step."""
+
+    def __init__(self, first_step: int) -> None:
+        self._first_step = first_step
+        self._bits: dict[int, int] = {}
+
+    def put(self, first_step: int, count: int, bits: dict[int, int]) -> None:
+        """Replaces what it had of these steps."""
+        for unit in self._bits.keys() | bits.keys() if bits or self._bits else ():
+            mask, at = (1 << count) - 1, first_step - self._first_step
+            kept = self._bits.get(unit, 0) & ~_shifted(mask, at)
+            self._bits[unit] = kept | _shifted(bits.get(unit, 0) & mask, at)
+
+    def get(self, first_step: int, count: int) -> dict[int, int]:
+        mask, at = (1 << count) - 1, first_step - self._first_step
+        return {unit: own for unit, bits in self._bits.items() if (own := _shifted(bits, -at) & mask)}
+
+    def keep(self, first_step: int) -> None:
+        """Forgets earlier steps."""
+        if (by := first_step - self._first_step) > 0:
+            self._first_step = first_step
+            if self._bits:
+                self._bits = {unit: rest for unit, bits in self._bits.items() if (rest := bits >> by)}
+
+
+def _shifted(bits: int, by: int) -> int:
+    return bits << by if by >= 0 else bits >> -by
