@@ -73,7 +73,7 @@ def test_an_element_of_a_parameter_is_set(lab, values, expected):
 
 def test_a_sheet_of_cases_sets_an_element(lab):
     (lab.folder / "cases.csv").write_text("name,e.k[2],e.k[1] [degC]\ncold,5,0\n")
-    plan = lab.plan({"e": "echo"}, more='[sweep]\ncases = "cases.csv"')
+    plan = lab.plan({"e": "echo"}, more='[sweep]\ncases = "cases.csv"\nunits = "inputs"')
     assert list(last_row(lab, plan)["e.y"][3:]) == [273.15, 5]
 
 

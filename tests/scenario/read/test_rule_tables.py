@@ -41,13 +41,13 @@ def test_a_curve_must_have_the_same_points_unit_and_interpolation(tmp_path, csv,
 
 
 def test_a_sweeps_constants_are_compared_case_by_case(tmp_path):
-    car = vehicle("[constants]\nlimit = 330\n" + RULE.format("constants.limit"))
+    car = vehicle('[constants]\nlimit = "330 K"\n' + RULE.format("constants.limit"))
     sweep = car + '[sweep]\ncases = "cases.csv"'
-    (tmp_path / "cases.csv").write_text("name,constants.limit\nhot,330\nnot-hot,320\n")
+    (tmp_path / "cases.csv").write_text("name,constants.limit [K]\nhot,330\nnot-hot,320\n")
     found = plans(tmp_path, sweep)
     assert fits(tmp_path, sweep, found) == [True, True]
     assert fits(tmp_path, car, found) == [True, False]
-    (tmp_path / "cases.csv").write_text("name,constants.limit\nhot,320\nnot-hot,320\n")
+    (tmp_path / "cases.csv").write_text("name,constants.limit [K]\nhot,320\nnot-hot,320\n")
     assert fits(tmp_path, sweep, found) == [False, True]
     assert fits(tmp_path, RULE.format("constants.limit"), found) == [True, True]
 

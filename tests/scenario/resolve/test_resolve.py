@@ -245,7 +245,7 @@ def test_a_rerun_on_models_with_other_units_converts_as_the_file_would(tmp_path)
 
 
 def test_a_tilde_that_names_no_user_is_part_of_a_files_name(tmp_path):
-    (tmp_path / "~$c.csv").write_text("time,speed\n0,36\n10,72\n")
+    (tmp_path / "~$c.csv").write_text("time,speed [m/s]\n0,36\n10,72\n")
     [plan] = plans(tmp_path, vehicle('[tables.c]\nfile = "~$c.csv"\n' + wire("c.speed", "inverter.speed")))
     assert plan.tables[0].columns == ("speed",)
 

@@ -32,7 +32,9 @@ def test_a_constant_in_several_units_is_converted_as_its_input_takes_it(tmp_path
 
 
 def test_what_cannot_be_converted_safely_gets_a_column_for_each_unit(tmp_path):
-    assert swept(tmp_path, ["20 degC", "5 K", 7]) == {
+    (tmp_path / "cases.csv").write_text("constants.t,stop\n20 degC,1\n5 K,1\n,1\n")
+    night = 'keep = ["*", "constants.t"]\n' + vehicle('[constants]\nt = 7\n[sweep]\ncases = "cases.csv"')
+    assert columns(plans(tmp_path, night)) == {
         "constants.t [degC]": [20, None, None],
         "constants.t [K]": [None, 5, None],
         "constants.t": [None, None, 7],
@@ -51,7 +53,7 @@ def test_a_parameter_that_two_models_take_in_different_units(tmp_path):
 def test_files_of_one_name_are_told_apart(tmp_path):
     for speed, name in enumerate(["eu/day.csv", "us/day.csv", "us/night.csv"]):
         (tmp_path / name).parent.mkdir(exist_ok=True)
-        (tmp_path / name).write_text(f"time,speed\n0,{speed}\n1,{speed}\n")
+        (tmp_path / name).write_text(f"time,speed [m/s]\n0,{speed}\n1,{speed}\n")
     car = vehicle('[tables.c]\nfile = "eu/day.csv"\n' + wire("c.speed", "inverter.speed"))
     found = plans(tmp_path, car + '[sweep.grid]\nc.file = ["eu/day.csv", "us/day.csv", "us/night.csv"]')
     assert columns(found) == {"c.file": ["eu/day.csv", "us/day.csv", "night.csv"]}

@@ -11,7 +11,6 @@ from convoy.errors import Refused
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import ConnectorUnit, Stated
 from convoy.scenario.model.plan import Event as Event
-from convoy.scenario.model.plan import Mention as Mention
 from convoy.scenario.model.rules import Check, Rules
 from convoy.text import printable
 
@@ -25,13 +24,13 @@ class Origin(Struct, frozen=True, array_like=True):
     checksum: int  # of the value
     swept: bool = False  # by a sweep, and not by its vehicle
     cell: str | None = None  # a sheet's cell as typed, since only the model knows if 007 is text
-    mentions: tuple[Mention, ...] = ()  # the units in that sheet's titles, if the cell is a plain number
+    unstated: bool = False  # that cell is a number, and neither the sheet nor the sweep states its unit
 
     @classmethod
     def of(
-        cls, value: Value, swept: bool = False, cell: str | None = None, mentions: tuple[Mention, ...] = ()
+        cls, value: Value, swept: bool = False, cell: str | None = None, unstated: bool = False
     ) -> "Origin":
-        return cls(zlib.crc32(ascii(value).encode()), swept, cell, mentions)
+        return cls(zlib.crc32(ascii(value).encode()), swept, cell, unstated)
 
     def gave(self, value: Value) -> bool:
         return self.checksum == self.of(value).checksum
@@ -93,10 +92,11 @@ class Series(Struct, frozen=True):
     values: bytes  # Float64, row-major
     interpolation: Literal["linear", "hold"] = "linear"
     extend: bool = False  # the first and last values hold outside the table's times
-    headings: tuple[str, ...] = ()  # as the file has them; their words may hold a unit
-    mentions: tuple[tuple[Mention, ...], ...] = ()  # by column
     lengths: tuple[int, ...] = ()  # if each column has its own times; see `plan.Table`
     items: tuple[tuple[tuple[str, int], ...], ...] = ()  # by column; see `plan.Heading`
+    as_inputs: tuple[str, ...] = ()  # the columns that are declared to be in the unit of what they meet
+    empty_from_s: dict[str, float] = {}  # of the columns that end before their sheet does
+    held: tuple[str, ...] = ()  # of a repeated plan; see `plan.Table`
 
 
 class Original(Struct, frozen=True):
@@ -125,7 +125,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
     earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
     original: Original | None = None
-    read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. No name is judged again
+    read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. None is asked for again
     events: tuple[Event, ...] = ()
 
 

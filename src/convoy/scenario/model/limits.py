@@ -4,6 +4,7 @@ from convoy.errors import Refused
 
 TOML_BYTES = 8 << 20
 CSV_BYTES = 64 << 20
+CSV_LINES = 2_000_000
 CSV_CELLS = 20_000_000
 SSP_FILE_BYTES = 32 << 20  # of each XML file, unpacked
 SSP_ITEMS = 500_000  # elements, connectors, connections and values, with subsystems expanded

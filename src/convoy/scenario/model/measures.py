@@ -8,7 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model.interface import BaseUnit, Variable
+from convoy.scenario.model.interface import FLOATS, BaseUnit, Variable
 from convoy.text import quoted
 
 DIMENSIONS = ("kg", "m", "s", "A", "K", "mol", "cd", "rad")
@@ -56,6 +56,24 @@ COMMON: dict[str, BaseUnit] = {
 }
 """What the usual spellings mean, where no model defines them: in CSV headers and beside parameters."""
 
+# Only prefixes that are in use: a logger that writes capitals means no megaampere by MA.
+_PREFIXES = {"G": 1e9, "M": 1e6, "k": 1e3, "m": 1e-3, "u": 1e-6, "µ": 1e-6, "μ": 1e-6}
+_PREFIXED = {
+    "Ah A.h": "mk",
+    "Wh W.h": "mMG",
+    "W": "mG",
+    "J": "mM",
+    "Nm N.m": "mk",
+    "A V m": "uµμ",
+    "Ohm Ω": "k",
+}
+COMMON |= {
+    prefix + name: replace(COMMON[name], factor=COMMON[name].factor * _PREFIXES[prefix])
+    for names, prefixes in _PREFIXED.items()
+    for name in names.split()
+    for prefix in prefixes
+}
+
 # In another case, a single letter is another unit (S, H, G), and milli is mega.
 _ANY_CASE = {
     name.casefold(): base
@@ -67,7 +85,7 @@ _ANY_CASE = {
 _SHORT = {"C": "degC", "F": "degF", "t": "tonnes", "d": "day", "in": "inch", "kn": "kt"}
 _SHORT |= dict.fromkeys(("1/min", "Upm"), "rpm")
 
-_RATIO = re.compile(r"(?i)(.+)/\1|p\.?u\.?|fraction|ratio")  # names for 1 that no heading is searched for
+_RATIO = re.compile(r"(?i)(.+)/\1|p\.?u\.?|fraction|ratio|mach")  # other names for 1
 
 
 def _squashed(spelling: str) -> str:
@@ -82,11 +100,6 @@ for _spelling, _name in (*zip(COMMON, COMMON, strict=True), *_SHORT.items()):
     _SPELLINGS.setdefault(_squashed(_spelling).casefold(), []).append((_squashed(_spelling), _name))
 
 
-def is_spelling(text: str) -> bool:
-    """Whether the text could be a usual unit of any quantity."""
-    return _squashed(text).casefold() in _SPELLINGS
-
-
 def spelled_as(text: str, target: Variable) -> str | None:
     """The unit of the target's quantity that the text spells, however loosely: for a speed, `ms` is m/s."""
     wanted, squashed = likely(target), _squashed(text)
@@ -96,6 +109,24 @@ def spelled_as(text: str, target: Variable) -> str | None:
         if same_quantity and (squashed[0] == exact[0] or not milli_or_mega):
             return name
     return None
+
+
+def of_time(text: str) -> str | None:
+    """The unit of time that the text spells. `m/s` is none, though it is loosely spelled like `ms`."""
+    return None if "/" in text else spelled_as(text, Variable("", unit="s"))
+
+
+def same(first: str, second: str) -> bool:
+    """Whether two names are known to mean one unit."""
+    first, second = ("1" if _RATIO.fullmatch(name) else name for name in (first, second))
+    return (usual(first) or first) == (usual(second) or second)
+
+
+def is_measured(variable: Variable) -> bool:
+    """Whether a number for it could be in a wrong unit. A fraction could be a percentage, but a count not."""
+    if not variable.unit or variable.type in ("Boolean", "Enumeration", "String", "Binary"):
+        return False
+    return variable.type in FLOATS or not same(variable.unit, "1")
 
 
 def bare(unit: str) -> str:

@@ -36,7 +36,20 @@ def _without_dash(value: Value, variable: Variable) -> Value:
         raise Refused(
             f'is in {quoted(variable.unit)}, but its value is in "-"; give it in {quoted(variable.unit)}'
         )
-    return int(quantity[1]) if quantity[1].lstrip("+-").isdigit() and len(value) < 30 else float(quantity[1])
+    return _number(quantity[1])
+
+
+def _number(text: str) -> int | float:
+    return int(text) if text.lstrip("+-").isdigit() and len(text) < 28 else float(text)
+
+
+def require_all_or_no_units(values: list[Value]) -> None:
+    """Refuses a plain number among values that have units, as the 40 of `[40, "5 °C"]`."""
+    while any(isinstance(each, list) for each in values):
+        values = [item for each in values for item in (each if isinstance(each, list) else [each])]
+    quantities = (SPACED_QUANTITY.fullmatch(each) for each in values if isinstance(each, str))
+    if (quantity := next(filter(None, quantities), None)) and any(type(v) in (int, float) for v in values):
+        raise Refused(f"a plain number is listed beside values in {quoted(quantity[2])}; give each its unit")
 
 
 def require_unguarded(value: Value, variable: Variable) -> None:
@@ -131,6 +144,9 @@ def _integer(value: Value, variable: Variable) -> int:
             return items[value]
         if isinstance(value, bool) or value not in items.values():
             raise Refused(f"has no item {quoted(value)}{suggestion(str(value), items)}")
+    quantity = SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
+    if quantity and variable.unit and measures.same(quantity[2], variable.unit):  # nothing is converted
+        value = _number(quantity[1])
     if isinstance(value, float) and value.is_integer() and abs(value) < 1 << 53:
         value = int(value)
     if isinstance(value, bool) or not isinstance(value, int):

@@ -13,8 +13,8 @@ from convoy.scenario.model.rules import Check, Rules
 
 STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
 
-EDITION = 1
-"""Of the rules by which plans are made. Those of releases up to 0.4 have edition 0."""
+EDITION = 2
+"""Of the rules by which plans are made. Releases up to 0.4 made edition 0, and 0.5 made edition 1."""
 
 
 class Feed(Struct, frozen=True, omit_defaults=True):
@@ -120,6 +120,7 @@ class Table(Struct, frozen=True):
     # If each column has its own times: how many. Times and values then hold one column after another.
     # Otherwise it is not encoded, since manifests name a table by the hash of its encoding.
     lengths: tuple[int, ...] | UnsetType = UNSET
+    held: tuple[str, ...] | UnsetType = UNSET  # Float64 columns that are compared with whole numbers
 
 
 class Column(Struct, frozen=True):
@@ -170,36 +171,24 @@ class Ending(Struct, frozen=True):
     allowed_steps: int = 0
 
 
-IN_A_COMMENT = -1
-"""The line of a `Mention` in the comment of an MDF channel."""
-IN_A_LIST = -2
-"""The line of a `Mention` that is the unit of another value of a grid's axis, or of an array."""
-IN_A_TAB = -3
-"""The line of a `Mention` in the name of a workbook's sheet."""
-
-
 class Mention(Struct, frozen=True):
-    """A unit that a sheet's title or comment names, and that may be a column's."""
+    """A unit that a sheet's title or comment names. Only plans of edition 1 have any."""
 
     unit: str
-    line: int  # 0 for the unit that a vehicle gives to a constant which its sweep replaces
-    by_name: bool = False  # the text names the column too
-
-    @property
-    def place(self) -> str:
-        """Where it stands, for messages."""
-        return {IN_A_COMMENT: "its comment", IN_A_TAB: "the sheet's name"}.get(self.line, f"line {self.line}")
+    line: int
+    by_name: bool = False
 
 
 class Heading(Struct, frozen=True, omit_defaults=True):
     """All that tells the unit of a table's column; see `table_columns`."""
 
-    text: str | None = None  # as its sheet has it
-    unit: str | None = None  # one that is set apart, as in "speed [km/h]"
+    text: str | None = None  # as its sheet has it; only in edition 1
+    unit: str | None = None  # as its file or its scenario states it
     mentions: tuple[Mention, ...] = ()
     fed: tuple[Variable, ...] = ()  # the measures of the inputs that get it with no stated factor
     scaled: tuple[tuple[Variable, float, float], ...] = ()  # those of the others, with factor and offset
     items: tuple[tuple[str, int], ...] = ()  # the names that an MDF file gives to the recorded states
+    as_inputs: bool = False  # it has no unit of its own, and its table says `units = "inputs"`
 
 
 class DefinedUnit(Struct, frozen=True, omit_defaults=True):
@@ -230,7 +219,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     headings: dict[str, Heading] = {}  # by TABLE.COLUMN
     maps: dict[str, tuple[tuple[Value, Value], ...]] = {}  # those that name items, by UNIT.INPUT
     keep: tuple[str, ...] | None = None
-    mentions: dict[str, dict[str, tuple[Mention, ...]]] = {}  # by unit; see `assignment.Assigned.mentions`
+    mentions: dict[str, dict[str, tuple[Mention, ...]]] = {}  # by unit and parameter; only in edition 1
     connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
 
 

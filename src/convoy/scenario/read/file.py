@@ -1,6 +1,5 @@
 """Reading scenario files, with the tables and sweeps that they name."""
 
-import itertools
 import struct
 from collections import Counter
 from collections.abc import Iterable
@@ -13,20 +12,19 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, patterns, raw_values, toml_file, validation
-from convoy.scenario.model.definition import CONSTANTS, Event, Mention, Origin, Series, Unit, Wire, at
+from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, Unit, Wire, at
 from convoy.scenario.model.definition import Scenario as Scenario
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.read import sweep
 from convoy.scenario.read.sweep import Case, SweepEntry
 from convoy.scenario.read.tables import table_file
 from convoy.scenario.read.tables.table_file import TableEntry
-from convoy.scenario.resolve import checks, connectors, unit_words
+from convoy.scenario.resolve import checks, connectors
 from convoy.text import quoted
 
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
 
-_Said = tuple[str, bool]  # a unit, and whether it is surely the column's
-_TablesRead = dict[tuple[TableEntry, tuple[str, ...]], Series]
+_TablesRead = dict[tuple[str, tuple[str, ...]], Series]  # by an entry's text and its columns
 
 
 class _UnitEntry(Struct):
@@ -115,6 +113,7 @@ def _read(path: Path, document: dict[str, Any]) -> tuple[_VehicleFile, Path]:
         file = _vehicle_file(toml_file.parse(outer.base), outer.base)
         if file.sweep:
             raise Refused(f"{outer.base} has a sweep of its own")
+        _require_same_delays(file, outer.step or file.step)
     for key in document.keys() - {"base"}:
         value = getattr(outer, key)
         setattr(file, key, getattr(file, key) | value if key in ("checks", "figures", "stops") else value)
@@ -172,27 +171,19 @@ def _require_from_start(name: str, table: Series, stop_s: float) -> None:
         )
 
 
-def _possible_units(table: Series, place: int, has_factor: bool) -> frozenset[_Said]:
-    """A column's unit, or else those in its titles, which nothing else looks at once there is a factor."""
-    if unit := table.column_units[place]:
-        return frozenset([(unit, True)])
-    said = table.mentions[place] if table.mentions and has_factor else ()
-    return frozenset(
-        (each.unit, False)
-        for each in said
-        if each.line and (each.by_name or unit_words.quantity(each.unit) != unit_words.quantity("s"))
-    )
-
-
-def _clash(first: frozenset[_Said], second: frozenset[_Said]) -> tuple[str, str] | None:
-    """Two units in which they differ. One from a title counts only beside another of its quantity."""
-    for (one, is_sure), (other, is_sure_too) in itertools.product(
-        sorted(first - second), sorted(second - first)
-    ):
-        is_alike = unit_words.quantity(one) == unit_words.quantity(other) is not None
-        if one != other and ((is_sure and is_sure_too) or is_alike) and connectors.differ(one, other):
-            return one, other
-    return None
+def _require_same_delays(file: _VehicleFile, step_s: float) -> None:
+    """At another step than its vehicle's, a delay or a period that counts steps would last another time."""
+    for number, wire in enumerate(file.connections if step_s != file.step else (), 1):
+        for old, new, count in (
+            ("delay_steps", "delay", wire.delay_steps),
+            ("sample_steps", "period", wire.sample_steps),
+        ):
+            if count > 1:
+                raise Refused(
+                    f"step = {step_s:g} would change the {new} of connection {number}, to {wire.target}; "
+                    f"give each delay and period in seconds, as {new} = {count * file.step:.12g} "
+                    f"for {old} = {count}"
+                )
 
 
 class _Vehicle:
@@ -236,11 +227,11 @@ class _Vehicle:
         file = self._file
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
-        mentions: dict[str, tuple[Mention, ...]] = {}
+        as_inputs = []
         with at(f"{case.origin}: resolutions"):
             resolutions = raw_values.flattened(file.resolutions)
         # Models come first, so that a case's own pin outlasts its change of model.
-        for (kind, owner, parameter), value, spelled, said in sorted(
+        for (kind, owner, parameter), value, spelled, unstated in sorted(
             case.settings, key=lambda setting: setting.key.kind != "model"
         ):
             if kind in times_s:
@@ -251,11 +242,10 @@ class _Vehicle:
                         f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as no connection, "
                         "check or figure reads it; connect it, or if it is for later checks, name it in keep"
                     )
-                constants[parameter], mentions[parameter] = value, said
-                if (own := table_file.unit_of_constant(self.constants[parameter])) and not isinstance(
-                    value, str
-                ):
-                    mentions[parameter] += (Mention(own, 0, by_name=True),)
+                constants[parameter] = value
+                has_unit = any(map(table_file.unit_of_constant, (value, self.constants[parameter])))
+                if spelled is not None and not (unstated or has_unit):
+                    as_inputs.append(parameter)
             elif kind == "resolution":
                 with at(case.origin):
                     self._require_effect(parameter)
@@ -270,17 +260,18 @@ class _Vehicle:
                 if value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
                     units[owner] = replace(units[owner], model=value, version=None)
             else:
-                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled, mentions=said)
+                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled, unstated=unstated)
                 units[owner] = replace(
                     unit,
                     parameters={**unit.parameters, parameter: value},
                     origins={**unit.origins, parameter: origin},
                 )
         with at(case.origin):
+            _require_same_delays(file, times_s["step"])
             tables = {name: self._table(name, entry) for name, entry in entries.items()}
             if constants:
                 with at(CONSTANTS):
-                    tables[CONSTANTS] = table_file.constants(constants, mentions)
+                    tables[CONSTANTS] = table_file.constants(constants, as_inputs)
             scenario = Scenario(
                 case.name,
                 case.origin,
@@ -320,25 +311,23 @@ class _Vehicle:
                 or producer not in cases[0].tables
             ):
                 continue
-            seen: dict[tuple[str, str | None], set[frozenset[_Said]]] = {}  # by the model that it feeds
+            seen: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
             if (
                 producer not in self._columns
                 and wire.has_factor
                 and (own := table_file.unit_of_constant(self.constants[column]))
             ):
-                seen[self._units[consumer].model, self._units[consumer].version] = {frozenset([(own, True)])}
+                seen[self._units[consumer].model, self._units[consumer].version] = own
             place = cases[0].tables[producer].columns.index(column)
             for case in cases:
-                units = _possible_units(case.tables[producer], place, wire.has_factor)
-                others = seen.setdefault((case.units[consumer].model, case.units[consumer].version), set())
-                for other in () if units in others else others:
-                    if clash := _clash(units, other):
+                if unit := case.tables[producer].column_units[place]:
+                    other = seen.setdefault((case.units[consumer].model, case.units[consumer].version), unit)
+                    if unit != other and connectors.differ(unit, other):
                         raise Refused(
-                            f"{case.origin}: {wire.source} is in {quoted(clash[0])} here and in "
-                            f"{quoted(clash[1])} elsewhere, but reaches {wire.target} in the same way; use "
-                            "convert = true with the unit in each heading, or one unit, or a sweep for each"
+                            f"{case.origin}: {wire.source} is in {quoted(unit)} here and in {quoted(other)} "
+                            f"elsewhere, but reaches {wire.target} in the same way; use convert = true, or "
+                            "one unit, or a sweep for each"
                         )
-                others.add(units)
 
     def _is_read(self, constant: str) -> bool:
         kept = (each for each in self._file.keep or () if each.startswith(f"{CONSTANTS}."))
@@ -368,10 +357,10 @@ class _Vehicle:
         return own[own.index(pattern) + 1 :] if pattern in own else []
 
     def _table(self, name: str, entry: TableEntry) -> Series:
-        key = (entry, self._columns[name])
+        key = (repr(entry), self._columns[name])
         with at(f"tables.{name}"):
             if not self._columns[name]:
                 raise Refused(f"no connection reads it; add one with from = {quoted(name + '.COLUMN')}")
             if key not in self._tables_read:
-                self._tables_read[key] = table_file.read(*key)
+                self._tables_read[key] = table_file.read(entry, self._columns[name])
         return self._tables_read[key]

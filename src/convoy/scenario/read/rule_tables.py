@@ -8,14 +8,13 @@ from pathlib import Path
 
 import numpy as np
 
-from convoy.errors import Refused
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.definition import Scenario, Series
-from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.plan import Heading, Plan, Table
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.read.file import load
-from convoy.scenario.resolve.table_columns import heading_of, headings_of, table_columns, unit_beside
+from convoy.scenario.resolve import connectors
+from convoy.scenario.resolve.table_columns import heading_of, headings_of
 
 
 class RuleTables:
@@ -66,19 +65,10 @@ def _is_same(series: Series, plan: Plan, signal: str) -> bool:
         return False
     if table.interpolation != series.interpolation or _points(table, column) != _points(series, column):
         return False
-    stated, saved = headings_of(series)[column], heading_of(plan, signal)
-    if plan.edition:
-        return _wording(stated) == _wording(saved)
-    unit = next(each.variable.unit for each in table_columns(plan) if each.name == signal)
-    try:  # all that is left of its heading is the unit that was read from it
-        return unit_beside(column, stated, Variable("", unit=unit)) in (unit, saved.unit)
-    except Refused:
-        return False
-
-
-def _wording(heading: Heading) -> tuple[object, ...]:
-    """A unit that is set apart settles the matter. Otherwise any word may be one."""
-    return (heading.unit,) if heading.unit else (heading.text, {each.unit for each in heading.mentions})
+    stated, saved = headings_of(series)[column].unit, heading_of(plan, signal).unit
+    if not stated and plan.edition == 1:  # which may have read a unit from the column's name
+        return not plan.stated.headings.get(signal, Heading()).unit
+    return stated == saved or bool(stated and saved and not connectors.differ(stated, saved))
 
 
 def _points(table: Table | Series, column: str) -> tuple[bytes, bytes]:

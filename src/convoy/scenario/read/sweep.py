@@ -13,22 +13,22 @@ from msgspec import Struct
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures, raw_values, toml_file
-from convoy.scenario.model.definition import CONSTANTS, Mention, at
+from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.scenario.model.interface import Value, Variable
-from convoy.scenario.model.parameters import scalar
+from convoy.scenario.model.parameters import require_all_or_no_units, scalar
 from convoy.scenario.read import case_names, case_sheet
 from convoy.scenario.read.case_sheet import NAME_HEADINGS, QUANTITY
-from convoy.scenario.read.tables import numerals, spreadsheet, titles
-from convoy.scenario.read.tables.numerals import Mark
+from convoy.scenario.read.tables import numerals, spreadsheet, stated_units, time_columns
+from convoy.scenario.read.tables.entry import Mark, Units, by_name
 from convoy.scenario.read.tables.workbook import Stored, clear
-from convoy.scenario.resolve import headings, labels, mixed_units
+from convoy.scenario.resolve import labels
 from convoy.text import quoted, suggestion
 
 _TOTALS = ("total", "totals", "sum", "summe", "average", "mean")
 _RESOLUTIONS = "resolutions"
 _TEXT_KINDS = ("model", "version", "file")
 _FORMULAS_ERROR = re.compile(r"#N/[ABD]|#NV|#[¡¿]?[A-ZÄÖÜ/0]{3,12}[!?]|Err:\d{3}")  # in several languages
-_TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat")
+_TABLE_SUFFIXES = (".csv", ".tsv", ".txt", ".xlsx", ".xlsm", ".mf4", ".mdf", ".dat", ".mat")
 
 Kind = Literal["step", "stop", "model", "version", "file", "constant", "parameter", "resolution"]
 
@@ -41,6 +41,8 @@ class SweepEntry(Struct, frozen=True):
     sheet: str | None = None  # of a workbook
     labels: tuple[str, ...] = ()  # headings of columns that set nothing
     grid: dict[str, Any] = {}
+    units: Units = {}
+    range: str | None = None
 
 
 class Key(NamedTuple):
@@ -57,7 +59,7 @@ class Setting(NamedTuple):
     key: Key
     value: Value
     spelled: str | None = None  # the CSV cell
-    mentions: tuple[Mention, ...] = ()  # the units in the sheet's titles, if it is a plain number
+    unstated: bool = False  # it is a sheet's number, and nothing states its unit
 
 
 class Case(NamedTuple):
@@ -70,11 +72,14 @@ class Case(NamedTuple):
     seeming_labels: tuple[str, ...] = ()
 
 
+_Settings = dict[int, tuple[Key, str | None]]  # by column, each with its unit
+
+
 class _Columns(NamedTuple):
     """What the columns of a sheet are for, by their places."""
 
     name: int | None
-    settings: dict[int, tuple[Key, str | None]]  # each with its unit
+    settings: _Settings
     labels: dict[int, str]
     seeming_labels: tuple[str, ...]
 
@@ -132,6 +137,8 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
     """Every row of the CSV file at every point of the grid. `name` and `path` are the sweep file's."""
     if not entry.cases and not entry.grid:
         raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv" or a [sweep.grid]')
+    if not entry.cases and (entry.units or entry.range):
+        raise Refused(f'{path}: sweep: units and range describe a sheet of cases; in a grid, write "20 degC"')
     rows = _rows(entry.cases, entry, keys, name) if entry.cases else [Case(name, str(path), ())]
     with at(f"{path}: sweep.grid"):
         axes = _axes(entry.grid, keys, path)
@@ -156,7 +163,7 @@ def _spelled(key: Key) -> str:
 
 
 def _setting(
-    key: Key, value: Value, written_in: Path, spelled: str | None = None, said: tuple[Mention, ...] = ()
+    key: Key, value: Value, written_in: Path, spelled: str | None = None, unstated: bool = False
 ) -> Setting:
     with at(_spelled(key)):
         if key.kind in ("step", "stop"):
@@ -165,7 +172,7 @@ def _setting(
             value = scalar(value, Variable(key.kind, "String"))
     if key.kind == "file":
         value = _file(value, written_in)
-    return Setting(key, value, spelled, () if isinstance(value, str | bool) else said)
+    return Setting(key, value, spelled, unstated)
 
 
 def _file(text: str, written_in: Path) -> Path:
@@ -184,6 +191,8 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
         limits.require(len(values), limits.SCENARIOS, f"values of {quoted(text)}")
         if len(set(map(repr, values))) < len(values):
             raise Refused(f"{quoted(text)}: lists a value twice")
+        with at(quoted(text)):
+            require_all_or_no_units(values)
         listed[key] = values
     titles = {
         key: key.kind if key.kind == "resolution" else key.parameter or key.owner or key.kind
@@ -195,13 +204,10 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
         title = case_names.harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
         words = [_word(key, value) for value in values]
         clashes = Counter(word.casefold() for word in words)
-        axes[key], units = {}, mixed_units.units_in(values)
+        axes[key] = {}
         for word, value in zip(words, values, strict=True):
             suffix = "" if clashes[word.casefold()] == 1 else f"-{case_names.digest(repr(value))}"
-            said = mixed_units.beside(value, units)
-            if key.kind in ("step", "stop"):
-                headings.require_plain(key.kind, said, headings.SECONDS)
-            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path, said=said)
+            axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path)
     return axes
 
 
@@ -222,6 +228,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
         path,
         lambda cell: cell.lower() in NAME_HEADINGS or keys.find(case_sheet.split(cell)[0]) is not None,
         entry.sheet,
+        entry.range,
     )
     with at(str(path)):
         limits.require(len(sheet.rows), limits.SCENARIOS, "cases")
@@ -229,21 +236,15 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             name_place, columns, label_places, seeming = _columns(sheet, keys, entry.labels, path)
         case_sheet.refuse_other_headers(sheet, columns, keys.find)
         case_sheet.refuse_split_numbers(sheet, columns, label_places)
-        remarks = case_sheet.take_remarks(sheet, name_place)
-        case_sheet.refuse_second_table(sheet, name_place, columns, seeming)
-        unit_rows = []
-        beside, prose = titles.rows_of_units(sheet.above, sheet.above[-1:], sheet.header, columns)
-        if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
-            unit_rows.append(sheet.rows.pop(0))
-            beside.append(dict(enumerate(map(measures.bare, unit_rows[0].cells))))
-        columns = {
-            p: (key, spreadsheet.one_unit(sheet.header.cells[p], unit, *(row.get(p) for row in beside)))
-            for p, (key, unit) in columns.items()
-        }
-        kinds = {p: (key.kind, unit) for p, (key, unit) in columns.items() if key.kind not in _TEXT_KINDS}
-        used = {*columns} if name_place is None else {*columns, name_place}
-        stray = case_sheet.stray_units(sheet, [*prose, *remarks], unit_rows, kinds, used)
-        mark = entry.decimal or _decimal_mark(sheet, list(kinds))
+        if not entry.range:
+            spreadsheet.block_of(sheet, [*columns, *([] if name_place is None else [name_place])])
+        if name_place is not None:
+            case_sheet.refuse_second_names(sheet, name_place, columns)
+        whole, sheet = sheet, case_sheet.without_comments(sheet, name_place)
+        columns = _with_units(sheet, name_place, columns, keys, entry.units)
+        mark = entry.decimal or _decimal_mark(
+            sheet, [p for p in columns if columns[p][0].kind not in _TEXT_KINDS]
+        )
         found = []
         lines: dict[str, int] = {}
         written = [clear(row.cells[name_place]) for row in sheet.rows] if name_place is not None else []
@@ -261,20 +262,59 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                     raise Refused(f"the name {quoted(label)} is taken by line {lines[label.casefold()]}")
                 settings = tuple(
                     _setting(
-                        key,
-                        _cell(cells[place], key, unit, mark),
-                        path,
-                        str(cells[place]),
-                        stray.get(place, ()),
+                        key, value, path, str(cells[place]), _is_plain(value) and entry.units != "inputs"
                     )
                     for place, (key, unit) in columns.items()
                     if cells[place]
+                    for value in [_cell(cells[place], key, unit, mark)]
                 )
             said = {heading: str(cells[place]) for place, heading in label_places.items() if cells[place]}
             if name_place is not None:
                 said = {"case": str(cells[name_place])} | said
             found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming))
+        for place, (key, unit) in columns.items():
+            values = [_cell(cells[place], key, unit, mark) for _, cells in sheet.rows if cells[place]]
+            if any(map(_is_plain, values)):
+                with at(f"column {quoted(sheet.header.cells[place])}"):
+                    require_all_or_no_units(values)
+                    _allow_plain(whole, key, columns, entry.units)
     return found
+
+
+def _with_units(
+    sheet: spreadsheet.Sheet, name_place: int | None, columns: _Settings, keys: Keys, units: Units
+) -> _Settings:
+    """With those of the scenario and of rows of units. Such a row under the header leaves the sheet."""
+    rows = [stated_units.in_row(row.cells, range(len(sheet.header.cells))) for row in sheet.above]
+    if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
+        rows.append(dict(enumerate(map(measures.bare, sheet.rows.pop(0).cells))))
+    with at("sweep.units"):
+        declared = {keys.get(text): unit for text, unit in by_name(units).items()}
+        if strange := declared.keys() - {key for key, _ in columns.values()}:
+            raise Refused(f"no column sets {quoted(_spelled(min(strange)))}")
+    rows = list(filter(None, rows))
+    return {
+        p: (
+            key,
+            stated_units.one(sheet.header.cells[p], unit, *(row.get(p) for row in rows), declared.get(key)),
+        )
+        for p, (key, unit) in columns.items()
+    }
+
+
+def _is_plain(value: Value) -> bool:
+    """Whether a cell's value is a number with no unit. A dash may mean that none is given."""
+    return type(value) in (int, float) or (isinstance(value, str) and value.endswith(" -"))
+
+
+def _allow_plain(sheet: spreadsheet.Sheet, key: Key, columns: _Settings, units: Units) -> None:
+    """Refuses plain numbers where that needs no model. The resolver judges parameters and constants."""
+    if key.kind == "resolution" and units != "inputs":
+        raise Refused('a resolution is in its input\'s unit; if these are, add units = "inputs" to [sweep]')
+    if key.kind in ("step", "stop") and (named := time_columns.other_unit_named(sheet, columns)):
+        raise Refused(
+            f'{named} may be its unit; state that, as with units = {{ {key.kind} = "s" }} in [sweep]'
+        )
 
 
 def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) -> bool:
@@ -289,7 +329,7 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], pa
     seeming: list[str] = []
     declared = {heading.casefold() for heading in (*declared, *labels.REMARKS)}
     name_place = None
-    columns: dict[int, tuple[Key, str | None]] = {}
+    columns: _Settings = {}
     seen: set[Key] = set()
     unheaded = max(len(row.cells) for row in sheet.rows) - len(sheet.header.cells)
     for place, heading in enumerate([*sheet.header.cells, *[""] * unheaded]):
@@ -343,7 +383,7 @@ def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
     if key.kind in _TEXT_KINDS:
         return str(clear(text))
     if isinstance(text, Stored):
-        unit = spreadsheet.one_unit(_spelled(key), unit, text.unit)
+        unit = stated_units.one(_spelled(key), unit, text.unit)
     number = numerals.number(text, mark)
     if number is None:
         if (quantity := QUANTITY.fullmatch(text)) and (own := numerals.number(quantity[1], mark)) is not None:
@@ -351,6 +391,6 @@ def _cell(text: str, key: Key, unit: str | None, mark: Mark) -> Value:
         return {"true": True, "false": False}.get(text.lower(), text)
     if unit and unit not in ("-", "1"):
         return f"{number!r} {unit}"
-    if unit and key.kind == "parameter":
+    if unit and key.kind in ("parameter", "constant"):
         return f"{number!r} -"  # only the model knows whether it wants a percentage
     return number if isinstance(number, int) and -(1 << 63) <= number < 1 << 64 else float(str(number))

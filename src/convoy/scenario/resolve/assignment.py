@@ -9,11 +9,10 @@ from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.scenario.model import elements, parameters
-from convoy.scenario.model.definition import Mention, Origin, Unit, placed
+from convoy.scenario.model import elements, measures, parameters
+from convoy.scenario.model.definition import Origin, Unit, at, placed
 from convoy.scenario.model.elements import Index, Part
 from convoy.scenario.model.interface import Value
-from convoy.scenario.resolve import headings, mixed_units
 from convoy.scenario.resolve.catalogue import Entry
 from convoy.text import quoted
 
@@ -25,7 +24,6 @@ class Assigned(NamedTuple):
 
     values: dict[str, Value]  # as the model takes them
     written: dict[str, dict[str, Value]]  # what gave those that were not written just so
-    mentions: dict[str, tuple[Mention, ...]]  # the units in a sheet's titles, by the names as written
 
 
 class _Given(NamedTuple):
@@ -61,7 +59,7 @@ class _Given(NamedTuple):
 
 
 def assign(
-    name: str, unit: Unit, entry: Entry, only: Collection[str] | None = None, *, heeds_titles: bool = False
+    name: str, unit: Unit, entry: Entry, only: Collection[str] | None = None, *, needs_units: bool = False
 ) -> Assigned:
     """Of all the unit's parameters, or `only` of these."""
     by_variable: dict[str | int, list[_Given]] = defaultdict(list)
@@ -70,13 +68,11 @@ def assign(
         spelled = entry.as_spelled(key) if origin and origin.cell is not None else key
         if only is None or spelled in only:
             part = entry.part(name, "parameter", spelled)
-            if heeds_titles and origin and origin.mentions and origin.gave(value):
-                headings.require_plain(f"{name}.{key}", origin.mentions, part.variable)
-            if heeds_titles and isinstance(value, list):
-                said = mixed_units.beside(value, mixed_units.units_in(value))
-                headings.require_plain(f"{name}.{key}", said, part.variable)
-            by_variable[part.whole.identity].append(_Given(key, part, value, origin))
-    found = Assigned({}, {}, {})
+            given = _Given(key, part, value, origin)
+            if needs_units:
+                _require_unit(name, given)
+            by_variable[part.whole.identity].append(given)
+    found = Assigned({}, {})
     for rivals in by_variable.values():
         winners = rivals if len(rivals) == 1 else list(_winners(rivals))
         whole, first = winners[0].part.whole, winners[0]
@@ -96,12 +92,27 @@ def assign(
             except Refused as error:
                 raise placed(f"parameter {first.key}", error) from None
         found.values[whole.name] = value
-        for each in winners:
-            if (origin := each.valid_origin) and origin.mentions:
-                found.mentions[each.part.variable.name] = origin.mentions
         if parts or value != first.meant:
             found.written[whole.name] = {each.part.variable.name: each.meant for each in winners}
     return found
+
+
+def _require_unit(unit: str, given: _Given) -> None:
+    """A scenario's own plain number is in the model's unit. A sheet's may be in any."""
+    variable = given.part.variable
+    if isinstance(given.value, list) and variable.unit:
+        with at(f"parameter {given.key}"):
+            parameters.require_all_or_no_units(given.value)
+    if not (given.origin and given.origin.unstated and given.valid_origin and measures.is_measured(variable)):
+        return
+    base = measures.likely(variable)
+    is_ratio = not any(base.exponents) if base else measures.same(variable.unit or "", "1")
+    if not (is_ratio and isinstance(given.value, str)):  # which is in "-"
+        raise Refused(
+            f"parameter {given.key}: is in {quoted(variable.unit)}, but its column states no unit; add "
+            f"units = {{ {quoted(f'{unit}.{given.key}')} = {quoted(variable.unit)} }} to [sweep], with the "
+            'unit that its values are in, or units = "inputs" if each column is in its model\'s'
+        )
 
 
 def _winners(rivals: list[_Given]) -> Iterator[_Given]:

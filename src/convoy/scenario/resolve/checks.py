@@ -17,7 +17,13 @@ from convoy.scenario.model.interface import FLOATS, Variable, VariableType
 from convoy.scenario.model.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.model.rules import Check, Figure, Level, Rule, Rules, Take, Time
 from convoy.scenario.resolve import enumerations
-from convoy.scenario.resolve.table_columns import compared, heading_of, require_alike, table_columns
+from convoy.scenario.resolve.table_columns import (
+    compared,
+    heading_of,
+    require_held,
+    require_unitless,
+    table_columns,
+)
 from convoy.text import quoted, suggestion
 
 Number = int | float
@@ -254,8 +260,13 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
             other = compared(plan, rule.minus, other, variable)
         if in_table and other_in_table and not variable.unit:
             variable = compared(plan, rule.signal, variable, other)
-            if not (variable.unit and other.unit):
-                require_alike(plan, (rule.signal, rule.minus))
+            if not (variable.unit or other.unit):
+                require_unitless(plan, rule.signal, variable)
+                require_unitless(plan, rule.minus, other)
+        if in_table:
+            require_held(plan, rule.signal, variable, other)
+        if other_in_table:
+            require_held(plan, rule.minus, other, variable)
         states, other_states = (heading_of(plan, each).items for each in (rule.signal, rule.minus))
         if why := (
             enumerations.disagreement(other, variable)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from convoy.errors import Refused
 from convoy.scenario.model import limits, parameters, patterns, sized_variables, validation
 from convoy.scenario.model.definition import Scenario, Unit, at, placed
-from convoy.scenario.model.interface import SCOUTS_LOST, Interface, Variable
+from convoy.scenario.model.interface import FLOATS, SCOUTS_LOST, Interface, Variable
 from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
 from convoy.scenario.resolve import (
     checks,
@@ -95,7 +95,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
                 name, unit, entry.without_aliases() if scenario.earlier else entry
             )
             timing.check(scenario.step_s, entry.interface)
-            assigned[name] = assign(name, unit, entry, heeds_titles=scenario.read_as is None)
+            assigned[name] = assign(name, unit, entry, needs_units=scenario.read_as is None)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
         members.append(
@@ -114,7 +114,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     wiring.check_parts(couplings, {name: {v.identity: v.name for v in given[name]} for name in given})
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)
-    tables = _tables(scenario, couplings, steps)
+    tables = _tables(scenario, entries, couplings, steps)
     layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members), step_costs_s)
     connections = tuple(
         Connection(
@@ -166,7 +166,9 @@ def _stated(
         for column, heading in headings_of(table).items()
     }
     column_units = {signal: heading.unit for signal, heading in headings.items() if heading.unit}
-    column_units |= {signal: unit for signal, unit in (scenario.read_as or {}).items() if signal in headings}
+    if scenario.read_as is not None:
+        kept = {signal: unit for signal, unit in scenario.read_as.items() if signal in headings}
+        column_units = kept if scenario.earlier else column_units | kept
     for coupling in (each for each in couplings.values() if each.producer in scenario.tables):
         heading, measure = headings[coupling.signal], coupling.input.measure
         if coupling.output.unit and scenario.read_as is None:
@@ -196,7 +198,6 @@ def _stated(
         stated,
         converted=tuple(target for target, each in couplings.items() if each.wire.convert),
         parameters={name: each.written for name, each in assigned.items() if each.written},
-        mentions={name: each.mentions for name, each in assigned.items() if each.mentions},
         parameter_units={f"{name}.{v.name}": v.measure for name in given for v in given[name] if v.unit},
         parameter_items={
             f"{name}.{variable.name}": enumerations.named(assigned[name].values[variable.name], variable)
@@ -221,7 +222,9 @@ def _remarks(
         yield f"{signal} is connected, so the value in its unit's parameters is only a first guess"
 
 
-def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: int) -> tuple[Table, ...]:
+def _tables(
+    scenario: Scenario, entries: dict[str, Entry], couplings: dict[str, wiring.Coupling], steps: int
+) -> tuple[Table, ...]:
     if not scenario.tables:
         return ()
     from convoy.scenario.semantics.table_sampling import checked  # imports numpy
@@ -233,11 +236,27 @@ def _tables(scenario: Scenario, couplings: dict[str, wiring.Coupling], steps: in
             items += tuple((str(code), code) for code, _ in coupling.map if items)
             fed = replace(coupling.input, items=items)
             inputs[coupling.producer].setdefault(coupling.output.name, []).append(fed)
-    tables = []
+    tables, held = [], _compared_with_whole_numbers(scenario, entries, couplings)
     for name, series in scenario.tables.items():
+        if scenario.read_as is None and series.interpolation == "linear":
+            series = replace(series, held=tuple(each for each in series.columns if f"{name}.{each}" in held))
         with at(f"tables.{name}"):
             tables.append(checked(name, series, inputs[name], scenario.step_s, steps))
     return tuple(tables)
+
+
+def _compared_with_whole_numbers(
+    scenario: Scenario, entries: dict[str, Entry], couplings: dict[str, wiring.Coupling]
+) -> set[str]:
+    """The signals that feed nothing, and that checks and figures compare with nothing but whole numbers."""
+    rules = [*scenario.rules.checks.values(), *scenario.rules.figures.values()] if scenario.rules else []
+    pairs = [pair for r in rules if r.minus for pair in ((r.signal, r.minus), (r.minus, r.signal))]
+    if not pairs:
+        return set()
+    types = {f"{name}.{v.name}": v.type for name, entry in entries.items() for v in entry.interface.outputs}
+    types |= {each.signal: each.output.type for each in couplings.values()}
+    met = [(signal, types.get(checks.column_name(other, types), "Float64")) for signal, other in pairs]
+    return {signal for signal, _ in met} - {signal for signal, kind in met if kind in FLOATS} - types.keys()
 
 
 def _kept(scenario: Scenario, members: list[Member]) -> set[str] | None:

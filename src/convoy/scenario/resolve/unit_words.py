@@ -4,10 +4,9 @@ import itertools
 import re
 
 from convoy.scenario.model import measures
-from convoy.scenario.model.interface import Variable
 
-PREFIXES = "kMGmuμnh"
-PREFIXED = ("W", "V", "A", "N", "Nm", "J", "Wh", "Ah", "Pa", "bar", "Ohm", "Hz", "s")
+_PREFIXES = "kMGmuμnh"
+_PREFIXED = ("W", "V", "A", "N", "Nm", "J", "Wh", "Ah", "Pa", "bar", "Ohm", "Hz", "s")
 
 _UNCONVERTED = {  # by a usual unit of the same quantity
     "W": "hp bhp whp horsepower PS kilowatt kilowatts megawatt megawatts watt kVA Btu/h kcal/h",
@@ -24,12 +23,9 @@ _UNCONVERTED = {  # by a usual unit of the same quantity
     "A": "amp ampere amperes milliamps",
     "1": "‰ ppm permille",
 }
-WRITTEN_OUT = {"amp": "A", "ampere": "A", "volt": "V", "watt": "W", "newton": "N", "pascal": "Pa"}
 _ALIKE = {word.casefold(): usual for usual, words in _UNCONVERTED.items() for word in words.split()}
-_WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(PREFIXES, PREFIXED)}
+_WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(_PREFIXES, _PREFIXED)}
 _TORQUE = re.compile(r"(?i)([kmc]|da)?N[mc]?m|lbf?(ft|in)|(ft|in)lbf?|k(gf?|p)m|newtonmet(er|re)s?")
-PER_MINUTE = re.compile(r"(?<![^\W_])min\^?[-\u2212]1(?!\w)")
-"""Another way to write 1/min."""
 
 
 def quantity(word: str) -> tuple[int, ...] | None:
@@ -41,15 +37,3 @@ def quantity(word: str) -> tuple[int, ...] | None:
 def is_torque(unit: str) -> bool:
     """Whether it is a force times a length. By its exponents it would be an energy."""
     return _TORQUE.fullmatch(re.sub(r"[\s.·*_-]", "", measures.bare(unit))) is not None
-
-
-def same(first: str, second: str) -> bool:
-    return (measures.usual(first) or first) == (measures.usual(second) or second)
-
-
-def named(words: str) -> str | None:
-    """The usual name of a unit that is written out, as in `miles per hour` or `degrees Celsius`."""
-    if not measures.is_spelling(words):
-        return None
-    names = (measures.spelled_as(words, Variable("", unit=name)) for name in measures.COMMON)
-    return next(filter(None, names), None)

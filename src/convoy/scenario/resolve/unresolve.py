@@ -1,8 +1,8 @@
 """From a plan back to a scenario, to run it again."""
 
-from convoy.scenario.model.definition import Origin, Scenario, Series, Unit, Wire
+from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
 from convoy.scenario.model.interface import Value
-from convoy.scenario.model.plan import Connection, Plan, Stated, Table, UnitSpec
+from convoy.scenario.model.plan import Connection, Heading, Plan, Stated, Table, UnitSpec
 from convoy.scenario.resolve.table_columns import heading_of
 
 
@@ -18,10 +18,9 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
     units = {
         unit.name: Unit(
             f"{supplier}/{unit.model}",
-            _parameters(unit, stated),
+            _parameters(unit, stated, current_models),
             version=None if current_models else unit.sha256,
             platform=None if current_models else unit.platform,
-            origins=_origins(unit, stated),
             start_s=unit.start_s,
             tolerance=unit.tolerance,
             may_end=unit.may_end,
@@ -36,7 +35,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         stop_s=plan.steps * plan.step_s,
         units=units,
         connections=tuple(_wire(each, each.target in converted, stated) for each in plan.connections),
-        tables={table.name: _series(table, plan) for table in plan.tables},
+        tables={table.name: _series(table, plan, current_models) for table in plan.tables},
         keep=stated.keep if plan.edition else tuple(column.name for column in plan.columns) or None,
         rules=plan.rules or None,
         stops=plan.stated.stops,
@@ -46,35 +45,39 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
     )
 
 
-def _parameters(unit: UnitSpec, stated: Stated) -> dict[str, Value]:
+def _parameters(unit: UnitSpec, stated: Stated, current_models: bool) -> dict[str, Value]:
     written = stated.parameters.get(unit.name, {})
     found: dict[str, Value] = {}
     for name, value in unit.parameters.items():
-        found |= written.get(name, {name: value})
+        given, measure = written.get(name, {name: value}), stated.parameter_units.get(f"{unit.name}.{name}")
+        found |= given
+        # Edition 1 took a sheet's plain number if its title agreed with the model's unit, which may change.
+        for key in given.keys() & stated.mentions.get(unit.name, {}).keys():
+            if current_models and measure and type(given[key]) in (int, float):
+                found[key] = f"{given[key]!r} {measure.unit}"
     return found | stated.quantities.get(unit.name, {})
 
 
-def _origins(unit: UnitSpec, stated: Stated) -> dict[str, Origin]:
-    """For all of the unit's parameters or for none, since those without an origin win over the others."""
-    said = stated.mentions.get(unit.name, {})
-    values = _parameters(unit, stated) if said else {}
-    return {name: Origin.of(value, mentions=said.get(name, ())) for name, value in values.items()}
-
-
-def _series(table: Table, plan: Plan) -> Series:
+def _series(table: Table, plan: Plan, current_models: bool) -> Series:
     headings = [heading_of(plan, f"{table.name}.{column}") for column in table.columns]
     return Series(
         table.columns,
-        tuple(each.unit for each in headings),
+        tuple(each.unit or (_unit_fed(each) if current_models else None) for each in headings),
         table.times_s,
         table.values,
         table.interpolation,
         extend=True,
-        headings=tuple(each.text or "" for each in headings),
-        mentions=tuple(each.mentions for each in headings),
         lengths=table.lengths or (),
         items=tuple(each.items for each in headings),
+        as_inputs=tuple(name for name, each in zip(table.columns, headings, strict=True) if each.as_inputs),
+        held=table.held or (),
     )
+
+
+def _unit_fed(heading: Heading) -> str | None:
+    """A column that was in its input's unit stays in that one, whatever today's model wants."""
+    units = {each.unit for each in heading.fed}
+    return units.pop() if len(units) == 1 else None
 
 
 def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:

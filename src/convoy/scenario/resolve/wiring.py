@@ -1,14 +1,13 @@
 """Checking connections against the models: both ends exist, and their types and units agree."""
 
 from collections import defaultdict
-from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import elements, limits, measures, parameters
-from convoy.scenario.model.definition import Scenario, Wire, at, placed
+from convoy.scenario.model.definition import CONSTANTS, Scenario, Wire, at, placed
 from convoy.scenario.model.elements import Part
 from convoy.scenario.model.interface import FLOATS, Variable
 from convoy.scenario.model.plan import Heading
@@ -105,22 +104,22 @@ def check_parts(couplings: dict[str, Coupling], given: dict[str, dict[str | int,
             )
 
 
-def _column_unit(
-    wire: Wire, name: str, heading: Heading, target: Variable, read_as: dict[str, str] | None
-) -> str | None:
-    if unit := (read_as or {}).get(wire.source):
-        with suppress(Refused):  # it was found beside an input of another quantity, as the ms of v_ms may be
-            measures.conversion(Variable(name, unit=unit, relative=target.relative), target)
-            return unit
-    try:
-        return table_columns.unit_beside(name, heading, target)
-    except Refused as doubt:
-        advice = f'write the constant with its unit, as in "20 {target.unit}"'
+def _column_unit(wire: Wire, heading: Heading, target: Variable) -> str | None:
+    table, _, name = wire.source.partition(".")
+    unit = table_columns.unit_beside(name, heading, target)
+    if unit or not measures.is_measured(target) or (heading.as_inputs and not wire.convert):
+        return unit
+    if wire.convert:  # so its unit is hardly the input's, and a line with that one must not be pasted
         raise Refused(
-            f"{wire.source}: {doubt}, and {wire.target} is in {quoted(target.unit)}; "
-            f"{'end the heading with its unit in brackets' if heading.text else advice}, "
-            f"or add factor = 1 if the values are in {quoted(target.unit)}"
-        ) from None
+            f"{wire.source} states no unit to convert to {quoted(target.unit)} from"
+            + heading.as_inputs * ', and units = "inputs" gives none'
+            + f"; {table_columns.advice(table, name, 'UNIT')}"
+        )
+    raise Refused(
+        f"{wire.source} states no unit, but {wire.target} is in {quoted(target.unit)}; "
+        + table_columns.advice(table, name, target.unit or "")
+        + (table != CONSTANTS) * ', or units = "inputs" if each column is in its input\'s'
+    )
 
 
 def _couple(
@@ -151,9 +150,7 @@ def _couple(
         # A column has no type of its own: it takes that of the input, if numbers can be of that type.
         kind = "Float64" if target.type in ("String", "Binary") else target.type
         heading = tables[producer][output_name]
-        unit = (
-            heading.unit if as_stated else _column_unit(wire, output_name, heading, target, scenario.read_as)
-        )
+        unit = heading.unit if as_stated else _column_unit(wire, heading, target)
         read = elements.part(
             Variable(output_name, kind, unit=unit, relative=target.relative, items=target.items)
         )

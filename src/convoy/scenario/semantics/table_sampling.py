@@ -25,6 +25,8 @@ def table_rows(table: Table, step_s: float, first_step: int, count: int) -> byte
     now = np.arange(first_step, first_step + count, dtype=np.float64) * step_s
     parts = [_sampled(*part, now, step_s, table.interpolation) for part in _parts(table)]
     held, rows = parts[0] if len(parts) == 1 else map(np.hstack, zip(*parts, strict=True))
+    if table.held:
+        rows = np.where(np.isin(table.columns, table.held), held, rows)
     cells = rows.view("<i8")
     for column, kind in enumerate(table.types):
         if kind == "Float32":
@@ -81,6 +83,8 @@ def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s
     types: list[VariableType] = []
     for column, numbers in zip(series.columns, (each for _, part in parts for each in part.T), strict=True):
         with at(f"column {quoted(column)}"):
+            if not series.extend and column in series.empty_from_s:
+                _check_unreached(series.empty_from_s[column], step_s, steps)
             types.append(_column_type(numbers, inputs.get(column, [])))
     all_plain = set(types) == {"Float64"}
     return Table(
@@ -91,6 +95,7 @@ def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s
         series.interpolation,
         () if all_plain else (*types,),
         lengths or UNSET,
+        series.held or UNSET,
     )
 
 
@@ -121,6 +126,14 @@ def _check_cover(
         raise Refused(
             f"ends at {times[-1]:g} s, but the run stops at {steps * step_s:g} s; "
             "stop earlier, or add extend = true to hold its last row"
+        )
+
+
+def _check_unreached(empty_from_s: float, step_s: float, steps: int) -> None:
+    if empty_from_s <= (steps - 1 + _SAME_INSTANT_STEPS) * step_s:
+        raise Refused(
+            f"is empty from {empty_from_s:g} s, but the run stops at {steps * step_s:g} s; "
+            "stop earlier, or add extend = true to hold its last sample"
         )
 
 

@@ -263,12 +263,15 @@ class _Draft:
             owner, _, parameter = name.partition(".")
             self.units[owner].setdefault("parameters", {})[parameter] = value
         elif kind == "input":
-            self.constants[name] = value
+            is_known = is_measure and variable and measures.is_measured(variable)
+            self.constants[name] = f"{value!r} {variable.unit}" if variable and is_known else value
             self.connections.append({"from": f"{CONSTANTS}.{name}", "to": name})
             if shifts:
                 self.connections[-1]["convert"] = True
             elif may_be_ratio:
                 self.connections[-1] |= {"factor": 1, "to_unit": "1"}
+            elif is_measure and not (variable or unit):  # to SSP, it is in whatever unit the model has
+                self.connections[-1]["factor"] = 1
         else:
             self.note("values that the model does not let a scenario set are left out", name)
 

@@ -55,6 +55,7 @@ def read(folder, database, frames, *names, kind="CAN_DataFrame", lacks=(), field
             for key, value in dict(fields).get(channel.name.removeprefix(f"{kind}."), {}).items():
                 setattr(channel, key, from_dict(dict(value)) if key == "conversion" else value)
         mdf.save(folder / "c.mf4", overwrite=True)
+    options.setdefault("named_gaps", ("SNA", "NotAvailable", "ungültig"))
     return table_file.read(table_file.TableEntry(folder / "c.mf4", **options), names or ("v",))
 
 
@@ -214,7 +215,7 @@ def test_j1939_codes_for_no_value_are_left_out(tmp_path):
     assert speeds(tmp_path, (0, 250), (0, 255), (0, 254), (23, 255), (0, 7)) == {0: 250, 4: 7}
     for limits in "[0|0]", "[0|255]":
         assert speeds(tmp_path, (0, 250), limits=limits) == {0: 250}
-        with pytest.raises(Refused, match="code 255 means in J1939"):
+        with pytest.raises(Refused, match=r"J1939 reserves.*named_values = \[255\]"):
             speeds(tmp_path, (0, 20), (0, 255), limits=limits)
 
 
@@ -261,12 +262,13 @@ def test_the_high_codes_of_a_j1939_switch(tmp_path):  # bug 506
         return truck(tmp_path, 0xFEF100, sent, f"0|2@1+ (1,0) [0|{highest}]", names, **options)
 
     assert switch(2, highest=1) == {0: 0}
-    assert switch(2) == switch(2, names='0 "Off" 1 "Low" 2 "High"') == {0: 0, 1: 2}
+    assert switch(2, named_values=(2,)) == {0: 0, 1: 2}
+    assert switch(2, named_gaps=(2,)) == {0: 0}
     names = '0 "Off" 1 "On" 2 "Error" 3 "Don\'t care/take no action"'
     for code in 2, 3:
         with pytest.raises(Refused, match="add named_values"):
             switch(code, names=names)
-    assert switch(2, names=names, named_values=("Error",)) == {0: 0, 1: 2}
+    assert switch(2, names=names, named_values=("Off", "Error")) == {0: 0, 1: 2}
 
 
 @pytest.mark.parametrize(
@@ -386,7 +388,6 @@ def test_a_stale_line_prints_nothing(tmp_path, capsys):  # bug 507
     assert not capsys.readouterr().out
 
 
-@pytest.mark.xfail(strict=True, reason="bug 213: it may as well be the field's third state")
 def test_a_j1939_switchs_unnamed_error_is_not_fed(tmp_path):
     with pytest.raises(Refused):
         truck(tmp_path, 0xFEF100, [(0xFEF100, 2)], "0|2@1+ (1,0) [0|3]")

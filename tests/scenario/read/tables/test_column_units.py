@@ -1,167 +1,240 @@
-"""A table's column has the same unit for connections, checks and `keep`."""
+"""A column or a constant states its unit, and has the same one for connections, checks and `keep`."""
 
+import re
+
+import openpyxl
 import pytest
 from msgspec.structs import replace
-from support.scenario import MODELS, feed, interface, plans, refusal, vehicle, wire
+from openpyxl.comments import Comment
+from support.scenario import floats, interface, plans, refusal, unit, vehicle, wire
 
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Variable
-from convoy.scenario.model.plan import Stated
+from convoy.scenario.model.plan import Heading, Mention, Stated
 from convoy.scenario.read.file import load
 from convoy.scenario.resolve import checks
 from convoy.scenario.resolve.resolver import resolve, resolve_all
 from convoy.scenario.resolve.unresolve import pinned
+from convoy.scenario.semantics.table_sampling import table_rows
 
 CELSIUS = (1.0, 273.15)
+INPUTS = 'units = "inputs"\n'
 
 
-def checked(folder, heading, more="", signal="pack.T", minus=None):
-    (folder / "c.csv").write_text(f"time;{heading};other_K;other_degF\n0;20;290;60\n1;20;290;60\n")
-    minus = minus or f"c.{heading.partition(' [')[0]}"
-    rule = f'[checks.warm]\nsignal = "{signal}"\nminus = "{minus}"\nmin = 0\n'
-    return vehicle(f'[tables.c]\nfile = "c.csv"\n{rule}{more}')
+def model(measure):
+    inputs = Variable("u", unit=measure), Variable("n", "Int32", unit="1")
+    outputs = Variable("y", unit=measure), Variable("gear", "Int32")
+    outputs += tuple(Variable(name, shape=shape, cells=6) for name, shape in (("p", (3, 2)), ("q", (2, 3))))
+    return interface("acme/m", inputs=inputs, outputs=outputs, parameters=(Variable("T", unit=measure),))
+
+
+def planned(folder, measure, text):
+    (folder / "car.toml").write_text(f'step = 1\nstop = 2\n[units.a]\nmodel = "acme/m"\n{text}', "utf-8")
+    [plan] = resolve_all(load(folder / "car.toml"), [model(measure)])
+    assert resolve(pinned(plan), [model(measure)]) == plan
+    return plan
+
+
+def table(folder, top, options=""):
+    (folder / "c.csv").write_text(f"{top}\n0,1\n2,3\n", "utf-8")
+    return f'[tables.c]\nfile = "c.csv"\n{options}\n'
+
+
+def check(minus, signal="a.y"):
+    return f'[checks.near]\nsignal = "{signal}"\nminus = "{minus}"\nmin = 0\n'
 
 
 def conversion(plan):
-    return checks.resolve(plan, plan.rules)[0]["warm"].probe.conversion
-
-
-@pytest.mark.parametrize("heading", ["limit_degC", "floor °C", "limit [C]"])
-def test_a_check_converts_a_column_by_the_unit_in_its_name(tmp_path, heading):
-    [plan] = plans(tmp_path, checked(tmp_path, heading))
-    assert conversion(plan) == CELSIUS
-    assert resolve(pinned(plan), MODELS) == plan
-
-
-@pytest.mark.parametrize("heading", ["limit", "highest", "upper_bound", "temp_ceiling", "limit_K", "T_min"])
-def test_a_column_with_no_unit_or_the_signals_own_is_subtracted_as_it_is(tmp_path, heading):
-    [plan] = plans(tmp_path, checked(tmp_path, heading))
-    assert conversion(plan) is None
+    return checks.resolve(plan, plan.rules)[0]["near"].probe.conversion
 
 
 @pytest.mark.parametrize(
-    "heading", ["limit_rankine", "limit_degC_x10", "limit_f", "limit_kW", "T_C", "LimitCelsius"]
-)
-def test_a_check_refuses_a_column_whose_unit_is_in_doubt(tmp_path, heading):
-    assert "state its unit" in refusal(tmp_path, checked(tmp_path, heading))
-
-
-def test_the_column_may_stand_on_either_side_or_on_both(tmp_path):
-    [plan] = plans(tmp_path, checked(tmp_path, "limit_degC", signal="c.limit_degC", minus="pack.T"))
-    assert conversion(plan) == (1.0, -273.15)
-    [plan] = plans(tmp_path, checked(tmp_path, "limit_degC", signal="c.other_degF"))
-    assert conversion(plan) == pytest.approx((1.8, 32))
-    assert "state its unit" in refusal(tmp_path, checked(tmp_path, "limit_degC", signal="c.other_K"))
-    assert "different units" in refusal(tmp_path, checked(tmp_path, "limit_C", signal="c.other_K"))
-
-
-def test_a_factor_on_a_connection_does_not_hide_the_unit_from_a_check(tmp_path):
-    more = wire("c.limit_degC", "inverter.coolant", "factor = 1")
-    [plan] = plans(tmp_path, checked(tmp_path, "limit_degC", more))
-    assert conversion(plan) == CELSIUS
-
-
-def test_a_column_that_shows_no_unit_has_that_of_the_input_which_it_feeds(tmp_path):
-    [plan] = plans(tmp_path, checked(tmp_path, "target", wire("c.target", "inverter.coolant")))
-    assert conversion(plan) == CELSIUS
-
-
-def test_a_constants_name_counts_only_where_it_holds_a_unit_that_fits(tmp_path):
-    constants = "[constants]\nfloor_degC = 20\nv_kmh = 36\nv_cruise = 10\n"
-    rule = '[checks.warm]\nsignal = "pack.T"\nminus = "constants.floor_degC"\nmin = 0\n'
-    [plan] = plans(tmp_path, vehicle(constants + rule + wire("constants.v_cruise", "inverter.speed")))
-    assert (conversion(plan), feed(plan, "inverter.speed").conversion) == (CELSIUS, None)
-    said = refusal(tmp_path, vehicle(constants + wire("constants.v_kmh", "inverter.speed")))
-    assert "write the constant with its unit" in said
-
-
-@pytest.mark.parametrize(
-    ("heading", "unit"),
-    [("limit_degC", "degC"), ("p_atm", None), ("speed_min", None), ("phase_A", None), ("v_ms", None)],
-)
-def test_a_kept_column_has_the_unit_that_its_name_leaves_no_doubt_about(tmp_path, heading, unit):
-    (tmp_path / "c.csv").write_text(f"time,{heading}\n0,20\n1,20\n")
-    top = f'step = 0.1\nstop = 1\nkeep = ["c.{heading}"]'
-    [plan] = plans(tmp_path, vehicle('[tables.c]\nfile = "c.csv"', top=top))
-    assert [column.variable.unit for column in plan.columns] == [unit]
-
-
-def test_a_run_of_an_earlier_release_is_judged_by_the_names_of_its_columns(tmp_path):
-    [plan] = plans(tmp_path, checked(tmp_path, "limit_degC"))
-    assert conversion(replace(plan, edition=0, stated=Stated())) == CELSIUS
-
-
-def beside(folder, unit, source, more, output="q"):
-    """The conversion in each run's check of an output, in that unit, against the source."""
-    model = interface("acme/m", inputs=(Variable("u", unit=unit),), outputs=(Variable(output, unit=unit),))
-    rule = f'[checks.warm]\nsignal = "a.{output}"\nminus = "{source}"\nmin = 0\n'
-    (folder / "car.toml").write_text(f'step = 1\nstop = 1\n[units.a]\nmodel = "acme/m"\n{rule}{more}')
-    found = resolve_all(load(folder / "car.toml"), [model])
-    assert [resolve(pinned(plan), [model]) for plan in found] == found
-    return [conversion(plan) for plan in found]
-
-
-def table(folder, heading):
-    (folder / "c.csv").write_text(f"time,{heading}\n0,100\n1,100\n")
-    return '[tables.c]\nfile = "c.csv"\n'
-
-
-@pytest.mark.parametrize("output", ["q", "p_atm"])
-@pytest.mark.parametrize(
-    ("name", "unit"),
-    [("p_atm", "Pa"), ("P_ATM", "Pa"), ("pAtm", "Pa"), ("p_bar", "Pa"), ("T_C", "K"), ("day_length", "s"),
-     ("cm_height", "m"), ("Pmin_hp", "W"), ("PminkW", "W"), ("rated_kilowatts", "W"), ("kWPower", "W"),
-     ("Pminhp", "W"), ("v_km_h_cruise", "m/s"), ("T_deg_c_preheat", "K"), ("tq_min_lb_ft", "N.m"),
-     ("n_rev_min_idle", "rad/s"), ("idlerpm", "rad/s"), ("xmaxft", "m"), ("floorhp", "W"),
-     ("floorft", "m")],
+    ("title", "name", "measure"),
+    [("", "temp1C", "K"), ("", "x1mm", "m"), ("", "speed_kmh", "m/s"), ("", "pedal_pct", "1"),
+     ("US cycle", "speed", "m/s"), ("Speed in klicks", "speed", "m/s"), ("速度は時速キロ", "speed", "m/s"),
+     ("Revision: C", "ambient", "K"), ("", "wheel speed (front)", "m/s"), ("", "k", "N/mm")],
 )  # fmt: skip
-def test_a_word_that_may_be_a_unit_neither_scales_a_check_nor_is_ignored(tmp_path, name, unit, output):
-    with pytest.raises(Refused, match="state its unit"):
-        beside(tmp_path, unit, f"constants.{name}", f"[constants]\n{name} = 100", output)
-    with pytest.raises(Refused, match="state its unit"):
-        beside(tmp_path, unit, f"c.{name}", table(tmp_path, name), output)
-    assert beside(tmp_path, unit, f"constants.{name}", f'[constants]\n{name} = "100 {unit}"') == [None]
+def test_a_column_without_a_unit_is_refused_with_the_line_to_paste(tmp_path, title, name, measure):
+    """Bugs 370 and 375."""
+    for use in wire(f"c.{name}", "a.u"), check(f"c.{name}"), check("a.y", f"c.{name}"):
+        with pytest.raises(Refused, match="states no unit") as refused:
+            planned(tmp_path, measure, table(tmp_path, f"{title}\ntime,{name}") + use)
+        line = re.search(r"units = \{.*\}", str(refused.value))[0]
+        plan = planned(tmp_path, measure, table(tmp_path, f"{title}\ntime,{name}", line) + use)
+        assert plan.stated.column_units == {f"c.{name}": measure}
 
 
 @pytest.mark.parametrize(
-    ("name", "unit"),
-    [("p_amb", "Pa"), ("rated_power", "W"), ("P_pumps", "W"), ("x_left", "m"), ("lift", "m"), ("tmin", "s"),
-     ("Tmin", "K"), ("P_W", "W"), ("v_cruise", "m/s"), ("limit_kg", "W"), ("I_ramp", "A"),
-     ("I_clamp", "A"), ("I_amp", "A"), ("P_EPS", "W"), ("timeout_BMS", "s"), ("m_pistons", "kg")],
+    ("top", "options"),
+    [("time,v [km/h]", ""), ("time,v (km/h)", INPUTS), ("time,v / km/h", ""), ('time,"v, km/h"', ""),
+     ("time,v in km/h", ""), ("time,v\ns,km/h", ""), ("time,v\n,[km/h]", ""), ("s,km/h\ntime,v", ""),
+     ("# units: s, km/h\ntime,v", ""), ("time,v\n# today\n# [s], [km/h]", ""), ("time,v [kmh]", ""),
+     ("time,V", 'units = { v = "km/h" }'), ("time,v [kph]", 'units = { v = "km/h" }'),
+     ("Top speed: 60 mph\ntime,v [km/h]", "")],
 )  # fmt: skip
-def test_any_other_constant_is_taken_as_it_is(tmp_path, name, unit):
-    more = f"[constants]\n{name} = 100\n" + wire(f"constants.{name}", "a.u")
-    assert beside(tmp_path, unit, f"constants.{name}", more) == [None]
+def test_each_form_states_the_unit(tmp_path, top, options):
+    text = table(tmp_path, top, options) + wire("c.v", "a.u")
+    assert planned(tmp_path, "m/s", text + "convert = true").connections[0].conversion == (1 / 3.6, 0)
+    with pytest.raises(Refused, match="add convert = true"):
+        planned(tmp_path, "m/s", text)
 
 
-def test_a_limit_is_not_converted_by_a_word_in_its_signals_name(tmp_path):
-    rule = '[constants]\np_atm = 101325\n[checks.low]\nsignal = "constants.p_atm"\nmin = "3 bar"'
-    assert "declares no unit" in refusal(tmp_path, vehicle(rule))
+@pytest.mark.parametrize(
+    ("top", "options", "message"),
+    [("time,v [m/s]\ns,mph", "", "in both"), ("time,v [m/s]", 'units = { v = "mph" }', "in both"),
+     ("time,v", 'units = { w = "m/s" }', 'units: line 1: has no column "w"'), ("time,v\ns,fpf", "", "fpf"),
+     ("time,v, mph", "", r"v \[mph\]"), ("time,v", 'units = "input"', "did you mean")],
+)  # fmt: skip
+def test_statements_that_disagree_or_stray_are_refused(tmp_path, top, options, message):
+    with pytest.raises(Refused, match=message):
+        planned(tmp_path, "m/s", table(tmp_path, top, options) + wire("c.v", "a.u"))
 
 
-def test_a_plain_number_does_not_take_a_constants_unit_away(tmp_path):
-    sweep = '[constants]\nfloor = "20 degC"\n[sweep.grid]\nconstants.floor = [15, 25]'
-    with pytest.raises(Refused, match='its vehicle gives it in "degC"'):
-        beside(tmp_path, "K", "constants.floor", sweep)
-    assert "its vehicle gives" in refusal(
-        tmp_path, vehicle(wire("constants.floor", "inverter.coolant") + sweep.replace("degC", "K"))
+def test_inputs_or_a_factor_states_it_but_inputs_converts_nothing(tmp_path):
+    def fed(options, how=""):
+        text = table(tmp_path, "time,v_kmh", options) + wire("c.v_kmh", "a.u", how)
+        return planned(tmp_path, "m/s", text).connections[0].conversion
+
+    assert (fed(INPUTS), fed("", "factor = 2")) == (None, (2, 0))
+    with pytest.raises(Refused, match='units = "inputs" gives none'):
+        fed(INPUTS, "convert = true")
+
+
+@pytest.mark.parametrize(("name", "measure"), [("Amps", "A"), ("RPM", "rpm"), ("Mach", "1")])
+def test_a_column_may_be_called_by_its_inputs_unit(tmp_path, name, measure):
+    text = table(tmp_path, f"time,{name}") + wire(f"c.{name}", "a.u")
+    assert planned(tmp_path, measure, text).stated.column_units == {f"c.{name}": measure}
+    with pytest.raises(Refused, match="states no unit"):
+        planned(tmp_path, "rad/s", text)
+
+
+def test_a_count_needs_no_unit(tmp_path):
+    assert planned(tmp_path, "K", table(tmp_path, "time,n") + wire("c.n", "a.n")).tables[0].types == (
+        "Int32",
     )
-    assert beside(tmp_path, "degC", "constants.floor", sweep) == [None, None]
 
 
-def test_a_factor_that_shows_another_unit_is_not_overlooked(tmp_path):
-    limit = table(tmp_path, "limit")
-    for unit, how in ("m/s", "factor = 0.2778"), ("K", "offset = 273.15"):
-        with pytest.raises(Refused, match=f'suggests that it is not in "{unit}"'):
-            beside(tmp_path, unit, "c.limit", limit + wire("c.limit", "a.u", how))
-    for how in "factor = 1", "factor = -1":
-        assert beside(tmp_path, "m/s", "c.limit", limit + wire("c.limit", "a.u", how)) == [None]
-    to_celsius = wire("c.limit", "inverter.coolant", "offset = -273.15")
-    assert conversion(plans(tmp_path, checked(tmp_path, "limit", to_celsius))[0]) is None
+@pytest.mark.parametrize(
+    ("stated", "measure", "factor"), [("mAh", "A.s", 3.6), ("mW", "W", 1e-3), ("MW", "W", 1e6)]
+)
+def test_a_unit_may_have_a_prefix(tmp_path, stated, measure, factor):
+    text = table(tmp_path, f"time,q ({stated})") + wire("c.q", "a.u", "convert = true")
+    assert planned(tmp_path, measure, text).connections[0].conversion == (factor, 0)
 
 
-def test_a_rerun_of_an_earlier_releases_run_keeps_its_columns_as_they_were(tmp_path):
-    top = 'step = 0.1\nstop = 1\nkeep = ["c.limit_degC"]'
-    [plan] = plans(tmp_path, vehicle(table(tmp_path, "limit_degC"), top=top))
-    [column] = resolve(pinned(replace(plan, edition=0, stated=Stated())), MODELS).columns
-    assert column.variable.unit is None
+def test_a_workbooks_notes_neither_state_a_unit_nor_overrule_one(tmp_path):  # bug 508
+    def read(heading):
+        book = openpyxl.Workbook()
+        for row in ["time", heading], [0, 30], [2, 30]:
+            book.active.append(row)
+        book.active["B1"].comment = Comment("converted from mph", "author")
+        book.active.title = book.active.oddHeader.center.text = "Speed in kph"
+        book.save(tmp_path / "c.xlsx")
+        return planned(tmp_path, "m/s", '[tables.c]\nfile = "c.xlsx"\n' + wire("c.v", "a.u"))
+
+    assert read("v [m/s]").connections[0].conversion is None
+    with pytest.raises(Refused, match="states no unit"):
+        read("v")
+
+
+@pytest.mark.parametrize(("name", "measure"), [("T_c_derate", "K"), ("posLft", "m"), ("torque", "N m")])
+def test_a_constant_states_its_unit_whatever_its_name(tmp_path, name, measure):  # bugs 136 and 386
+    for use in wire(f"constants.{name}", "a.u"), check(f"constants.{name}"):
+        with pytest.raises(Refused, match=f'as in "20 {measure}"'):
+            planned(tmp_path, measure, f"[constants]\n{name} = 60\n{use}")
+        plan = planned(tmp_path, measure, f'[constants]\n{name} = "60 {measure}"\n{use}')
+        assert floats(plan.tables[0].values) == [60]
+
+
+@pytest.mark.parametrize("value", ["1 500", "1 500 rpm"])
+def test_a_constants_thousands_are_no_unit(tmp_path, value):
+    assert "must be a finite number" in refusal(tmp_path, vehicle(f'[constants]\nn = "{value}"'))
+
+
+def test_one_factor_serves_files_whatever_their_titles(tmp_path):  # bug 448
+    for name, title in ("a", "Ambient in °C"), ("b", "Ambient in °F"):
+        (tmp_path / f"{name}.csv").write_text(f"{title}\ntime,v\n0,60\n9,60\n", encoding="utf-8")
+    files = '[tables.c]\nfile = "a.csv"\n[sweep.grid]\nc.file = ["a.csv", "b.csv"]\n'
+    assert len(plans(tmp_path, vehicle(wire("c.v", "inverter.speed", "factor = 0.278") + files))) == 2
+
+
+def test_a_check_converts_a_column_on_either_side(tmp_path):
+    limit = table(tmp_path, "time,limit [C]")
+    assert conversion(planned(tmp_path, "K", limit + check("c.limit"))) == CELSIUS
+    assert conversion(planned(tmp_path, "K", limit + check("a.y", "c.limit"))) == (1, -273.15)
+
+
+def test_under_inputs_a_check_takes_the_unit_of_the_input_or_else_of_its_signal(tmp_path):
+    text = table(tmp_path, "time,limit", INPUTS) + check("c.limit", "pack.T")
+    assert conversion(plans(tmp_path, vehicle(text))[0]) is None
+    assert conversion(plans(tmp_path, vehicle(text + wire("c.limit", "inverter.coolant")))[0]) == CELSIUS
+
+
+@pytest.mark.parametrize(("name", "measure"), [("limit_degC", "K"), ("P_kW", "W"), ("p_atm", "Pa")])
+def test_inputs_does_not_undo_a_conversion_that_an_earlier_release_made(tmp_path, name, measure):
+    with pytest.raises(Refused, match="states no unit"):
+        planned(tmp_path, measure, table(tmp_path, f"time,{name}", INPUTS) + check(f"c.{name}"))
+
+
+def test_a_factor_tells_a_check_the_unit_only_if_it_fits(tmp_path):
+    def checked(measure, how):
+        return planned(tmp_path, measure, table(tmp_path, "time,v") + check("c.v") + wire("c.v", "a.u", how))
+
+    for measure, how in ("m/s", "factor = 0.2778"), ("K", "offset = 273.15"):
+        with pytest.raises(Refused, match=f'suggests that it is not in "{measure}"'):
+            checked(measure, how)
+    assert conversion(checked("m/s", "factor = 1")) is conversion(checked("m/s", "factor = -1")) is None
+
+
+def test_two_columns_are_compared_only_in_stated_units(tmp_path):
+    def compared(heading, value):
+        text = table(tmp_path, f"time,{heading}") + check("constants.b", "c.a") + f"[constants]\nb = {value}"
+        return conversion(planned(tmp_path, None, text))
+
+    assert compared("a [K]", '"20 degC"') == CELSIUS
+    for heading, value in ("a [K]", 20), ("a", '"20 degC"'), ("a", 20):
+        with pytest.raises(Refused, match="states no unit"):
+            compared(heading, value)
+
+
+def test_a_check_does_not_subtract_a_matrix_of_another_shape(tmp_path):  # bug 380
+    with pytest.raises(Refused, match="has the shape"):
+        planned(tmp_path, None, check("a.q", "a.p"))
+
+
+@pytest.mark.parametrize(
+    ("rule", "rows"),
+    [(check("c.g", "a.gear"), [1, 1, 3]), (check("a.gear", "c.g"), [1, 1, 3]), (check("c.g"), [1, 2, 3])],
+)
+def test_a_column_that_is_compared_with_an_integer_is_held(tmp_path, rule, rows):
+    plan = planned(tmp_path, None, table(tmp_path, "time,g") + rule)
+    assert floats(table_rows(plan.tables[0], 1, 0, 3)) == rows
+
+
+@pytest.mark.parametrize("other_use", [wire("c.g", "a.u"), check("c.g").replace("near", "far")])
+def test_one_that_must_also_be_interpolated_is_refused(tmp_path, other_use):
+    with pytest.raises(Refused, match="compared with whole numbers"):
+        planned(tmp_path, None, table(tmp_path, "time,g") + check("c.g", "a.gear") + other_use)
+
+
+def test_a_column_stays_in_its_inputs_unit_when_the_model_changes_that(tmp_path):
+    plan = planned(tmp_path, "km/h", table(tmp_path, "time,v", INPUTS) + wire("c.v", "a.u"))
+    assert resolve(pinned(plan, current_models=True), [model("km/h")]).groups == plan.groups
+    with pytest.raises(Refused, match='is in "km/h", but'):
+        resolve(pinned(plan, current_models=True), [model("m/s")])
+
+
+@pytest.mark.parametrize("edition", [0, 1])
+@pytest.mark.parametrize(("name", "change"), [("limit_degC", CELSIUS), ("limit", None)])
+def test_a_stored_run_is_judged_and_repeated_as_its_release_read_it(tmp_path, edition, name, change):
+    plan = planned(tmp_path, "K", table(tmp_path, f"time,{name} [K]") + check(f"c.{name}"))
+    stored = replace(
+        plan, edition=edition, stated=Stated(headings={f"c.{name}": Heading(name)} if edition else {})
+    )
+    assert conversion(stored) == conversion(resolve(pinned(stored), [model("K")])) == change
+
+
+def test_a_stored_case_keeps_the_unit_of_its_title_on_current_models(tmp_path):  # bug 367
+    plan = planned(tmp_path, "degC", "parameters.T = 40.0")
+    stored = replace(plan, edition=1, stated=replace(plan.stated, mentions={"a": {"T": (Mention("°C", 1),)}}))
+    assert unit(resolve(pinned(stored, current_models=True), [model("K")]), "a").parameters == {"T": 313.15}

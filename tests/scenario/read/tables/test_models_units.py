@@ -49,10 +49,8 @@ def test_one_column_is_not_read_by_two_marks(tmp_path, name):
         ("name,a.k\nsoft,25.000 N/m\n", "", [25]),
         ("name;a.k\nsoft;25 000 N/m\n", "", [25000]),
         ("name;a.k\nsoft;0.875 N per m\nhard;1.125 N/m\n", "", [0.875, 1.125]),
-        ("name;a.k;a.engine\nsoft;1,5;2.0 TDI\nhard;2.500;1.6 TSI evo\n", "", [1.5, 2500]),
-        ("name,a.k\nsoft,25 N/mm\nhard,0\n", "", [25000, 0]),
-        ("name,a.k\nsoft,25 N per m\nhard,30\n", "", [25, 30]),
-        (",stiffness\nname,a.k\nsoft,25\n", "", [25]),
+        ("name;a.k [N/m];a.engine\nsoft;1,5;2.0 TDI\nhard;2.500;1.6 TSI evo\n", "", [1.5, 2500]),
+        ("name,a.k\nsoft,25\n", 'units = { "a.k" = "N/mm" }', [25000]),
     ],
 )
 def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
@@ -64,7 +62,7 @@ def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
     [
         ("name,a.k\nsoft,25 N/mm\nhard,30\n", CASES),
         (",N/mm\nname,a.k\nsoft,25\n", CASES),
-        (",in N/mm\nname,a.k\nsoft,25\n", CASES),
+        ("name,a.k,unit\nsoft,25,N/mm\n", CASES),
         (",Unit: N/mm\nname,a.k\nsoft,25\n", CASES),
         ("Unit,N/mm\nDescription,Front spring\n\nname,a.k\nsoft,25\n", CASES),
         ("", '[sweep.grid]\na.k = [25, "30 N/mm"]'),
@@ -72,7 +70,7 @@ def test_what_leaves_no_doubt_is_read(tmp_path, sheet, rest, expected):
     ],
 )
 def test_a_plain_number_near_a_display_unit_is_refused(tmp_path, sheet, rest):
-    with pytest.raises(Refused, match='"N/mm"'):
+    with pytest.raises(Refused, match=r"states no unit|give each its unit"):
         plans(tmp_path, sheet, rest)
 
 
@@ -91,11 +89,3 @@ def test_a_formulas_error_is_no_text_for_a_parameter(tmp_path, cell):  # bug 722
     with pytest.raises(Refused, match="formula's error"):
         plans(tmp_path, f"name,a.engine\nsoft,{cell}\n")
     assert plans(tmp_path, "name,a.engine\nsoft,#2\n")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="bug 716: remarks are searched for usual units"
-)
-def test_a_display_unit_in_a_spare_column_is_not_dropped(tmp_path):
-    with pytest.raises(Refused, match='"N/mm"'):
-        plans(tmp_path, "name,a.k,unit\nsoft,25,N/mm\n")

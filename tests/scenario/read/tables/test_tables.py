@@ -77,7 +77,7 @@ def test_a_table_reads_the_same_however_it_was_saved(tmp_path, data):
             'has both decimal points ("1.5" in line 2) and decimal commas ("2,5" in line 3)',
         ),
         ("time,x\n0,1,5\n1,2,5", "line 2: has more values than the 2 headings"),
-        ("time,x\n0,1\n1,", 'line 3: column "x": is empty'),
+        ("time,x\n0,1\n1,\n2,1", 'line 3: column "x": is empty'),
         ('time,x,note\n0,1,"open\n1,2,', "line 2: unexpected end of data; is a quote missing"),
         ("time,x\n0,1\n#DIV/0!,2\n1,3", 'line 3: column "time": "#DIV/0!" is not a finite number'),
         ("time,x\n0,nan\n1,2", '"nan" is not a finite number'),
@@ -100,7 +100,7 @@ def test_a_table_that_leaves_a_doubt_is_refused(tmp_path, csv, message):
         ("time;x\n0;1,234\n1;2", 'decimal = "."', 1234),
         ("time;x\n0;1,234\n1,5;2", "", 1.234),
         ("time,x\n0,1.234\n1,2", "", 1.234),
-        ("when_ms,x\n0,7\n900,2", 'time = "when_ms"', 7),
+        ("when_ms,x\n0,7\n900,2", 'time = "when_ms"\ntime_unit = "ms"', 7),
         ("time,x\n0.5,7\n0.6,2", "extend = true", 7),
         ("time,x\n0,7", 'interpolation = "hold"', 7),
     ],
@@ -124,20 +124,9 @@ def test_a_usual_unit_is_known_in_any_letter_case(tmp_path, heading, factor):
     assert feed(plan, "inverter.speed").conversion == (factor, 0.0)
 
 
-@pytest.mark.parametrize("unit", ["mW", "mw", "MV", "MA", "Mm", "MOhm", "mPa", "S", "H"])
+@pytest.mark.parametrize("unit", ["MAH", "mw", "MV", "MA", "Mm", "MOhm", "mPa", "S", "H"])
 def test_no_letter_case_is_guessed_where_it_changes_the_unit(unit):
     assert measures.usual(unit) is None
-
-
-@pytest.mark.parametrize(
-    ("heading", "seconds"),
-    [("time_ms", 0.002), ("t/ms", 0.002), ("Time ms", 0.002), ("Zeit-min", 120), ("minutes", 120),
-     ("elapsed (hours)", 7200), ("Time msec", 0.002), ("elapsed time", 2), ("time_1", 2)],
-)  # fmt: skip
-def test_the_last_word_of_the_time_heading_may_be_its_unit(tmp_path, heading, seconds):
-    (tmp_path / "c.csv").write_text(f"{heading},x\n0,1\n2,3")
-    series = table_file.read(TableEntry(tmp_path / "c.csv", time=heading), ("x",))
-    assert floats(series.times_s) == [0, seconds]
 
 
 def test_a_headings_unit_is_checked_like_an_outputs(tmp_path):

@@ -8,7 +8,6 @@ import numpy as np
 import openpyxl
 import pytest
 from asammdf import MDF, Signal
-from asammdf.blocks.conversion_utils import from_dict
 from asammdf.blocks.v2_v3_blocks import ChannelConversion
 from openpyxl.worksheet.formula import ArrayFormula
 from support.scenario import MODELS, feed, floats, plans, refusal, unit, vehicle, wire
@@ -104,14 +103,14 @@ def test_cases_come_from_a_workbook(tmp_path):
         [7, 300],
     ]
     save(tmp_path, {"B2": '0 "°C"'}, Cases=rows)
-    assert '"°C" may be the unit' in refusal(tmp_path, vehicle('[sweep]\ncases = "c.xlsx"'))  # bug 385
+    assert "give each its unit" in refusal(tmp_path, vehicle('[sweep]\ncases = "c.xlsx"'))  # bug 385
     save(tmp_path, {"B2": '0 "°C"', "B3": '0 "K"'}, Cases=rows)
     cold, seventh = plans(tmp_path, vehicle('[sweep]\ncases = "c.xlsx"'))
     assert unit(cold, "pack").parameters == {"T0": 273.15 - 20, "soc0": 0.125, "aged": True, "label": "1.5"}
     assert (seventh.name, unit(seventh, "pack").parameters) == ("night-7", {"T0": 300})
 
 
-SWEPT = vehicle('[sweep]\ncases = "c.xlsx"')
+SWEPT = vehicle('[sweep]\ncases = "c.xlsx"\n')
 
 
 @pytest.mark.parametrize(
@@ -129,7 +128,10 @@ SWEPT = vehicle('[sweep]\ncases = "c.xlsx"')
 )  # fmt: skip
 def test_a_merged_cell_sets_all_that_it_covers(tmp_path, rows, merged):
     save(tmp_path, merged=merged, Cases=rows)
-    found = {plan.name: unit(plan, "pack").parameters for plan in plans(tmp_path, SWEPT)}
+    found = {
+        plan.name: unit(plan, "pack").parameters
+        for plan in plans(tmp_path, SWEPT + 'units = "inputs"\nrange = "A:D"')
+    }
     assert found == {f"night-{name}": {"T0": 1, "soc0": 1} for name in "abc"}
 
 
@@ -144,7 +146,7 @@ def test_so_is_one_that_begins_in_the_first_column_but_a_title_is_not(tmp_path):
     night = f'keep = ["*", "constants.t"]\n{SWEPT}\n[constants]\nt = 0'
     assert unit(plans(tmp_path, night)[0], "pack").parameters == {"T0": 303.15}
     save(tmp_path, merged=["A1:B1"], Cases=[["Temperature [°C]", None, "Info"], *rows])
-    assert "may be the unit" in refusal(tmp_path, night)
+    assert "states no unit" in refusal(tmp_path, night)
 
 
 def with_saved_values(folder, calculation):
@@ -235,7 +237,9 @@ def test_channels_of_different_rates_make_one_table(tmp_path, version):
     names = {"val_0": 1, "text_0": b"first", "val_1": 2, "text_1": b"second"}
     gear = Signal(np.array([1, 2, 1], "i1"), np.array([0, 0.5, 2]), name="gear", conversion=names)
     file = record(tmp_path, speed, gear, version=version)
-    [plan] = plans(tmp_path, driven(file=file, wires=SPEED + wire("c.gear", "inverter.gear")))
+    [plan] = plans(
+        tmp_path, driven('named_values = ["first", "second"]', file, SPEED + wire("c.gear", "inverter.gear"))
+    )
     rows = np.frombuffer(table_rows(plan.tables[0], 0.25, 0, 5), "f8,i8").tolist()
     assert rows == [(0, 1), (9, 1), (18, 2), (27, 2), (36, 2)]
     assert feed(plan, "inverter.speed").conversion == (1 / 3.6, 0)
@@ -256,75 +260,11 @@ def test_a_channel_gives_the_same_bits_whichever_others_are_read(tmp_path, kind,
     assert resolve(pinned(judged), MODELS) == judged
 
 
-def coded(folder, raw, names, factor=None, unit="km/h"):
-    """A channel v at 0, 1 and 2 s whose conversion names some codes, and scales the others."""
-    conversion = {"default_addr": from_dict({"a": factor, "b": 0.0})} if factor else {}
-    for number, (code, name) in enumerate(names.items()):
-        conversion |= {f"val_{number}": code, f"text_{number}": name.encode()}
-    (folder / "c.mf4").unlink(missing_ok=True)
-    file = record(folder, Signal(np.array(raw, "u2"), np.arange(3.0), unit, "v", conversion=conversion))
-    return driven(file=file, wires=wire("c.v", "inverter.demand"))
-
-
-GEARS = {1: "first", 2: "second", 3: "Error", 15: "SNA"}
-
-
-@pytest.mark.parametrize(
-    ("raw", "names", "factor", "unit", "values"),
-    [
-        ([3600, 65535, 3600], {65535: "not available"}, 0.01, "km/h", [36, 36]),
-        ([3600, 65534, 3600], {65534: "Error"}, 0.01, "", [36, 36]),
-        ([36, 255, 36], {255: "SNA"}, None, "km/h", [36, 36]),
-        ([36, 0, 36], {0: "Init"}, 1.0, "km/h", [36, 36]),
-        ([3600, 0, 3600], {0: "standstill"}, 0.01, "km/h", [36, 0, 36]),
-        ([1, 15, 2], GEARS, None, "", [1, 2]),
-        ([1, 3, 2], GEARS, None, "", [1, 3, 2]),
-        ([1, 3, 4], GEARS, None, "", [1, 3, 4]),
-        ([1, 2, 4], {1: "Eco", 2: "Default"}, None, "", [1, 2, 4]),
-        ([2, 2, 4], {1: "Ready", 2: "Fault"}, None, "", [2, 2, 4]),
-        ([0, 2, 3], {0: "Off", 2: "Run/Acc", 3: "Open/Ajar"}, None, "", [0, 2, 3]),
-        ([1, 7, 2], {1: "first", 7: "Signal not available"}, None, "", [1, 2]),
-        ([3600, 65534, 3600], {65534: "SensorFault"}, 0.01, "", [36, 36]),
-        ([0, 4, 5], {0: "neutral"}, 1.0, "", [0, 4, 5]),
-        ([1, 0, 1], {0: "invalid", 1: "valid"}, None, "", [1, 0, 1]),
-        *(([0, 1, 0], {0: "OK", 1: "Fault"}, None, u, [0, 1, 0]) for u in ("bool", "enum", "1", "Zustand")),
-        ([0, 1, 2], {0: "Park", 1: "Drive", 2: "Reverse"}, None, "enum", [0, 1, 2]),
-        ([0, 1, 2], {0: "No fault", 1: "Minor fault", 2: "Major fault"}, None, "", [0, 1, 2]),
-        ([3600, 0, 3600], {0: "No fault"}, 0.01, "A", [36, 0, 36]),
-        *(([40, 255, 42], {255: name}, 1.0, "", [40, 42]) for name in ("Not-Available", "N.A.", "kein Wert")),
-    ],
-)
-def test_a_code_for_no_value_is_left_out_and_a_state_is_kept(tmp_path, raw, names, factor, unit, values):
-    [plan] = plans(tmp_path, coded(tmp_path, raw, names, factor, unit))
-    assert floats(plan.tables[0].values) == values
-
-
-def test_any_other_name_among_measured_values_is_refused(tmp_path):
-    said = refusal(tmp_path, coded(tmp_path, [3600, 65000, 3600], {65000: "above range"}, 0.01))
-    assert 'channel "v": its code 65000 stands for "above range"' in said
-    assert "has no valid sample" in refusal(tmp_path, coded(tmp_path, [9, 9, 9], {9: "SNA"}, 0.01))
-
-
-@pytest.mark.parametrize("names", [{2: "Fault"}, {1: "Valid key", 2: "Invalid key"}, {1: "P", 2: "Gear_SNA"}])
-def test_a_code_that_may_be_a_state_or_a_gap_is_refused(tmp_path, names):
-    assert "its code 2 stands for" in refusal(tmp_path, coded(tmp_path, [1, 2, 1], names, unit=""))
-
-
-@pytest.mark.parametrize(
-    ("raw", "names", "unit"),
-    [([40, 255, 42], {255: "Out of range"}, ""), ([40, 255, 42], {0: "Empty", 255: "Not supported"}, ""),
-     ([255] * 3, {255: "Out of range"}, ""), ([0, 1, 0], {0: "OK", 1: "Fault"}, "V"),
-     ([9, 0, 9], {0: "Initial position"}, "mm"), ([9, 0, 9], {0: "Init"}, "l/100km")],
-)  # fmt: skip
-def test_no_sample_is_fed_or_dropped_on_a_guess(tmp_path, raw, names, unit):
-    assert "neither surely a value" in refusal(tmp_path, coded(tmp_path, raw, names, 1.0, unit))
-
-
 def test_mdf_3_scales_the_codes_that_it_does_not_name(tmp_path):
     ranges = {"lower_0": 65535, "upper_0": 65535, "text_0": b"SNA", "default_addr": b'{X} "0.01*{X}+0"'}
     conversion = ChannelConversion(conversion_type=12, ref_param_nr=2, **ranges)
     speed = Signal(np.array([3600, 65535, 3600], "u2"), np.arange(3.0), "km/h", "v", conversion=conversion)
-    [plan] = plans(tmp_path, driven(file=record(tmp_path, speed, version="3.30")))
+    [plan] = plans(tmp_path, driven('named_gaps = ["SNA"]', record(tmp_path, speed, version="3.30")))
     assert floats(plan.tables[0].values) == [36, 36]
 
 
@@ -349,14 +289,14 @@ def test_a_dat_file_may_be_mdf_or_text(tmp_path):
 
 def test_a_channel_that_leaves_a_doubt_is_refused(tmp_path):
     times = np.array([0.0, 1])
-    signals = [Signal(times, times, name=name) for name in ("twice", "twice", "v_mph")]
-    signals += [Signal(times, times / 2, name="short"), Signal(times * np.nan, times, name="void")]
+    signals = [Signal(times + n, times, name=name) for n, name in enumerate(("twice", "twice", "v_mph"))]
+    signals += [Signal(times, times / 2, "m/s", "short"), Signal(times * np.nan, times, name="void")]
     signals += [Signal(times, times, name="crank", master_metadata=("angle", 2))]
     file = record(tmp_path, *signals)
     for names, message in [
         (["twice"], "lies in 2 channel groups"),
         (["v_mhp"], 'did you mean "v_mph"?'),
-        (["v_mph"], "add convert = true"),
+        (["v_mph"], "states no unit"),
         (["short", "v_mph"], "ends at 0.5 s"),
         (["void"], "not finite"),
         (["crank"], "is not recorded over time"),

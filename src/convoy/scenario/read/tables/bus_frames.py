@@ -6,7 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
-from convoy.scenario.read.tables import code_names, dbc_text
+from convoy.scenario.read.tables import codes as declared
+from convoy.scenario.read.tables import dbc_text
+from convoy.scenario.read.tables.entry import TableEntry
 from convoy.text import listed, quoted
 
 ADVICE = "export the signal with the tool that recorded it"
@@ -56,7 +58,9 @@ def of_message(frames: Frames, database: Any, message: Any) -> Frames:
     return frames.where(chosen)
 
 
-def samples(frames: Frames, message: Any, signal: Any, j1939: bool) -> tuple[NDArray[Any], NDArray[Any]]:
+def samples(
+    frames: Frames, message: Any, signal: Any, j1939: bool, entry: TableEntry
+) -> tuple[NDArray[Any], NDArray[Any]]:
     """The times and codes of those of a message's frames that hold a value of the signal."""
     if signal.size > 64 or "CanTpFcFrameId" in message.attributes:
         raise Refused(f"is longer than 64 bits, or spread over several frames; {ADVICE}")
@@ -69,7 +73,9 @@ def samples(frames: Frames, message: Any, signal: Any, j1939: bool) -> tuple[NDA
         frames = frames.where(named)
     frames = _holding(frames, message, signal, depth=len(message.signals))
     if j1939:
-        frames = _of_one_sender(frames.where(~_are_gaps(_codes(frames, signal), signal)), own, signal)
+        frames = _of_one_sender(
+            frames.where(~_are_gaps(_codes(frames, signal), signal, entry)), own, signal, entry
+        )
     return frames.times_s, _codes(frames, signal)
 
 
@@ -118,37 +124,29 @@ def _first_reserved(signal: Any) -> float:
     return (1 << bits) - (2 if bits < 8 else 5 if bits < 12 else 5 << (bits - 8))
 
 
-def named_gaps(signal: Any) -> list[int]:
-    """The reserved codes of a J1939 signal whose names do not make states of them."""
-    first = _first_reserved(signal)
-    return [code for code, name in signal.values.items() if code >= first and code_names.is_j1939_gap(name)]
-
-
-def _are_gaps(codes: NDArray[Any], signal: Any) -> NDArray[np.bool_]:
-    """Which are reserved codes. One that the database names is judged by that name, later."""
-    first = _first_reserved(signal)
-    are_gaps: NDArray[np.bool_] = (codes >= first) & ~np.isin(codes, list(signal.values))
+def _are_gaps(codes: NDArray[Any], signal: Any, entry: TableEntry) -> NDArray[np.bool_]:
+    """Which are reserved codes with no name, and outside the database's range or declared to be gaps."""
+    reserved = np.unique(codes[(codes >= _first_reserved(signal)) & ~np.isin(codes, list(signal.values))])
     lowest, highest = float(signal.min), float(signal.max)
-    for code in np.unique(codes[are_gaps]).tolist():
-        # A range is often rounded, so it must end over half a code away.
-        value, slack = code * float(signal.factor) + float(signal.offset), abs(float(signal.factor)) / 2
-        if lowest == highest or lowest - slack <= value <= highest + slack:
-            if signal.size >= 4 or code > first:
-                raise Refused(
-                    f"its code {code} means in J1939 that there is no value, but the database's range for it "
-                    f"does not leave that out; {ADVICE}"
-                )
-            are_gaps &= codes != code  # the standard's own short fields often use it for one more state
-    return are_gaps
+    # A range is often rounded, so it must end over half a code away.
+    values, slack = reserved * float(signal.factor) + float(signal.offset), abs(float(signal.factor)) / 2
+    inside = (lowest == highest) | ((lowest - slack <= values) & (values <= highest + slack))
+    unnamed = dict.fromkeys(reserved[inside].tolist(), "")
+    gaps = declared.gaps(entry, unnamed, "codes that J1939 reserves, but the database's range includes, and")
+    return np.isin(codes, np.array([*reserved[~inside].tolist(), *gaps], codes.dtype))
 
 
-def _of_one_sender(frames: Frames, own: Any, signal: Any) -> Frames:
+def _of_one_sender(frames: Frames, own: Any, signal: Any, entry: TableEntry) -> Frames:
     """Several may send one parameter group, each with values of its own. `own` is the database's id."""
     routes = frames.ids & _ROUTE
-    have_values = ~np.isin(_codes(frames, signal), named_gaps(signal))
+    gaps = [code for code, name in signal.values.items() if declared.is_gap(entry, code, name.strip())]
+    have_values = ~np.isin(_codes(frames, signal), gaps)
     found = np.unique(routes[have_values] if have_values.any() else routes).tolist()
     if len(found) > 1 and have_values.any():
-        raise Refused(f"comes from or goes to several addresses ({listed(map(hex, found))}); {ADVICE}")
+        raise Refused(
+            f"comes from or goes to several addresses ({listed(map(hex, found))}); if all but one send only "
+            f"a code for no value, list that in named_gaps, and otherwise {ADVICE}"
+        )
     if found and not _may_stand_for(found[0], own):
         raise Refused(
             f"its database describes the id {own.id & _ROUTE:#x}, but the frames have another sender or "

@@ -22,6 +22,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.read.tables import bus_frames, dbc_text, mdf_conversions, mdf_records
 from convoy.scenario.read.tables.bus_frames import Frames
+from convoy.scenario.read.tables.entry import TableEntry
 from convoy.text import listed, quoted
 
 _RAW_FRAMES = v4_constants.FLAG_CG_BUS_EVENT | v4_constants.FLAG_CG_PLAIN_BUS_EVENT
@@ -40,14 +41,13 @@ class Decoded(NamedTuple):
     group: int  # of the frames
     signal: Signal
     full_name: str
-    doubtful: list[int]  # codes that have a name, and yet may mean that there is no value
 
 
 class Buses:
     """The file's formulas must be taken over before this is used."""
 
-    def __init__(self, mdf: Any) -> None:
-        self._mdf = mdf
+    def __init__(self, mdf: Any, entry: TableEntry) -> None:
+        self._mdf, self._entry = mdf, entry
         logs = list(_logs(mdf))
         self._logs = [(group, kind, database) for group, kind, _, database in logs if database is not None]
         self._unused = sorted({file for _, _, file, database in logs if database is None})
@@ -81,10 +81,11 @@ class Buses:
             names = [f"{start}{owner}.{signal.name}" for start in (f"{bus}.", "") for owner in owners]
             if name in (signal.name, *names):
                 own = bus_frames.of_message(frames, database, message)
-                times_s, codes = bus_frames.samples(own, message, signal, j1939) if len(own.ids) else ((), ())
+                times_s, codes = (
+                    bus_frames.samples(own, message, signal, j1939, self._entry) if len(own.ids) else ((), ())
+                )
                 if len(codes):
-                    doubtful = bus_frames.named_gaps(signal) if j1939 else []
-                    yield Decoded(group, _signal(signal, times_s, codes), names[0], doubtful)
+                    yield Decoded(group, _signal(signal, times_s, codes), names[0])
 
 
 def _signal(signal: Any, times_s: Any, codes: Any) -> Signal:
@@ -93,9 +94,7 @@ def _signal(signal: Any, times_s: Any, codes: Any) -> Signal:
         signal.values = {
             code - 2 * half * (half <= code < 2 * half): name for code, name in signal.values.items()
         }
-    return Signal(
-        codes, times_s, signal.unit or "", signal.name, get_conversion(signal), signal.comment or ""
-    )
+    return Signal(codes, times_s, signal.unit or "", signal.name, get_conversion(signal))
 
 
 def _logs(mdf: Any) -> Iterator[tuple[int, str, str, Any]]:

@@ -2,14 +2,14 @@
 
 import re
 from collections.abc import Sequence
-from typing import Literal
 
 from convoy.errors import Refused
+from convoy.scenario.read.tables.entry import Mark
 from convoy.scenario.read.tables.spreadsheet import Sheet
 from convoy.scenario.read.tables.workbook import Stored, clear
 from convoy.text import quoted
 
-Mark = Literal[".", ","]
+MARKS: tuple[Mark, ...] = (".", ",")
 
 _SPACERS = " '\u2019\u00a0\u202f"
 _GROUPERS = {".": "," + _SPACERS, ",": "." + _SPACERS}
@@ -22,6 +22,7 @@ _NUMBER = {
     )
     for mark, groupers in _GROUPERS.items()
 }
+_START = re.compile(r"[-+\u2212]?[.,]?\d")
 _TO_PLAIN = {mark: str.maketrans(mark + "\u2212", ".-", groupers) for mark, groupers in _GROUPERS.items()}
 
 
@@ -33,6 +34,10 @@ def number(text: str, mark: Mark) -> int | float | None:
         return None
     plain = text.translate(_TO_PLAIN[mark])
     return int(plain) if plain.lstrip("+-").isdigit() else float(plain)
+
+
+def starts_number(text: str) -> bool:
+    return _START.match(text) is not None
 
 
 def is_doubtful(text: str) -> bool:

@@ -2,7 +2,6 @@
 
 import datetime
 import io
-import re
 import warnings
 import zipfile
 from collections.abc import Iterator, Sequence
@@ -15,14 +14,11 @@ from lxml import etree
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures, toml_file
 from convoy.scenario.model.definition import at
-from convoy.scenario.model.plan import IN_A_TAB
-from convoy.scenario.read.tables import foreign_units, number_formats
-from convoy.scenario.resolve import unit_words
+from convoy.scenario.read.tables import number_formats
 from convoy.text import printable, quoted
 
 SUFFIXES = (".xlsx", ".xlsm")
 _UNPACKED_BYTES = 512 << 20
-_RATE = re.compile(r"(?i)(?<![a-z])(?!in[_ ])([a-z]+3?|(?<=in.)1)[-_ ](s|min|hr?)(?![a-z])")
 _TRUE, _FALSE = ("1", "true"), ("0", "false")
 
 
@@ -57,14 +53,6 @@ class Block(NamedTuple):
     top: int
     right: int
     bottom: int
-
-
-class Note(NamedTuple):
-    """Text that belongs to a cell, and is not its value."""
-
-    line: int
-    place: int
-    text: str
 
 
 def clear(cell: str) -> str:
@@ -114,20 +102,17 @@ class Workbook:
                 merges.fill(line, cells)
             yield line, cells
 
-    def notes(self, name: str, header_line: int) -> list[Note]:
+    def notes(self, name: str, header_line: int) -> list[tuple[str, str]]:
         """The sheet's name, its cells' notes, and the words that the number formats of headings show."""
         from openpyxl.packaging.relationship import get_dependents, get_rels_path
 
-        sheet, package, found = self._values[name], self._values._archive, []
-        if len(name) > 1:  # a letter alone numbers the sheets
-            found += [Note(IN_A_TAB, 0, title) for title in sorted(_as_titles(name))]
+        sheet, package, found = self._values[name], self._values._archive, [("the sheet's name", name)]
         with self._reading():
             for row in sheet.iter_rows(header_line, header_line):
-                for place, cell in enumerate(row):
-                    if isinstance(cell.value, str) and (
-                        text := number_formats.beside_text(cell.number_format)
-                    ):
-                        found.append(Note(header_line, place, text))
+                forms = (cell.number_format for cell in row if isinstance(cell.value, str))
+                found += [
+                    (f"a format in line {header_line}", number_formats.beside_text(each)) for each in forms
+                ]
             parts, links = set(package.namelist()), get_rels_path(sheet._worksheet_path)
             for link in get_dependents(package, links) if links in parts else ():
                 if link.Type.endswith("/comments") and link.target in parts:
@@ -218,17 +203,16 @@ def _elements(source: IO[bytes], *tags: str) -> Iterator[tuple[str, dict[str, st
         element.clear()
 
 
-def _notes(source: IO[bytes]) -> Iterator[Note]:
+def _notes(source: IO[bytes]) -> Iterator[tuple[str, str]]:
     """The library drops them where it reads row by row. Excel starts each with a name, as in "Ms Jones:"."""
     authors: set[str | None] = set()
     for _, element in etree.iterparse(source, tag=("{*}author", "{*}comment"), resolve_entities=False):
         if str(element.tag).endswith("author"):
             authors.add(element.text)
         else:
-            block = _block(element.attrib["ref"])
             text = "".join(each.text or "" for each in element.iter("{*}t"))
             name, colon, rest = text.partition(":")
-            yield Note(block.top, block.left - 1, colon + rest if colon and name in authors else text)
+            yield f"the note on {element.attrib['ref']}", rest if colon and name in authors else text
         element.clear()
 
 
@@ -304,16 +288,3 @@ def _text(cell: Any, written: Any) -> str:
     stored = Stored(repr(value))
     stored.number, stored.unit = value, next(iter(shown.units), None)
     return stored
-
-
-def _as_titles(name: str) -> set[str]:
-    """A sheet's name can have no slash, and often has underscores for spaces. The last may lead to a unit."""
-    name = _RATE.sub(_with_a_slash, re.sub(r"^([A-Z]{2,})_(\d+)_", r"\1-\2_", name))  # as in FTP-75
-    last = name.rpartition("_")[2]
-    is_unit = not last.isdigit() and (unit_words.quantity(last) is not None or unit_words.named(last))
-    return {name.replace("_", " "), re.sub(r"_(?=.*_)" if is_unit else "_", " ", name)}
-
-
-def _with_a_slash(found: re.Match[str]) -> str:
-    rate = f"{found[1]}/{found[2]}"
-    return found[0] if unit_words.quantity(foreign_units.with_symbols(rate)) is None else rate

@@ -1,0 +1,32 @@
+"""Whether a recorded code is a value or a gap. Only the scenario can say: "No target" may be either."""
+
+from collections.abc import Mapping
+
+from convoy.errors import Refused
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.text import listed, quoted
+
+_LISTED_CODES = 64
+
+
+def is_gap(entry: TableEntry, code: float, name: str) -> bool:
+    return code in entry.named_gaps or name in entry.named_gaps
+
+
+def gaps(entry: TableEntry, names: Mapping[float, str], kind: str = "named codes") -> list[float]:
+    """Those of the codes that are gaps. Refused unless each is declared as one thing. A name may be empty."""
+    undeclared = {}
+    for code, name in names.items():
+        is_value = code in entry.named_values or name in entry.named_values
+        if is_value and is_gap(entry, code, name):
+            raise Refused(f"{quoted(name or code)} is in both named_values and named_gaps; keep one")
+        if not is_value and not is_gap(entry, code, name):
+            undeclared[code] = name
+    if undeclared:
+        found = (f"{code} = {quoted(name)}" if name else str(code) for code, name in undeclared.items())
+        words = dict.fromkeys(quoted(name or code) for code, name in undeclared.items())
+        raise Refused(
+            f"holds {kind} that may be values or gaps: {listed(found, _LISTED_CODES)}; add named_values = "
+            f"[{listed(words, _LISTED_CODES)}] to the table, and move any that means no sample to named_gaps"
+        )
+    return [code for code, name in names.items() if is_gap(entry, code, name)]

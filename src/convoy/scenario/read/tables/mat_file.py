@@ -1,0 +1,66 @@
+"""The vectors of a MATLAB file, as the columns of a sheet."""
+
+import io
+import math
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import scipy.io
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits, toml_file
+from convoy.scenario.model.definition import at
+from convoy.scenario.read.tables.spreadsheet import Row, Sheet
+from convoy.text import listed, printable, quoted
+
+
+def read(path: Path, is_wanted: Callable[[str], bool], columns: tuple[str, ...]) -> Sheet:
+    """The wanted vectors, with the times before the `columns`. A row's line is its index. NaN is empty."""
+    data = toml_file.read_bytes(path, limits.CSV_BYTES)
+    with at(str(path)):
+        arrays = _arrays(data)
+        names = sorted(filter(is_wanted, arrays), key=columns.__contains__)
+        if len(names) < 2:
+            raise Refused(
+                f"needs vectors for the time and for {listed(map(quoted, columns))}, but has "
+                f'{listed(arrays) or "none"}; if the times have another name, add time = "NAME"'
+            )
+        for name in names:
+            if arrays[name].dtype.kind not in "biuf" or arrays[name].ndim > 1 or not arrays[name].size:
+                raise Refused(f"{quoted(name)} is no vector of real numbers; save each column as one")
+        if len({arrays[name].size for name in names}) > 1:
+            sizes = listed(f"{name} has {arrays[name].size:,}" for name in names)
+            raise Refused(f"its vectors differ in length: {sizes}")
+        limits.require(sum(arrays[name].size for name in names), limits.TABLE_CELLS, "numbers")
+    numbers = np.column_stack([arrays[name].astype(float) for name in names]).tolist()
+    rows = [
+        Row(n, ["" if math.isnan(each) else repr(each) for each in row]) for n, row in enumerate(numbers, 1)
+    ]
+    texts = {name: each for name, each in arrays.items() if each.dtype.kind in "UO"}
+    notes = (
+        (quoted(name), text) for name, each in texts.items() for text in each.flat if isinstance(text, str)
+    )
+    return Sheet(",", Row(0, names), rows, [], False, tuple(notes))
+
+
+def _arrays(data: bytes) -> dict[str, Any]:
+    try:
+        sizes = (math.prod(shape) for _, shape, _ in scipy.io.whosmat(io.BytesIO(data)))
+        limits.require(sum(sizes), limits.CSV_CELLS, "numbers", "save only the vectors that are used")
+        return dict(_fields("", scipy.io.loadmat(io.BytesIO(data), simplify_cells=True)))
+    except Refused:
+        raise
+    except NotImplementedError:
+        raise Refused("is a MAT-file of version 7.3; save it with -v7") from None
+    except Exception as error:  # the library has no one kind of error for a damaged file
+        raise Refused(f"cannot be read as a MAT-file: {printable(str(error))}") from None
+
+
+def _fields(prefix: str, struct: dict[str, Any]) -> Iterator[tuple[str, Any]]:
+    for name, value in struct.items():
+        if isinstance(value, dict):
+            yield from _fields(f"{prefix}{name}.", value)
+        elif not name.startswith("__"):  # the library's own entries
+            yield prefix + name, np.atleast_1d(value)

@@ -1,0 +1,66 @@
+"""Opening an MDF file, also one that its logger has not finalised."""
+
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import IO, Any
+
+from asammdf import MDF
+
+from convoy.errors import Refused
+
+# An unfinalised MDF 4 file's flags say what was not written.
+_FLAGS_AT = 60
+_RECORD_COUNTS, _LAST_LENGTH, _LAST_LIST = 0x1, 0x4, 0x10
+_HEADER_AT = 64
+_LINKS_AT = 24  # within a block
+
+
+@contextmanager
+def opened(path: Path) -> Iterator[Any]:
+    with ExitStack() as stack:
+        file: Any = stack.enter_context(path.open("rb"))
+        head = file.read(_HEADER_AT)
+        if head.startswith(b"UnFinMF") and (flags := head[_FLAGS_AT]) & (_LAST_LENGTH | _LAST_LIST):
+            flags = _left_to_repair(file, flags)
+            original, file = file, stack.enter_context(tempfile.TemporaryFile())  # the library writes to it
+            original.seek(0)
+            shutil.copyfileobj(original, file)
+            file.seek(_FLAGS_AT)
+            file.write(bytes([flags]))
+        file.seek(0)
+        # To sort a bus's frames, the library would compute formulas while it opens the file.
+        yield stack.enter_context(MDF(file, process_bus_logging=False))
+
+
+def _left_to_repair(file: IO[bytes], flags: int) -> int:
+    """The library finds the end of a plain block of records, but its repair of lists can loop for ever.
+
+    So lists are read as they are. `mdf_records` refuses them if they lack any of the counted records.
+    """
+    if set(_kinds_of_data(file)) <= {b"##DT"}:
+        return flags & ~_LAST_LIST
+    if flags & _RECORD_COUNTS:
+        raise Refused(
+            "its logger has neither finalised it nor counted its records; have the logger's tool do so"
+        )
+    return flags & ~(_LAST_LIST | _LAST_LENGTH)
+
+
+def _kinds_of_data(file: IO[bytes]) -> Iterator[bytes]:
+    """Of each data group that has any."""
+
+    def link(block: int, number: int) -> int:
+        file.seek(block + _LINKS_AT + 8 * number)
+        return int.from_bytes(file.read(8), "little")
+
+    group, seen = _HEADER_AT, set()
+    while group := link(group, 0):
+        if group in seen:
+            raise Refused("its data groups form a ring; it is damaged")
+        seen.add(group)
+        if data := link(group, 2):
+            file.seek(data)
+            yield file.read(4)

@@ -1,0 +1,67 @@
+"""From columns in which samples may be missing to a table, whatever kind of file they came from."""
+
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits
+from convoy.scenario.model.definition import Series
+from convoy.scenario.read.tables.entry import TableEntry
+
+_ROUNDING = 1e-5  # a gap from 0.1 s to 0.4 s is no longer than 0.3 s, nor one than its length in a message
+
+
+class Samples(NamedTuple):
+    """One column. A missing sample is NaN."""
+
+    times_s: NDArray[np.float64]
+    values: NDArray[np.float64]
+    unit: str | None
+    items: tuple[tuple[str, int], ...] = ()  # the names of recorded states
+
+
+def require_short_gaps(column: Samples, max_gap_s: float | None, place: Callable[[int], str]) -> None:
+    """Of the samples that are missing between two others. `place` says where one is, by its index."""
+    present = np.flatnonzero(~np.isnan(column.values))
+    gaps = np.flatnonzero(np.diff(present) > 1)
+    if not len(gaps):
+        return
+    spans_s = np.diff(column.times_s[present])[gaps]
+    if max_gap_s is None or spans_s.max() > max_gap_s * (1 + _ROUNDING):
+        raise Refused(
+            f"{place(present[gaps[spans_s.argmax()]] + 1)}, which leaves {spans_s.max():g} s between two "
+            f"samples; to bridge such gaps, give the table max_gap = {spans_s.max() or 1e-9:g}"
+        )
+
+
+def series(entry: TableEntry, columns: Mapping[str, Samples], *, ends_count: bool) -> Series:
+    """Each column keeps its own times, so that none depends on which others are read.
+
+    With `ends_count`, not even a held column lasts into the missing samples at its end.
+    """
+    present = [np.flatnonzero(~np.isnan(each.values)) for each in columns.values()]
+    times = [each.times_s[kept] for each, kept in zip(columns.values(), present, strict=True)]
+    values = [each.values[kept] for each, kept in zip(columns.values(), present, strict=True)]
+    is_even = all(np.array_equal(each, times[0]) for each in times)
+    all_times = times[0] if is_even else np.concatenate(times)
+    all_values = np.column_stack(values) if is_even else np.concatenate(values)
+    limits.require(all_times.size + all_values.size, limits.TABLE_CELLS, "numbers", "use fewer samples")
+    return Series(
+        tuple(columns),
+        tuple(each.unit for each in columns.values()),
+        all_times.tobytes(),
+        all_values.tobytes(),
+        entry.interpolation,
+        entry.extend,
+        lengths=() if is_even else tuple(map(len, times)),
+        items=tuple(each.items for each in columns.values()),
+        as_inputs=tuple(name for name, each in columns.items() if entry.units == "inputs" and not each.unit),
+        empty_from_s={
+            name: float(each.times_s[kept[-1] + 1])
+            for (name, each), kept in zip(columns.items(), present, strict=True)
+            if ends_count and kept[-1] + 1 < len(each.times_s)
+        },
+    )

@@ -1,0 +1,132 @@
+"""Reading an input table from a sheet. Only the columns that are used are read."""
+
+import math
+import re
+
+import numpy as np
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits, measures
+from convoy.scenario.model.definition import Series
+from convoy.scenario.read.tables import cell_range, numerals, samples, stated_units, table_block, time_columns
+from convoy.scenario.read.tables.entry import Mark, TableEntry
+from convoy.scenario.read.tables.samples import Samples
+from convoy.scenario.read.tables.spreadsheet import Row, Sheet
+from convoy.scenario.read.tables.table_block import Block
+from convoy.text import quoted
+
+_TRUTH = {"true": 1.0, "false": 0.0}
+
+
+def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
+    block = table_block.find(whole, entry, names)
+    sheet, places = whole._replace(rows=block.rows), [block.time, *block.used]
+    limits.require(len(block.rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
+    for place in dict.fromkeys(places):
+        block.units[place], cells = stated_units.after_values(
+            (row.cells[place] for row in block.rows), sheet.header.cells[place], block.units[place]
+        )
+        for row, cell in zip(block.rows, cells, strict=True):
+            row.cells[place] = cell
+    mark = entry.decimal or numerals.decimal_mark(sheet, places)
+    times_s, time_unit = _times(whole, block, entry.time_unit, mark)
+    if not entry.range:
+        _refuse_change_of_unit(sheet, block)
+        if not entry.time:
+            _refuse_second_times(sheet, block, mark, times_s)
+    units = block.units | {block.time: block.units[block.time] or time_unit}
+    columns = {
+        name: _column(sheet, place, times_s, units[place], mark, entry.max_gap)
+        for name, place in zip(names, block.used, strict=True)
+    }
+    return samples.series(entry, columns, ends_count=True)
+
+
+def _column(
+    sheet: Sheet, place: int, times_s: list[float], unit: str | None, mark: Mark, max_gap_s: float | None
+) -> Samples:
+    values = np.array(
+        [_value(sheet, row, place, mark) if row.cells[place] else math.nan for row in sheet.rows]
+    )
+    name, column = f"column {quoted(sheet.header.cells[place])}", Samples(np.array(times_s), values, unit)
+    if np.isnan(values).all():
+        raise Refused(f"{name} has no values")
+    samples.require_short_gaps(column, max_gap_s, lambda n: f"line {sheet.rows[n].line}: {name}: is empty")
+    return column
+
+
+def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[list[float], str]:
+    """In seconds, with the unit that the sheet has them in. `chosen` is the scenario's `time_unit`."""
+    sheet, place = whole._replace(rows=block.rows), block.time
+    heading, stated = sheet.header.cells[place], block.units[place]
+    clocks_s = [time_columns.clock_s(row.cells[place]) for row in sheet.rows]
+    clocks = [row.cells[place] for row, each in zip(sheet.rows, clocks_s, strict=True) if each is not None]
+    texts = [*(cell for row in sheet.above for cell in row.cells), *(text for _, text in sheet.notes)]
+    formats = (text for text in texts if ":s" in text)
+    time_columns.check_clocks(clocks, heading, list(filter(None, (heading, stated, chosen, *formats))))
+    unit = "s" if len(clocks) == len(sheet.rows) else time_columns.stated_unit(heading, stated, chosen)
+    scale = measures.COMMON[unit or "s"].factor
+    times_s: list[float] = []
+    for row, clock_s in zip(sheet.rows, clocks_s, strict=True):
+        time_s = _value(sheet, row, place, mark) * scale if clock_s is None else clock_s
+        if times_s and time_s < times_s[-1]:
+            raise Refused(
+                f"line {row.line}: time goes back from {times_s[-1]:g} s to {time_s:g} s; sort by time"
+            )
+        times_s.append(time_s)
+    if not unit:
+        if named := time_columns.other_unit_named(whole, {place, *block.used}, place):
+            raise Refused(f"column {quoted(heading)}: {named} may be its unit; {time_columns.ADVICE}")
+        for other in sorted({*block.columns} - {place, *block.used}):
+            if time_columns.runs_apart(sheet, other, block.units[other], mark, times_s):
+                raise Refused(
+                    f"column {quoted(heading)}: going by {quoted(sheet.header.cells[other])}, it may not be "
+                    f"in seconds; {time_columns.ADVICE}"
+                )
+    return times_s, unit or "s"
+
+
+def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[float]) -> None:
+    """Two tables with no empty column between them look like one, but the second has times of its own."""
+    cells, used = sheet.header.cells, set(block.used)
+    last_before = max((place for place in used if place < block.time), default=0)
+    for place in (*range(block.columns.start, last_before), *range(block.time + 2, max(used))):
+        if place not in used and time_columns.may_start_table(
+            sheet, place, block.units[place], mark, times_s
+        ):
+            second = cell_range.line_to_add(range(place, block.columns.stop), sheet.header.line)
+            raise Refused(
+                f"line {sheet.header.line}: both {quoted(cells[block.time])} and {quoted(cells[place])} "
+                f"may hold the times; add time = {quoted(cells[block.time])} if this is one table, or "
+                f"time = {quoted(cells[place])} and {second} if a second one starts there"
+            )
+
+
+def _refuse_change_of_unit(sheet: Sheet, block: Block) -> None:
+    """A remark between two samples, such as "US part (mph)", may head a second table."""
+    stated = {place: base for place in block.used if (base := measures.usual(block.units[place] or ""))}
+    for line, cells in block.remarks:
+        for word in re.findall(r"[\w°/]{2,}|%", " ".join(cells)):
+            for place, base in stated.items() if (named := measures.usual(word)) else ():
+                if named and named != base and named.exponents == base.exponents:
+                    raise Refused(
+                        f"line {line}: a table in {quoted(word)} may start here, below "
+                        f"{quoted(sheet.header.cells[place])}; if all is one table, add "
+                        + cell_range.line_to_add(block.columns, 1)
+                    )
+
+
+def _value(sheet: Sheet, row: Row, place: int, mark: Mark) -> float:
+    text = row.cells[place]
+    value = numerals.number(text, mark)
+    if value is None:
+        value = _TRUTH.get(text.lower())
+    if value is not None and abs(value) < limits.TABLE_MAGNITUDE:
+        return float(value)
+    if not text:
+        problem = "is empty; fill it in, or remove the row"
+    elif text.endswith("%"):
+        problem = f"{quoted(text)} may be a fraction or a percentage; format the column as plain numbers"
+    else:
+        problem = f"{quoted(text)} is not a finite number"
+    raise Refused(f"line {row.line}: column {quoted(sheet.header.cells[place])}: {problem}")

@@ -1,0 +1,59 @@
+"""How a sheet states a column's unit: in its heading, in a row of units, or after its values."""
+
+import re
+from collections.abc import Iterable
+
+from convoy.errors import Refused
+from convoy.scenario.model import measures
+from convoy.scenario.read.tables.workbook import Stored
+from convoy.text import quoted
+
+_WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")
+_LABEL = re.compile(r"(?i)^[# ]*(?:(?:units?|einheit(?:en)?) ?(?:[:=] ?|$))?")
+
+
+def split(heading: str) -> tuple[str, str | None]:
+    """`speed [km/h]` as its name and its unit. The `[2]` of `force[2]` is part of the name."""
+    heading = " ".join(heading.split())  # a heading may wrap within its cell
+    found = _WITH_UNIT.fullmatch(heading) if len(heading) <= 1000 else None
+    if not found:
+        return heading, None
+    name, unit = found[1], found[found.lastindex or 0].strip()
+    if heading[len(name)] != " " and re.fullmatch(r"[\d, ]+", unit):
+        return heading, None
+    return name.strip(), unit or None
+
+
+def one(heading: str, *units: str | None) -> str | None:
+    """A column's unit, where several places may state it."""
+    stated = [unit for unit in units if unit and unit != "-"] or [unit for unit in units if unit]
+    for other in stated[1:]:
+        if not measures.same(other, stated[0]):
+            both = f"{quoted(stated[0])} and {quoted(other)}"
+            raise Refused(f"column {quoted(heading)} is said to be in both {both}; keep one")
+    return stated[0] if stated else None
+
+
+def in_row(cells: list[str], columns: range, time: int | None = None) -> dict[int, str]:
+    """By column, if it is a row of units: each cell is a known unit, or is in brackets beside one.
+
+    A unit of time in the column `time` is proof enough. A lone first cell is a title.
+    """
+    filled = {p: text for p in columns if p < len(cells) and (text := _LABEL.sub("", cells[p]))}
+    units = {place: measures.bare(text) for place, text in filled.items()}
+    if time in units and measures.of_time(units[time]):
+        return units
+    are_units = all(measures.usual(text) or text != units[place] for place, text in filled.items())
+    return units if are_units and any(map(measures.usual, units.values())) and list(units) != [0] else {}
+
+
+def after_values(cells: Iterable[str], heading: str, stated: str | None) -> tuple[str | None, list[str]]:
+    """A column's unit, and its cells without that. A number format may have written it after every value."""
+    cells = list(cells)
+    if shown := {cell.unit for cell in cells if isinstance(cell, Stored)} - {None}:
+        return one(heading, stated, *sorted(shown, key=str)), cells
+    value, _, unit = next(filter(None, cells), "").rpartition(" ")
+    is_unit = unit == stated if stated else unit not in ("%", "1", "-") and measures.usual(unit)
+    if value and is_unit and all(cell.endswith(f" {unit}") for cell in cells if cell):
+        return unit, [cell.removesuffix(f" {unit}") for cell in cells]
+    return stated, cells

@@ -1,0 +1,205 @@
+"""Where a table lies in its sheet, what its times mean, and what an empty cell does."""
+
+import random
+
+import openpyxl
+import pytest
+from openpyxl.comments import Comment
+from support.scenario import floats, plans, refusal, vehicle, wire
+
+from convoy.errors import Refused
+from convoy.scenario.read.tables import table_file
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.scenario.semantics.table_sampling import table_rows
+
+ROWS = "\n0,1\n2,3\n"
+
+
+def read(folder, csv, *columns, **options):
+    (folder / "c.csv").write_text(csv, encoding="utf-8")
+    series = table_file.read(TableEntry(folder / "c.csv", **options), columns or ("v",))
+    return floats(series.times_s), floats(series.values)
+
+
+def driven(folder, csv, options=""):
+    (folder / "c.csv").write_text(csv, encoding="utf-8")
+    return vehicle(f'[tables.c]\nfile = "c.csv"\n{options}\n' + wire("c.speed", "inverter.demand"))
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ["Channel 7,0,5\n" * 500 + "time,v" + ROWS,
+     '[Protocol]\n{"Name":"pulse","Steps":2}\n[Data]\ntime,v' + ROWS,
+     '"17 inch wheels\ntime,v' + ROWS, "Time [sec],v [km/h]\ntimes,velocities" + ROWS,
+     "time,v\n\n0,1\n,\n\n\n2,3\nEnd of data", "time,v\nTown,\n0,1\nRoad,\n2,3", "time,v\ns,1" + ROWS,
+     "time,v,,Notes\n0,1,,dry\n2,3\n,,,by the track", "time,w,,time,v\n0,9,,0,1\n5,9,,2,3\n7,9,,,",
+     "CYCLE.TXT\tA schedule\nTime, secs v, mph\n0\t1\n2\t3", "t,a,s,v\n0,1,0,1\n2,1,200,3",
+     "Speed in km/h, flow in l / min, 1/min\ntime,v" + ROWS, "stamp,t,v\n23:59:59,0,1\n00:00:01,2,3",
+     "time,gear,GPS time [s],time_ms,T_min,v\n0,1,900,0,9,1\n2,1,902,2000,8,3",
+     "No,T,v\n-,s,m\n1,0,1\n2,2,3"],
+    ids=range(15),
+)  # fmt: skip
+def test_a_table_is_found_by_its_structure(tmp_path, csv):
+    assert read(tmp_path, csv) == ([0, 2], [1, 3])
+
+
+@pytest.mark.parametrize(
+    ("csv", "message"),
+    [("time,w,,x,v\n0,0,,0,1\n9,5,,2,3", 'range = "A1:B", range = "D1:E"'),
+     ("time,v\n0,7\n1,7\n\ntime,v" + ROWS, 'range = "A1:B3" or range = "A5:B"'),
+     ("time,v\n0,7\n1,7\n\ntime,v,w" + ROWS, 'range = "A1:B3" or range = "A5:C"'),
+     ("time [s],w,Route time,v\n0,0,0,1\n9,5,2,3", 'time = "Route time" and range = "C1:D"'),
+     ("time,v [km/h]\n0,1\n# US part (mph)\n2,3", 'a table in "mph" may start here'),
+     ("time,v,note\n0,1,\n5,2,5,\n", "line 3: has more values than the 3 headings"),
+     ("time,v\n,5" + ROWS, 'line 2: column "time": is empty'),
+     ("time,v\n#REF!,5" + ROWS, "not a finite number"),
+     ("x,t,v\n0,20,1\n2,30,3", "name it with time ="), ("T,v" + ROWS, "name it with time =")],
+)  # fmt: skip
+def test_what_may_be_another_table_is_refused(tmp_path, csv, message):  # bug 294
+    with pytest.raises(Refused, match=message):
+        read(tmp_path, csv)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_range_reads_its_own_block_of_a_csv_file_or_a_workbook(tmp_path, seed):
+    rng, cells, blocks = random.Random(seed), {}, {}
+    for left, top in (1, 2), (3, 1), (26, 3), (2, 12):
+        rows = [[time, rng.randrange(99)] for time in sorted(rng.sample(range(99), rng.randint(1, 6)))]
+        for line, row in enumerate([["time", "v"], *rows], top):
+            cells |= {(line, left): row[0], (line, left + 1): row[1]}
+        first, last = map(openpyxl.utils.get_column_letter, (left, left + 1))
+        blocks[f"{first}{top}:{last}{top + len(rows)}"] = rows
+    book = openpyxl.Workbook()
+    for place, value in cells.items():
+        book.active.cell(*place, value)
+    book.save(tmp_path / "c.xlsx")
+    lines = (";".join(str(cells.get((line, column), "")) for column in range(1, 28)) for line in range(1, 20))
+    (tmp_path / "c.csv").write_text("\n".join(lines))
+    for within, rows in blocks.items():
+        for file in "c.csv", "c.xlsx":
+            series = table_file.read(TableEntry(tmp_path / file, range=within), ("v",))
+            assert list(map(list, zip(floats(series.times_s), floats(series.values), strict=True))) == rows
+
+
+@pytest.mark.parametrize("within", ["", "A1", "B:A", "A5:B2", "A0:B", "1:5"])
+def test_a_bad_range_is_refused(tmp_path, within):
+    with pytest.raises(Refused, match="range: must be like"):
+        read(tmp_path, "time,v" + ROWS, range=within)
+
+
+@pytest.mark.parametrize(
+    ("heading", "cells", "seconds"),
+    [("time [ms]", (0, 2), 0.002), ("t/min", (0, 2), 120), ("Time in Minutes", (0, 2), 120),
+     ("hours", (0, 2), 7200), ("elapsed time", (0, 2), 2), ("time_s", (0, 2), 2),
+     ("TestTime", ("  0d 00:00:0", "  1d 00:01:5.5"), 86465.5),
+     ("t", ("0 days 00:00:00", "2 days 01:00:00"), 176400)],
+)  # fmt: skip
+def test_times_state_their_unit_or_are_plain(tmp_path, heading, cells, seconds):
+    assert read(tmp_path, f"{heading};v\n{cells[0]};1\n{cells[1]};3", time=heading)[0] == [0, seconds]
+
+
+def test_a_row_of_units_needs_none_under_a_clock(tmp_path):
+    (tmp_path / "c.csv").write_text("Prog Time,U,I\n,[V],[A]\n00:00:00.000,4.1,1\n00:00:01.000,4.0,2\n")
+    series = table_file.read(TableEntry(tmp_path / "c.csv", time="Prog Time"), ("I",))
+    assert (series.column_units, floats(series.times_s)) == (("A",), [0, 1])
+
+
+@pytest.mark.parametrize("heading", ["time_ms", "timeMs", "ticks", "time_10ms", "t (frames)", "ms time"])
+def test_any_other_heading_needs_time_unit(tmp_path, heading):
+    with pytest.raises(Refused, match="add time_unit"):
+        read(tmp_path, f"{heading},v{ROWS}", time=heading)
+    assert read(tmp_path, f"{heading},v{ROWS}", time=heading, time_unit="ms")[0] == [0, 0.002]
+
+
+@pytest.mark.parametrize(
+    "csv",
+    [*(f"{title}\ntime,v{ROWS}"
+       for title in ("# time in ms", "time/ms", "Time [ms],1", "Time in 0.1 s", "Temps en millisecondes")),
+     f"time,v{ROWS}Logged in milliseconds", "time,v,note\n0,1,ticks of 10 ms\n2,3,",
+     "time,v,,Times in min\n0,1\n2,3"],
+)  # fmt: skip
+def test_a_plain_time_is_refused_if_any_text_names_another_unit(tmp_path, csv):
+    with pytest.raises(Refused, match="may be its unit; add time_unit"):
+        read(tmp_path, csv)
+    assert (
+        read(tmp_path, csv, time_unit="ms")
+        == read(tmp_path, csv, units={"time": "ms"})
+        == ([0, 0.002], [1, 3])
+    )
+
+
+@pytest.mark.parametrize(("name", "note"), [("Log in ms", "dry"), ("Log", "Ms Jones: hours since start")])
+def test_a_workbooks_names_and_notes_are_such_text(tmp_path, name, note):
+    book = openpyxl.Workbook()
+    for row in ["time", "v"], [0, 1]:
+        book.active.append(row)
+    book.active.title, book.active["A1"].comment = name, Comment(note, "Ms Jones")
+    book.save(tmp_path / "c.xlsx")
+    with pytest.raises(Refused, match=r'"(ms|hours)" in the'):
+        table_file.read(TableEntry(tmp_path / "c.xlsx"), ("v",))
+
+
+@pytest.mark.parametrize(
+    ("heading", "first", "last"),
+    [("stamp", "14:00:00", "14:00:20"), ("Elapsed [s]", 0, 20), ("epoch", 1700000000, 1700000020),
+     ("date", "14.03.2024 10:00", "14.03.2024 10:01")],
+)  # fmt: skip
+def test_or_if_another_clock_disagrees(tmp_path, heading, first, last):  # bugs 384 and 448
+    csv = f"{heading},time,v\n{first},0,0\n{last},20260,20"
+    with pytest.raises(Refused, match="may not be in seconds"):
+        read(tmp_path, csv)
+    assert read(tmp_path, csv, time_unit="s")[0] == [0, 20260]
+
+
+@pytest.mark.parametrize(
+    ("csv", "options", "message"),
+    [("time [mm:ss],v\n0:00:00,1\n25:30:00,2", {}, 'said to be in "mm:ss"'),
+     ("time [ms],v" + ROWS, {"time_unit": "s"}, "in both"), ("time_s,v\nms,m" + ROWS, {}, "in both")],
+)  # fmt: skip
+def test_times_that_contradict_their_unit_are_refused(tmp_path, csv, options, message):
+    with pytest.raises(Refused, match=message):
+        read(tmp_path, csv, **options)
+
+
+@pytest.mark.parametrize("how", ["linear", "hold"])
+def test_empty_cells_at_a_columns_ends_need_extend_only_if_the_run_reaches_them(tmp_path, how):
+    def text(rows, more=""):
+        return driven(tmp_path, f"time,speed\n{rows}", f'interpolation = "{how}"\n{more}')
+
+    assert floats(plans(tmp_path, text("-1,\n0,2\n1,2\n5,"))[0].tables[0].times_s) == [0, 1]
+    for rows in "0,\n0.5,2\n1,2", "0,2\n0.5,2\n0.7,\n1,":
+        assert "add extend = true" in refusal(tmp_path, text(rows))
+        [plan] = plans(tmp_path, text(rows, "extend = true"))
+        assert floats(table_rows(plan.tables[0], 0.5, 0, 3)) == [2, 2, 2]
+
+
+def test_an_empty_cell_between_samples_needs_max_gap(tmp_path):
+    csv = "time,speed,gear\n0,0,1\n0.1,0,1\n0.25,,2\n0.4,3,2\n1,3,2"
+    assert "give the table max_gap = 0.3" in refusal(tmp_path, driven(tmp_path, csv))
+    assert 'line 4: column "speed": is empty' in refusal(tmp_path, driven(tmp_path, csv, "max_gap = 0.2"))
+    [plan] = plans(tmp_path, driven(tmp_path, csv, "max_gap = 0.3") + wire("c.gear", "pack.current"))
+    assert floats(table_rows(plan.tables[0], 0.25, 1, 1)) == pytest.approx([1.5, 2])
+
+
+def test_times_of_day_do_not_leave_a_run_only_the_first_row(tmp_path):  # bug 379
+    def extended(first, last):
+        text = driven(tmp_path, f"time,speed\n{first},0\n{last},20")
+        return text.replace('"c.csv"', '"c.csv"\nextend = true')
+
+    for times in ("14:00:00", "14:00:20"), (1700000000, 1700000020):
+        assert "after the run's end" in refusal(tmp_path, extended(*times))
+    assert plans(tmp_path, extended(600, 601))
+
+
+def test_extend_is_not_advised_for_a_table_that_the_run_never_reaches(tmp_path):  # bug 684
+    said = refusal(tmp_path, driven(tmp_path, "time,speed\n2345,0\n2350,20"))
+    assert "after the run's end" in said
+    assert "extend = true" not in said
+
+
+@pytest.mark.parametrize("label", ["Total", "Summe:", "Grand Total"])
+def test_a_row_of_sums_is_no_sample(tmp_path, label):  # bug 497
+    csv = f"phase,time,speed\ntown,0,0\ntown,10,5\nroad,20,30\n{label},30,35"
+    assert "line 5" in refusal(tmp_path, driven(tmp_path, csv))
+    assert plans(tmp_path, driven(tmp_path, csv.replace("road", label)))
+    assert plans(tmp_path, driven(tmp_path, csv.replace(",30,35", ",,")))

@@ -1,0 +1,139 @@
+"""MDF files as loggers leave them, their named codes, and MATLAB files."""
+
+import struct
+
+import numpy as np
+import pytest
+from asammdf import MDF, Signal
+from asammdf.blocks.conversion_utils import from_dict
+from scipy.io import savemat
+from support.scenario import floats, plans, refusal, vehicle, wire
+
+from convoy.errors import Refused
+from convoy.scenario.read.tables import table_file
+from convoy.scenario.read.tables.entry import TableEntry
+
+
+def read(path, **options):
+    series = table_file.read(TableEntry(path, **options), ("v",))
+    return dict(zip(floats(series.times_s), floats(series.values), strict=True))
+
+
+def record(folder, *signals, version="4.10", **configuration):
+    with MDF(version=version) as mdf:
+        mdf.configure(**configuration)
+        for signal in signals:
+            mdf.append([signal])
+        return mdf.save(folder / "c", overwrite=True)
+
+
+def channel(raw, names=(), factor=None, **more):
+    conversion = {"default_addr": from_dict({"a": factor, "b": 0.0})} if factor else {}
+    for number, (code, name) in enumerate(dict(names).items()):
+        conversion |= {f"val_{number}": code, f"text_{number}": name}
+    return Signal(
+        np.array(raw, "u2"), np.arange(float(len(raw))), name="v", conversion=conversion or None, **more
+    )
+
+
+@pytest.mark.parametrize(("version", "encoding"), [("3.30", "latin-1"), ("4.10", "utf-8")])
+def test_each_named_code_that_occurs_is_declared(tmp_path, version, encoding):  # bug 213
+    names = {0: b"No target", 7: "ungültig".encode(encoding), 9: b"Unused"}
+    path = record(tmp_path, channel([4, 0, 7, 5], names), version=version)
+    with pytest.raises(
+        Refused, match=r'0 = "No target", 7 = "ungültig"; add named_values = \["No target", "ungültig"\]'
+    ):
+        read(path)
+    with pytest.raises(Refused, match='gaps: 7 = "ungültig";'):
+        read(path, named_values=("No target",))
+    with pytest.raises(Refused, match="in both"):
+        read(path, named_values=(0, 7), named_gaps=("ungültig",))
+    assert read(path, named_values=("No target",), named_gaps=("ungültig",)) == {0: 4, 1: 0, 3: 5}
+    assert read(path, named_values=(7,), named_gaps=(0,)) == {0: 4, 2: 7, 3: 5}
+
+
+def test_max_gap_bounds_what_is_left_out_of_a_channel(tmp_path):
+    invalid = np.array([0, 0, 1, 0], bool)
+    path = record(tmp_path, channel([10, 255, 99, 30], {255: b"SNA"}, 0.5, invalidation_bits=invalid))
+    assert read(path, named_gaps=("SNA",)) == read(path, named_gaps=("SNA",), max_gap=3) == {0: 5, 3: 15}
+    with pytest.raises(Refused, match="has no value at 1 s, which leaves 3 s"):
+        read(path, named_gaps=("SNA",), max_gap=2)
+
+
+def test_a_scenario_states_the_unit_that_a_channel_lacks(tmp_path):
+    record(tmp_path, channel([0, 72], comment="Vehicle speed in km/h"))
+    text = vehicle(wire("c.v", "inverter.speed", "convert = true") + '[tables.c]\nfile = "c.mf4"\n')
+    assert "states no unit" in refusal(tmp_path, text)
+    assert plans(tmp_path, text + 'units.v = "km/h"')[0].connections[0].conversion == (1 / 3.6, 0)
+    record(tmp_path, channel([0, 72], unit="mph"))
+    assert "in both" in refusal(tmp_path, text + 'units.v = "km/h"')
+
+
+def test_a_channel_may_lie_in_several_groups_that_leave_no_choice(tmp_path):
+    assert read(record(tmp_path, channel([]), channel([1, 2]), channel([1, 2]))) == {0: 1, 1: 2}
+    with pytest.raises(Refused, match="2 channel groups, which differ"):
+        read(record(tmp_path, channel([1, 2]), channel([1, 3])))
+
+
+def unfinalised(path, data, flags):
+    path.write_bytes(b"UnFinMF " + data[8:60] + bytes([flags]) + data[61:])
+    return path
+
+
+@pytest.mark.parametrize(("flags", "half_a_record"), [(0x4, b""), (0x5, b""), (0x5, b"\7\7\7"), (0x15, b"")])
+def test_records_whose_length_was_not_written_end_with_the_file(tmp_path, flags, half_a_record):  # bug 499
+    path = record(tmp_path, channel([1, 2, 3]))
+    data = bytearray(path.read_bytes())
+    block, data = data.index(b"##DT"), data + bytes(-len(data) % 8)
+    end, (length,) = len(data), struct.unpack_from("<Q", data, block + 8)
+    struct.pack_into("<Q", data, data.index(b"##DG") + 40, end)  # a logger's records come last
+    data += data[block : block + length] + half_a_record
+    data[block : block + length] = bytes(length)
+    struct.pack_into("<Q", data, end + 8, 24)
+    if flags & 1:
+        struct.pack_into("<Q", data, data.index(b"##CG") + 80, 0)
+    before = unfinalised(path, data, flags).read_bytes()
+    assert read(path) == {0: 1, 1: 2, 2: 3}
+    assert path.read_bytes() == before
+
+
+@pytest.mark.parametrize("fragment_bytes", [1 << 20, 100])
+def test_a_whole_file_whose_logger_only_left_a_flag_set_is_read(tmp_path, fragment_bytes):  # bug 499
+    path = record(tmp_path, channel(range(50)), write_fragment_size=fragment_bytes)
+    data = path.read_bytes()
+    assert (b"##DL" in data) == (fragment_bytes == 100)
+    for flags in 0x4, 0x10:
+        assert list(read(unfinalised(path, data, flags)).values()) == list(range(50))
+    if b"##DL" in data:
+        with pytest.raises(Refused, match="nor counted its records"):
+            read(unfinalised(path, data, 0x11))
+
+
+@pytest.mark.parametrize("options", [{"oned_as": "column"}, {"do_compression": True}, {"format": "4"}])
+def test_a_mat_files_vectors_are_columns(tmp_path, options):
+    vectors = {"v": [np.nan, 1.234, 0.1 + 0.2], "time": np.arange(3.0), "map": np.eye(4)}
+    savemat(tmp_path / "c.mat", vectors, **options)
+    assert read(tmp_path / "c.mat") == {1: 1.234, 2: 0.1 + 0.2}
+
+
+def test_they_may_be_the_fields_of_a_struct_and_need_their_units(tmp_path):
+    savemat(tmp_path / "c.mat", {"log": {"tick": [0, 1000], "v": np.array([0, 72], "u1")}})
+    text = vehicle(wire("c.log.v", "inverter.speed") + '[tables.c]\nfile = "c.mat"\ntime = "log.tick"\n')
+    assert "states no unit, but" in refusal(tmp_path, text + 'time_unit = "ms"')
+    [plan] = plans(tmp_path, text + 'units = { "log.tick" = "ms", "log.v" = "m/s" }')
+    assert (floats(plan.tables[0].times_s), floats(plan.tables[0].values)) == ([0, 1], [0, 72])
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [({"time": [0, 1], "v": [1, 2, 3]}, "differ in length"), ({"time": [0, 1], "v": np.eye(2)}, "no vector"),
+     ({"time": [0, 1], "v": [1j, 2]}, "no vector"), ({"when": [0, 1], "v": [1, 2]}, "but has when, v"),
+     ({"time": [0, 1], "v": [1, 2], "about": "time in ms"}, "add time_unit"),
+     (b"time,v\n0,1", "cannot be read as"),
+     (b"MATLAB 7.3".ljust(124) + b"\0\2IM", "save it with -v7")],
+)  # fmt: skip
+def test_a_mat_file_that_leaves_a_doubt_is_refused(tmp_path, content, message):
+    path = tmp_path / "c.mat"
+    path.write_bytes(content) if isinstance(content, bytes) else savemat(path, content)
+    with pytest.raises(Refused, match=message):
+        read(path)
