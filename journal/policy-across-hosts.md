@@ -1,5 +1,7 @@
 # One policy for all of a supplier's hosts
 
+This is the design up to 0.5.0. [Closing is a record](closing-is-a-record.md) keeps its statements, and changes what lifts a limit.
+
 ## The problem
 
 A model was open to every invited company until its owner said otherwise, and each host had a policy of its own. A

@@ -31,7 +31,7 @@ Neither the independent checker nor the scripts are part of the project.
 | B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 136, 147, 213, 294, 375, 461, 462, 508, 716 | their tests: input is misread with no word, or a run is accepted and then fails over a port. Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed |
 | B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
-| B10 | No connection is ever opened into a supplier's host, and no host listens. | **broken**: 234 | test 234: a join greets each address of its invitation, also a local one. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass |
+| B10 | No connection is ever opened into a supplier's host, and no host listens. | held | test 234. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass |
 | B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` (J) and `audits` (J, N), runs stood during an audit or a replay. Script 113 passes (H) |
 | B12 | Pipelining and batching of steps change no result. | held | records (A to N) |
 | B13 | Snapshots do not swamp a supplier's link. | held | directed (G): at most 17.9 of the 20 Mbit/s allowed, as new bytes in a folder vault |
@@ -134,17 +134,18 @@ Neither the independent checker nor the scripts are part of the project.
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
 | T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | held | records `endings` (B, M, N), with a second customer |
-| T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | **broken**: 547 | test 547: a closed build can open again after its host has forgotten it. 467, 541, 545 and 641 are fixed. Scripts 76 and 82 pass (B) |
-| T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | **broken**: 175, 252 | their tests: a pinned build that was replaced before the upgrade, or whose hosts have all lost their disks. Held in searches of brokers' disks, and script 77 (B) |
+| T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | held | tests 467, 541, 545, 547 and 641. Scripts 76 and 82 pass (B) |
+| T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | held | tests 175 and 252. Searches of brokers' disks, and script 77 (B) |
 | T4 | A supplier gets only the signals wired to its own units, and learns no other supplier's model. | held in part | directed (G): the model saw only its wired input, and its host's files had nothing of the other supplier. Not the wire |
 | T5 | Where a supplier's hosts disagree, the strictest policy holds, also while that host is down. | held | directed (G): with the strict host down, and after all other nodes restarted |
 | T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. | held | directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s. At J a refusal outlasted its policy, which is fixed (524) |
 | T7 | Each party proves who it is and can do only what its role allows; a viewer changes nothing. | held in part | directed (G): a viewer is refused nine changes, and a customer five. A host's role was not tried |
-| T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | held in part | scripts 6 and 74 (H). A revoked key stays revoked, but `convoy deploy` can give its name a new one (O). The manual had denied that (726) |
+| T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | held | scripts 6 and 74 (H). Test 726: a revoked name returns only by invitation |
 | T9 | No message makes a host give out a file, a binary or a state, or run code that its owner did not install. | held in part | script 73 (B) only |
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. | held | `tests/broker/directory/test_closings.py` and `sim.closings`, both by the change's author. No record yet |
 
 ## Upgrades
 

@@ -21,7 +21,7 @@ All were weighed on paper, and only the last three were built.
 | **A time** | Kept for the keys that are left. For a name of which no key was ever known it is "for ever". Otherwise it is the later of the brokers' and the operator's clocks. |
 
 An unseen key from before a revocation and one from after it differ only in their stamps. So for `--all` the choice was between a clock, and
-a company that `deploy` could never serve again. The clock stayed, and [security.md](../docs/security.md) says so.
+a company that `deploy` could never serve again. The clock stayed at first. Since [bug 726](bugs/726-a-revoked-name-returns-by-deploy.md) the time is always "for ever".
 
 ## Stored data
 

@@ -18,3 +18,5 @@ release left on the shelf keeps the terms that it has at the upgrade, if its fil
 later narrowing stick: closing a model for a minute would strand the runs on its older versions.
 
 **Test.** `tests/host/models/test_closed_builds.py`.
+
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

@@ -15,3 +15,5 @@ They remember 512 MiB for each supplier (`broker/quota.py`).
 **Limit.** The entries stay in the directory's log, which is never shortened, and are read at each start.
 
 **Test.** The tests of what hosts sent and of the quota in `tests/broker/directory/test_identities.py`.
+
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

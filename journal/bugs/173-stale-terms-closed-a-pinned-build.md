@@ -14,4 +14,4 @@ outweigh all terms: a broker could open any replaced build.
 
 **Cost.** To other customers, and for reruns that the stale terms forbid, such a build stays closed.
 
-**Test.** `test_a_pin_outweighs_only_what_was_last_heard_of_other_hosts` in `tests/host/models/test_closed_builds.py`.
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

@@ -5,14 +5,11 @@ run the old build. Found by a tester (a model) of operating.
 
 **Cause.** An earlier release stored no terms with a build, so the fix of bug 76 gave it the present ones.
 
-**Fix.** It gets those only if its file is still in the folder. Any other serves only the customers whose runs pin it.
+**First fix, in 0.5.0.** Such a build served only the customers whose runs pinned it. They still got its successor's parameters and outputs. We wrote that no fix was possible,
+as 0.4.0 had stored nothing of the earlier policy. That was true only of the host: the directory's log has every interface that a build published.
 
-**Cost.** A rerun on a build that was replaced before the upgrade is refused until its file is put back, unless a run of that customer has
-pinned it since.
+**Fix.** In [the record of closings](../closing-is-a-record.md), the build keeps what it last published as its model's file.
 
-**Test.** `test_the_upgrade_opens_no_build_whose_file_is_gone` in `tests/host/models/test_closed_builds.py`.
+**Cost.** A run that 0.4.0 accepted on more than that stalls, until the file is put back.
 
-**What remains.** For the customers who pin it, such a build keeps the parameters and outputs that its model has at the host's first start on this release.
-If the owner opened more for its successor before that, they get those too. No fix is possible: 0.4.0 stored nothing of the earlier policy, and had itself opened the build
-by any change that it ran with. Closing them all would stall runs under way that set some.
-`test_a_build_that_is_pinned_after_the_upgrade_stays_narrow` is expected to fail there.
+**Tests.** `test_a_build_of_0_4_keeps_what_it_last_published` in `tests/broker/directory/test_closings.py`, and `test_the_upgrade_opens_no_build_whose_file_is_gone` in `tests/host/models/test_closed_builds.py`.

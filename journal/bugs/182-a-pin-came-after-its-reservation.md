@@ -9,4 +9,4 @@ and a refusal is final.
 
 **Cost.** A refusal of such a build comes a second or two later.
 
-**Tests.** `test_a_host_that_has_not_yet_heard_of_a_runs_pin_does_not_fail_it` in `tests/master/test_opening.py`, and `tests/releases`.
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

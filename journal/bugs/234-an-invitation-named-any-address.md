@@ -9,11 +9,9 @@ Any other is learnt, and vetted.
 
 **Cost.** One more handshake with each broker. A broker that is down at the join, in another private subnet, needs `broker_networks`.
 
-**Limit.** The join must try an address to learn what is there. So an invitation that was made by hand gets a TLS greeting sent to each of its addresses, at the join only.
+**What was left in 0.5.0.** An invitation that was made by hand still got a TLS greeting sent to each of its addresses. No rule tells a private cluster's sound invitation from such a one.
 
-**Why that stays.** At a first join the invitation is all that the host knows. Clusters on a private network, and fleets on loopback, name local addresses rightly, and the authority that could
-sign a list of them is the inviter's own. So no rule tells a sound invitation from the other. Trying public addresses first, and vetting the rest by them, is undone by an invitation with local ones only.
-Refusing local addresses unless an option allows them would refuse every fleet's invitation.
-`test_a_join_greets_no_local_service_that_an_invitation_names` is expected to fail.
+**Second fix.** So the owner is asked. A join vets each address as a running host does, and dials a private or local one only if `--broker-network` covers it. The refusal gives the option to add.
+That costs one option on private networks and fleets. Trying public addresses first, and vetting the rest by them, is undone by an invitation with local ones only.
 
-**Test.** `tests/host/commands/test_commands.py`: `test_one_command_joins_and_may_be_repeated`.
+**Tests.** `test_one_command_joins_and_may_be_repeated` and `test_a_join_greets_no_local_service_that_an_invitation_names` in `tests/host/commands/test_commands.py`.

@@ -17,4 +17,4 @@ A host on which the file outlives such a statement ignores it. Otherwise a model
 
 **Cost.** A statement grows by one entry for each remembered build whose terms differ from its model's.
 
-**Tests.** The last three in `tests/host/models/test_closed_builds.py`.
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

@@ -13,4 +13,4 @@ Both can only narrow what a host allows. A host that has the build's file in its
 
 **Cost.** About 80 bytes of a statement for each remembered build, and an entry in the directory for each host and new build.
 
-**Tests.** The last two cases of `test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor` in `tests/host/models/test_closed_builds.py`, and that file's last test.
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

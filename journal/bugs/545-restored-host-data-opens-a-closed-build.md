@@ -12,4 +12,4 @@ So a broker's word can only narrow it.
 
 **Not chosen.** Always applying the brokers' word: a lagging broker's narrower terms would close a build for good, and stall its runs.
 
-**Tests.** `test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since` in `tests/host/models/test_closed_builds.py`, and the one after it. On a fleet: the last case of `test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor`.
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

@@ -5,13 +5,9 @@ It took a model with 8 earlier builds, a start before the FMUs were copied in, o
 
 **Cause.** A statement did not give the builds' order, so the limit of 8 dropped the closed ones. No build of an absent model was stated. What the host had first taken back counted as its own knowledge.
 
-**Fix.** A statement lists all builds, oldest first. Builds on the newest one's terms have a limit of their own, and so push out no closed one.
-Builds of models that are gone are stated too, in up to half of a statement's spare room.
-The host stores which statement it took each build's terms from, and a later one replaces them. It ignores its own statements when brokers send them back, as they may only repeat a lagging broker.
+**First fix, in 0.5.0.** Statements gave the builds' order, and the host noted which statement it had taken each build's terms from. It still forgot a deleted build after 8 later ones on other terms.
+An emptied host that heard only a lagging broker could still outrank the statement with the closing.
 
-**Cost.** Up to 16 deleted builds of a model are remembered, where it was 8. A host's limits on a build now outlast the model's removal from that host; a host that has the file is still not bound.
+**Fix.** A closing is in [the record of closings](../closing-is-a-record.md), where no later statement takes it out by leaving it unsaid. It is kept while any host, up or down, has the build.
 
-**Limits.** A host forgets a deleted build after 8 later ones on other terms than the newest's, as every total has a limit. That has a test which is expected to fail.
-By reading: an emptied host that hears only a lagging broker, and restates its terms more often than that broker missed, outranks the statement with the closing.
-
-**Tests.** `test_an_emptied_host_states_again_that_it_closed_a_build` in `tests/host/models/test_closed_builds.py`, and the three others there that name this bug.
+**Tests.** `test_no_number_of_later_builds_opens_one_that_a_host_still_has` in `tests/broker/directory/test_closings.py`, and `tests/sim/closings`.

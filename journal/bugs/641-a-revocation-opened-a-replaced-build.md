@@ -10,3 +10,5 @@ Only a model's newest build is still left out, as an owner revokes a dead host t
 **Cost.** Up to 8 more entries for each of a revoked host's models, within the same 4 MiB.
 
 **Test.** `test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_the_successor` in `tests/host/models/test_closed_builds.py`, on a fleet.
+
+**Since 0.6.0** [the record of closings](../closing-is-a-record.md) decides which terms hold, in place of hosts' memories, pins and revocations. Its tests are `tests/broker/directory/test_closings.py` and `tests/host/models/test_closed_builds.py`.

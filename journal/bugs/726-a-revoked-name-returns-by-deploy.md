@@ -1,13 +1,12 @@
-# 726. The docs said that a revoked name returns only by invitation
+# 726. `deploy` let a revoked name back in
 
 **How it showed.** Found by a tester (a model). A host was revoked, its folder deleted, and `convoy deploy` run again. It got a new key, and connected. The old key stayed revoked.
 
-**Cause.** The docs and the help were wrong; the behaviour is by design. Whoever runs `deploy` holds the authority's key, and can issue any name, an operator's too.
-[The register](../register.md) chose not to ban names, so that a replaced machine can have its own back.
+**Cause.** A revocation spared keys that were issued directly after it, so that a replaced machine could have its name back. `deploy` knows of no revocation, and makes a key wherever one is missing.
+0.5.0 only corrected the docs, as whoever runs `deploy` holds the authority's key anyway. But that operator need not mean to undo a revocation.
 
-**Fix.** `docs/deploy.md` and `revoke --help` say that `deploy` can issue the name anew. The docs also say when only an invitation can, and to take a revoked party out of the file that `deploy` reads.
+**Fix.** A revocation voids every certificate of the name that does not say that it follows it, as only one from an invitation does. After an earlier release's revocation, brokers refuse a direct key that they do not know yet.
 
-**Cost.** None.
+**Cost.** A replaced machine needs an invitation or a new name. A fleet invites a host that returns to its description.
 
-**Test.** `test_the_help_of_revoke_says_that_deploy_can_bring_a_name_back` in `tests/cli/test_removal.py`. The behaviour already had
-`test_a_directly_issued_key_is_revoked_whatever_its_date_and_may_be_issued_anew` in `tests/broker/directory/test_identities.py`.
+**Test.** `test_a_revoked_name_returns_only_by_invitation_whatever_deploy_issues` in `tests/broker/directory/test_identities.py`.

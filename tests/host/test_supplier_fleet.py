@@ -85,6 +85,7 @@ def test_a_host_joins_with_one_command_and_takes_over_from_one_that_is_drained(t
         config = tmp_path / "new" / "host.toml"
         command = [sys.executable, "-m", "convoy", "host", "--config", config, "--name", "eastwork-new"]
         command += ["--models", tmp_path / "models/eastwork", "--customers", "korvath", "--no-scouts"]
+        command += ["--broker-network", "127.0.0.0/8"]
         with subprocess.Popen([*command, "--invitation", invitation]) as new:
             try:
                 until(lambda: new.poll() is not None or (config.parent / "data" / "ready").exists())

@@ -203,17 +203,6 @@ def test_a_new_master_does_not_take_a_control_for_the_group():
     finishes(world, log, scenario)
 
 
-def test_a_host_that_has_not_yet_heard_of_a_runs_pin_does_not_fail_it():
-    world, scenario = World(), toys.ring(["ash", "ash"], 5)
-    world.supplier("ash", hosts=1)
-    host, heard_s = world.hosts["ash-1"], world.now_s + 5
-    host.refusal = lambda *_: "this host does not offer you that" if world.now_s < heard_s else None
-    host.awaits_pin = lambda *_: True
-    log = world.submit(scenario)
-    world.finish()
-    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
-
-
 def test_a_scenario_that_fails_in_a_different_way_each_time_fails_its_run():
     search, random, moments = Search(), Random(1), cycle(["reading", "leaving", "setup"])
     plan = resolve(toys.ring(["ash", "ash"], 5), [toys.interface("ash")])

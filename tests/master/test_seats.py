@@ -415,7 +415,7 @@ def start_emptied(host, brokers_know_it=True):
     """It hears a broker's first word before it offers anything, as a host's service does."""
     host.has_data = False
     host.start()
-    host.held = lambda: None
+    host.held, host.overruled = lambda: None, set()
     earlier = Statement(1, {}) if brokers_know_it else None
     Rulebook(host.agent).hear("broker", Elsewhere([], earlier), ["broker"])
 
@@ -447,6 +447,7 @@ def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room, s
 def test_a_host_that_hears_its_own_statement_back_has_not_restarted():  # bug 525
     agent = Mock(config=Mock(elsewhere={}), library=Mock(held=lambda: None), statement=None)
     agent.has_restarted, rulebook = False, Rulebook(agent)
+    rulebook._update = Mock()
     rulebook.hear("b1", Elsewhere([], None), ["b1"])
     rulebook.hear("b2", Elsewhere([], Statement(1, {})), ["b2"])
     assert not agent.has_restarted

@@ -9,6 +9,7 @@ from convoy.examples.build import build
 from convoy.host.models import schedule
 from convoy.host.models.library import Library
 from convoy.vault import share
+from convoy.wire.messages.access_policy import Terms
 from convoy.wire.messages.hosting import Pin, Pins
 
 
@@ -57,6 +58,8 @@ async def refresh_until(library, condition, timeout_s=120):
 
 
 def pin(library, *keys, customer="korvath"):
-    """As the cluster's only broker would."""
+    """As the cluster's only broker would. Its directory has terms for each: wide ones, unless set."""
+    config, anything = library._config, frozenset([Terms(("*",), ("*",))])
+    config.elsewhere = dict.fromkeys(map("/".join, keys), anything) | config.elsewhere
     library.pinned.expect(["broker-1"])
     library.pinned.hear("broker-1", Pins([Pin(*key, customer) for key in keys], complete=True))

@@ -264,9 +264,6 @@ class Host:
     def host_seats(self, name):
         return self.seats
 
-    def awaits_pin(self, customer, spec):
-        return False
-
     def refusal(self, customer, spec, running, of_customer=None, has_started=False):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 

@@ -47,7 +47,7 @@ def test_it_joins_serves_changes_a_model_and_is_revoked(night, tmp_path, kind, r
         pinned = replace(scenario("s", 20, {}), units={"a": Unit("ash/lag", version=version)})
         return night.client.wait(night.client.submit(pinned).batch)[0].state
 
-    options += ["--customers", "korvath", "--no-scouts"]
+    options += ["--customers", "korvath", "--no-scouts", "--broker-network", "127.0.0.0/8"]
     command = [sys.executable, "-m", "convoy", "host", "--config", config, "--name", "ash-1", *options]
     with subprocess.Popen([*command, "--invitation", invitation, "--models", fmu.parent]) as agent:
         try:

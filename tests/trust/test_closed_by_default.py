@@ -33,7 +33,7 @@ def stranger(night, tmp_path):
     return Client(tmp_path / "rival.toml")
 
 
-def test_the_stricter_host_decides_even_while_it_is_down_and_until_it_is_revoked(tmp_path):
+def test_the_stricter_host_decides_even_while_it_is_down_or_revoked_until_another_reopens(tmp_path):
     fmus.build("plain", tmp_path / "models" / "ash")
     job = scenario("s", 5, {"a": "ash/plain"})
     with_gain = replace(job, units={"a": Unit("ash/plain", parameters={"gain": 2.0})})
@@ -55,7 +55,7 @@ def test_the_stricter_host_decides_even_while_it_is_down_and_until_it_is_revoked
 
         def check():
             said = convoy("host", "check", "--config", host_file(night, "ash-1"), expect=1).stdout
-            return "differs on ash-2: customers is [*] here and [korvath] there" in said and said
+            return "limited by ash-2: customers is [*] here and [korvath] there" in said and said
 
         holds()
         assert "open to korvath" in wait_for(check)
@@ -67,6 +67,10 @@ def test_the_stricter_host_decides_even_while_it_is_down_and_until_it_is_revoked
         holds()
 
         convoy("revoke", "ash", "ash-2", "--force", profile=night.fleet.operator_profile)
+        wait_for(lambda: seen(night.client))
+        holds()
+        assert check()
+        convoy("host", "reopen", "plain", "--config", host_file(night, "ash-1"))
         wait_for(lambda: seen(rival) and seen(rival).parameters)
         assert rival.wait(rival.submit(with_gain).batch)[0].state == "finished"
 

@@ -213,6 +213,7 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     for name in "ash-1", "ash-2":
         options = "--invitation", invitation, "--models", models, "--name", name, "--vault", inside / "vault"
         options += "--customers", "korvath", "--no-scouts"
+        options += tuple(f"--broker-network={address}" for address in BROKERS.values())
         with serve(name, *options) as joined:
             joined.terminate()
         config = inside / name / "host.toml"

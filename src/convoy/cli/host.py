@@ -56,6 +56,12 @@ def host(
     vault: Annotated[str | None, typer.Option(help="When joining: a shared folder, or s3://BUCKET.")] = None,
     proxy: Annotated[str | None, typer.Option(help="When joining [default: $HTTPS_PROXY].")] = None,
     ca_file: Annotated[Path | None, typer.Option(help="When joining: a TLS-inspecting proxy's CA.")] = None,
+    networks: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--broker-network", help="When joining: a private network or address that brokers are in."
+        ),
+    ] = None,
 ) -> None:
     """Run a supplier's host agent, or with a command, look after it."""
     path = context.obj = path or Path("host.toml")
@@ -71,7 +77,7 @@ def host(
                 customers = [typer.prompt(f"{joining.CUSTOMERS_COST}\nWhich companies are your customers")]
             if scouts is None:
                 scouts = typer.confirm(f"{joining.SCOUTS_COST}\nAllow scouts", default=None)
-        answers = joining.Answers(models, name, vault, proxy, ca_file, customers, scouts)
+        answers = joining.Answers(models, name, vault, proxy, ca_file, customers, scouts, networks)
         asyncio.run(joining.join(invitation, answers, path))
         if unit := systemd.write_for_invited_host(config.load(path), path.absolute()):
             advice = "to run it as a service, stop it, and as root: systemctl enable --now %s"
@@ -80,7 +86,9 @@ def host(
         os.environ.pop("CONVOY_INVITATION", None)
         flush_log()
         os.execv(sys.executable, [sys.executable, "-m", "convoy", "host", "--config", str(path)])
-    elif any(answer is not None for answer in (models, customers, scouts, name, vault, proxy, ca_file)):
+    elif any(
+        answer is not None for answer in (models, customers, scouts, name, vault, proxy, ca_file, networks)
+    ):
         raise Refused(f"these options go with --invitation; a host that has joined is changed in {path}")
     elif not path.exists():
         raise Refused(f"{path}: not found; give --config, or join with --invitation TEXT --models FOLDER")
@@ -131,6 +139,7 @@ def status(context: typer.Context, path: ConfigFile = None, as_json: Json = Fals
         *filter(None, [now.audit_problem, now.file_problem]),
         f"models: {listed(now.models) or 'none'}",
         *(f"not on offer: {name}: {problem}" for name, problem in now.problems.items()),
+        *(f"closed: {name}: {text}" for name, texts in now.closed.items() for text in texts),
         *(f"{name}: {problem or 'connected'}" for name, problem in now.brokers.items()),
     ]
     for line in lines:
@@ -167,6 +176,29 @@ def undrain(context: typer.Context, path: ConfigFile = None) -> None:
     settings = _load(context, path)
     status_file.set_draining(settings, False)
     say(f"{settings.name} takes new units again")
+
+
+@app.command()
+def reopen(
+    context: typer.Context,
+    models: Annotated[list[str] | None, typer.Argument(metavar="[MODEL]...")] = None,
+    everything: Annotated[bool, typer.Option("--all", help="All models in the folder.")] = False,
+    path: ConfigFile = None,
+) -> None:
+    """Lift what any host has closed, so that this host's policy holds for the builds in its folder."""
+    from convoy.host.commands import reopening
+
+    if everything == bool(models):
+        raise Refused("name the models to reopen, or give --all")
+    settings = _load(context, path)
+    builds = dict(label.split("/") for label in reopening.reopen(settings, models))
+    closed = status_file.read(settings).closed
+    for model, sha256 in builds.items():
+        if model not in closed:
+            customers = listed(settings.terms_of(model).customers) or "nobody"
+            say(f"{model}: build {sha256[:12]} is open to {customers}")
+    if again := sorted(builds.keys() & closed.keys()):
+        raise ConvoyError(f"{again[0]} has been closed meanwhile: {closed[again[0]][0]}")
 
 
 @app.command("audit")

@@ -303,10 +303,7 @@ class Agent:
         if not self._admits(place.run, place.epoch):
             self.shell.send(broker, Lost(place.copy))
         elif reason := self._refusal(place, Counter(), Counter()):
-            if self.library.awaits_pin(place.customer, place.spec):
-                self.shell.send(broker, Lost(place.copy))  # its master asks again, where a refusal is final
-            else:
-                self.shell.send(broker, self._decline(place, reason))
+            self.shell.send(broker, self._decline(place, reason))
         elif self.draining and not _finishes(place):
             self.shell.send(broker, Lost(place.copy))
         else:

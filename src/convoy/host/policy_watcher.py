@@ -1,22 +1,26 @@
-"""Keeps a running host's policy up to date with its file, and with what its supplier's other hosts state."""
+"""Keeps a running host's policy up to date with its file, and with its supplier's closings."""
 
 import asyncio
+import contextlib
 import logging
-from collections import deque
-from collections.abc import Iterable, Iterator
+import secrets
+from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
-from msgspec import msgpack, structs
+from msgspec import structs
 
 from convoy.errors import Refused
 from convoy.host.agent import Agent
-from convoy.host.models import former
+from convoy.host.models import unpacked
+from convoy.host.owner import closings, status_file
 from convoy.host.owner import config as host_file
 from convoy.host.owner.config import HostConfig
+from convoy.host.owner.statement import OwnStatement
 from convoy.text import listed, printable
 from convoy.vault.access import in_thread
 from convoy.wire.messages import offers
-from convoy.wire.messages.access_policy import Shared, Statement, Terms
+from convoy.wire.messages.access_policy import Shared, Statement, Terms, by_subject, model_of, unlimited
 from convoy.wire.messages.hosting import Elsewhere
 
 logger = logging.getLogger(__name__)
@@ -29,33 +33,10 @@ _TOO_LONG = (
 )
 
 
-def by_model(shared: Iterable[Shared]) -> dict[str, frozenset[Terms]]:
-    terms: dict[str, set[Terms]] = {}
-    for each in shared:
-        terms.setdefault(each.model, set()).add(each.terms)
-    return {model: frozenset(each) for model, each in terms.items()}
-
-
-def disagreements(config: HostConfig, model: str, shared: Iterable[Shared]) -> Iterator[str]:
-    """A sentence for each way in which other hosts' terms for the model differ from this host's."""
-    own = config.terms_of(model)
-    hosts: dict[Terms, set[str]] = {}
-    for each in shared:
-        if each.model == model and each.terms != own:
-            hosts.setdefault(each.terms, set()).update(each.hosts)
-    for terms, names in hosts.items():
-        keys = [
-            f"{key} is {_shown(getattr(own, key))} here and {_shown(value)} there"
-            for key, value in structs.asdict(terms).items()
-            if value != getattr(own, key)
-        ]
-        yield f"its policy differs on {listed(sorted(names))}: {'; '.join(keys)}"
-
-
-def _shown(value: object) -> str:
-    if isinstance(value, tuple):
-        return f"[{listed(value)}]"
-    return "not set" if value is None else str(value).lower()
+def beyond_the_file(config: HostConfig, shared: Iterable[Shared]) -> dict[str, frozenset[Terms]]:
+    """By subject, the terms that hold besides the host's own."""
+    others = (each for each in shared if "/" in each.model or each.terms != config.terms_of(each.model))
+    return {subject: frozenset(terms) for subject, terms in by_subject(others).items()}
 
 
 class Rulebook:
@@ -64,18 +45,45 @@ class Rulebook:
     def __init__(self, agent: Agent) -> None:
         self.problem: str | None = None  # why the file, or part of it, is not in force
         self.unstated: dict[str, str] = {}  # by model: why its policy could not be told to the brokers
+        self.closed: dict[str, list[str]] = {}  # these two as in `status_file.Report`
+        self.ticket = secrets.token_hex(8)
+        self._has_order = False  # with that ticket
         self._agent = agent
         self._config = agent.config
         self._heard: dict[str, Elsewhere] = {}  # by broker
         self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
-        self._revision = 0
-        self._earlier: Statement | None = None  # this host's, until the library has taken it in
-        self._made: deque[int] = deque(maxlen=1024)  # hashes of its own statements, which brokers send back
-        self._differences: set[str] = set()
+        self._own = OwnStatement()
+        self._stored: Statement | None = None
+
+    def _memory_files(self) -> list[Path]:
+        """Two, so that an old host.toml passes for no edit, whichever folder is restored with it."""
+        config = self._config
+        return [folder / f"stated-{config.name}" for folder in (config.credentials, config.data)]
+
+    async def load(self) -> None:
+        """Call it before the library's first refresh."""
+        read = partial(unpacked.read, schema=Statement)
+        self._own = OwnStatement(await in_thread(lambda: list(map(read, self._memory_files()))))
+
+    async def _store(self) -> None:
+        if (memory := self._own.memory) != self._stored:
+            with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
+                await in_thread(partial(_write, self._memory_files(), memory))
+                self._stored = memory
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether its statement is on its disk, and all that it opens is in force."""
+        return self._own.memory == self._stored and not self._own.is_opening
+
+    @property
+    def problems(self) -> dict[str, str]:
+        """By model or build: why the policy keeps it off offer."""
+        return dict.fromkeys(sorted(self._agent.library.overruled), closings.OVERRULED) | self.unstated
 
     @property
     def shared(self) -> list[Shared]:
-        """What any broker says counts, so one that lags cannot lift another host's limit.
+        """What any broker says counts, so one that lags cannot lift a closing.
 
         Only a directory that is known to be old does not, as it may have limits that were lifted since.
         """
@@ -85,39 +93,8 @@ class Rulebook:
 
     def offer(self) -> None:
         """Tells the brokers of this host's models and terms."""
-        if self._config.close_misspelt(self._agent.library.held() or set()):
-            self._put_in_force(self._config, self._config.elsewhere)
-            return
-        self._restate()
-        self._agent.offer()
-
-    def _restate(self) -> bool:
-        """True if the brokers must be told. A host that cannot read its folder leaves its terms standing."""
-        held, before = self._agent.library.held(), self._agent.statement
-        if held is None:
-            return False
-        if self._earlier:
-            self._agent.library.recall(self._earlier)
-            self._earlier = None
-        own = {model: self._config.terms_of(model) for model in sorted(held | self._config.policy.keys())}
-        absent = tuple(sorted(own.keys() - held))
-        terms = offers.stated(former.to_state(self._agent.library.former.terms, own) | own, absent)
-        unstated = {model: _TOO_LONG for model in own if terms[model] is not own[model]}
-        for model in sorted(unstated.keys() - self.unstated.keys()):
-            logger.error("%s: %s", printable(model), _TOO_LONG)
-        self.unstated = unstated
-        builds = offers.named(former.in_order(self._agent.library.former.terms, terms), terms, absent)
-        if before is None or (before.terms, before.absent, before.builds) != (terms, absent, builds):
-            self._revision += 1
-            self._agent.statement = Statement(self._revision, terms, absent, builds)
-            self._made.append(hash(msgpack.encode(self._agent.statement)))
-        self._agent.library.revision = self._revision
-        shared = self.shared
-        differences = {f"{m}: {text}" for m in held for text in disagreements(self._config, m, shared)}
-        for text in sorted(differences - self._differences):
-            logger.warning("%s. The stricter holds", text)
-        self._differences = differences
-        return self._agent.statement is not before
+        if not self._update():
+            self._agent.offer()
 
     def hear(self, broker: str, message: Elsewhere, connected: Iterable[str]) -> None:
         if message.own and not self._heard:  # it has told no broker anything in this life
@@ -126,45 +103,92 @@ class Rulebook:
         self._heard[broker] = message
         if message.position >= self._newest.position:
             self._newest = message
-        known, own = message.own, self._agent.statement
-        if known:  # it may be from an earlier life of this host, which the next statement must go past
-            self._revision = max(self._revision, known.revision)
-            is_newer = self._earlier is None or known.revision > self._earlier.revision
-            if is_newer and hash(msgpack.encode(known)) not in self._made:
-                self._earlier = known
-            if (
-                own
-                and known.revision >= own.revision
-                and structs.replace(known, revision=own.revision) != own
-            ):
-                self._agent.statement = None
-        elsewhere = by_model(self.shared)
-        if elsewhere != self._config.elsewhere:
-            self._put_in_force(self._config, elsewhere)
-        elif self._restate():
-            self._agent.offer()
+        if message.own:
+            self._own.hear(message.own, is_saved=message.own.revision == message.saved_revision)
+        self._update()
 
-    def _put_in_force(self, wanted: HostConfig, elsewhere: dict[str, frozenset[Terms]]) -> None:
-        before = structs.replace(self._config)
-        before.elsewhere = self._config.elsewhere
-        for key in LIVE_KEYS:
-            setattr(self._config, key, getattr(wanted, key))
-        self._config.elsewhere = elsewhere
-        self._agent.library.apply_policy()
-        self.offer()
-        self._agent.policy_changed(before)
+    def reopen(self, builds: Iterable[str]) -> None:
+        """Lifts all the closings that it has heard of, for these builds and their models."""
+        for label in builds:
+            logger.info("%s is reopened on this host's terms", printable(label))
+            self._own.reopen(label, self._newest.position)
+        self._update()
+
+    def _update(self, wanted: HostConfig | None = None) -> bool:
+        """Puts the closings in force, and any `wanted` policy. True if it has made an offer."""
+        config, library, shared = self._config, self._agent.library, self.shared
+        before = structs.replace(config)
+        before.elsewhere = config.elsewhere
+        for key in LIVE_KEYS if wanted else ():
+            setattr(config, key, getattr(wanted, key))
+        is_misspelt = config.close_misspelt(library.held() or set())
+        config.elsewhere = beyond_the_file(config, shared)
+        if has_changed := bool(wanted or is_misspelt or config.elsewhere != before.elsewhere):
+            library.apply_policy()
+        has_news, overruled = self._restate(), library.overruled
+        if own := self._own.current:
+            library.overruled = closings.overruled(own, self._newest.saved_revision, by_subject(shared))
+            self._note_closed(own, shared)
+        if has_news := has_news or has_changed or library.overruled != overruled:
+            self._agent.offer()
+        if has_changed:
+            self._agent.policy_changed(before)
+        return has_news
+
+    def _restate(self) -> bool:
+        """True if the brokers must be told. A host that cannot read its folder leaves its terms standing."""
+        config, library = self._config, self._agent.library
+        if (held := library.held()) is None:
+            return False
+        own = {model: config.terms_of(model) for model in sorted(held | config.policy.keys())}
+        absent, (files, replaced) = tuple(sorted(own.keys() - held)), library.builds()
+        usual = {model: unlimited(terms) for model, terms in own.items()}
+        unusual = {label: terms for label, terms in replaced.items() if terms != usual.get(model_of(label))}
+        terms = offers.stated(unusual | own, absent)
+        unstated = {model: _TOO_LONG for model in own if terms[model] is not own[model]}
+        for model in sorted(unstated.keys() - self.unstated.keys()):
+            logger.error("%s: %s", printable(model), _TOO_LONG)
+        self.unstated = unstated
+        present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)))
+        # An edit opens nothing before a look at the folder, where a file may just have been replaced.
+        is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
+        self._agent.statement = self._own.current
+        return is_new
+
+    def _note_closed(self, own: Statement, shared: list[Shared]) -> None:
+        of_model: dict[str, list[Shared]] = {}
+        for each in shared:
+            if each.model in self._config.elsewhere:
+                of_model.setdefault(model_of(each.model) or each.model, []).append(each)
+        before, self.closed = self.closed, {}
+        for label in own.files or ():
+            model = model_of(label)
+            for text in closings.limits(self._config, label, of_model[model]) if model in of_model else ():
+                self.closed.setdefault(model, []).append(text)
+                if text not in before.get(model, ()):
+                    logger.warning("%s: %s", printable(model), text)
 
     async def follow(self, path: Path) -> None:
         """A file that is half written may be valid, and laxer. So it counts once it is read twice alike."""
         last: HostConfig | str = ""
+        order_file = status_file.order_file(self._config)
         while True:
             await asyncio.sleep(_POLL_S)
+            order = await in_thread(lambda: unpacked.read(order_file, status_file.Order))
             found = await in_thread(lambda: _read(path))
             if found == last:
                 self._take(found)
+                self._obey(order)  # it was read first, so an edit from before the command is in force
             last = found
-            if self._restate():  # files may have come or gone that are not on offer
-                self._agent.offer()
+            self._update()  # files may have come or gone that are not on offer
+            await self._store()
+
+    def _obey(self, order: status_file.Order | None) -> None:
+        if self._has_order and not self._own.is_opening:
+            self.ticket, self._has_order = secrets.token_hex(8), False
+        if order and order.ticket == self.ticket and self._heard and not self._has_order:
+            self._has_order = True
+            self.reopen(order.builds)
 
     def _take(self, found: HostConfig | str) -> None:
         self._agent.library.policy_is_unread = isinstance(found, str)
@@ -176,12 +200,17 @@ class Rulebook:
             changed = [k for k in found.__struct_fields__ if getattr(found, k) != getattr(self._config, k)]
             if set(changed) & set(LIVE_KEYS):
                 logger.info("the policy has changed")
-                self._put_in_force(found, self._config.elsewhere)
+                self._update(found)
             waiting = [key for key in changed if key not in LIVE_KEYS]
             problem = f"restart the agent for the change to {listed(waiting)}" if waiting else None
         if problem and problem != self.problem:
             logger.error("%s", problem)
         self.problem = problem
+
+
+def _write(paths: list[Path], memory: Statement | None) -> None:
+    for path in paths:
+        unpacked.write(path, memory)
 
 
 def _read(path: Path) -> HostConfig | str:

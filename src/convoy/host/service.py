@@ -184,7 +184,7 @@ class Service:
     # What the links tell it.
 
     def connected(self, link: Link) -> None:
-        """Nothing is offered until the broker has spoken, as it begins with the other hosts' terms."""
+        """Nothing is offered until the broker has spoken, as it begins with the supplier's closings."""
         self._agent.disconnected(link.peer.name)
         self._library.pinned.lose(link.peer.name)
         link.spare_keepalives()
@@ -241,6 +241,7 @@ class Service:
     async def run(self) -> None:
         config = self._config
         try:
+            await self._rulebook.load()
             # Only brokers can give a probe its seat.
             await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
             await _persist(self._read_drain_order)
@@ -281,6 +282,7 @@ class Service:
         self._agent.draining = bool(problem) or self._told_to_drain
 
     async def _beat(self) -> None:
+        stated_by_s = time.monotonic() + _READY_PATIENCE_S
         ready_by_s = time.monotonic() + (0 if self._library.reopened else _READY_PATIENCE_S)
         while True:
             await asyncio.sleep(TICK_S)
@@ -296,7 +298,9 @@ class Service:
             settled = (
                 not self._library.is_preparing or self._probes.behind_runs or time.monotonic() > ready_by_s
             )
-            if not self._ready and settled and self._agent.heard_from(self._dialers):
+            if self._ready or not (self._rulebook.is_settled or time.monotonic() > stated_by_s):
+                continue
+            if settled and self._agent.heard_from(self._dialers):
                 self._ready = True
                 self._tasks.start(_persist(partial(in_thread, (self._config.data / "ready").touch)))
 
@@ -344,10 +348,13 @@ class Service:
                 for name, dialer in self._dialers.items()
             },
             models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
-            problems=self._rulebook.unstated | self._library.problems,
+            problems=self._rulebook.problems | self._library.problems,
             audit_problem=self._audit.problem,
             file_problem=self._rulebook.problem,
             shared=self._rulebook.shared,
+            closed=self._rulebook.closed,
+            files=sorted(self._library.builds()[0]),
+            ticket=self._rulebook.ticket,
         )
 
 

@@ -8,16 +8,22 @@ from support.restores import back_up, reboot
 
 from convoy.host.policy_watcher import Rulebook
 from convoy.wire.messages import requests as rq
-from convoy.wire.messages.access_policy import Statement, Terms
+from convoy.wire.messages.access_policy import Statement, Terms, Undone
 from convoy.wire.messages.hosting import Elsewhere
 
 NARROW, WIDE = Terms(customers=("*",), parameters=()), Terms(customers=("*",), parameters=("*",))
 
 
-def state(cluster, name, revision, terms):
-    cluster.hosts[name].agent.statement = Statement(revision, {"toy": terms})
+def state(cluster, name, revision, terms, **acts):
+    undone = (Undone("toy", NARROW.digest, revision - 1),) if terms == WIDE else ()
+    statement = Statement(revision, {"toy": terms}, files=("toy/1",), undone=undone, **acts)
+    cluster.hosts[name].agent.statement = statement
     cluster.hosts[name].agent.offer()
     cluster.run(2)
+
+
+def reopen(cluster, name, revision):
+    state(cluster, name, revision, WIDE, reopened={"toy/1": (1 << 50, 0)})
 
 
 def stop(cluster, name):
@@ -27,9 +33,9 @@ def stop(cluster, name):
 
 def watch(host):
     """A rulebook that hears what the host does from its next links, and all the terms that it has had."""
-    agent = Mock(config=Mock(), statement=None, library=Mock(held=lambda: None))
+    agent = Mock()
     rulebook, history, deliver = Rulebook(agent), [], host.from_broker
-    rulebook._put_in_force = Mock()
+    rulebook._update = Mock()
 
     def from_broker(broker, message):
         if isinstance(message, Elsewhere):
@@ -49,12 +55,12 @@ def with_a_broker_that_missed(change):
     if change == "a wider policy":
         state(cluster, "ash-2", 2, WIDE)
     else:
-        cluster.demand(rq.Revoke("ash", "ash-2"), who=OPERATOR)
+        reopen(cluster, "ash-1", 1)
     stop(cluster, "ash-2")
     return cluster
 
 
-@pytest.mark.parametrize("change", ["a wider policy", "a revocation"])
+@pytest.mark.parametrize("change", ["a wider policy", "a reopening"])
 def test_a_broker_that_returns_brings_no_old_limit_back(change):
     cluster = with_a_broker_that_missed(change)
     history = watch(cluster.hosts["ash-1"])
@@ -62,7 +68,7 @@ def test_a_broker_that_returns_brings_no_old_limit_back(change):
     cluster["b3"].boot()
     cluster.run(5)
     assert len(history) > 2 and not any(NARROW in terms for terms in history)
-    assert history[-1] == ({WIDE} if change == "a wider policy" else set())
+    assert history[-1] == {WIDE}
 
 
 def test_a_host_that_is_left_with_a_lagging_broker_keeps_the_newer_terms():
@@ -93,7 +99,7 @@ def test_a_new_limit_reaches_the_other_hosts_through_a_broker_without_a_majority
     assert NARROW in history[-1], "it stays when its host has gone"
 
 
-def test_revoking_a_host_lifts_a_limit_that_restored_brokers_have_forgotten():
+def test_reopening_lifts_a_limit_that_restored_brokers_have_forgotten():
     cluster = Cluster(hosts=2)
     state(cluster, "ash-1", 1, WIDE)
     backups = back_up(cluster)
@@ -105,7 +111,6 @@ def test_revoking_a_host_lifts_a_limit_that_restored_brokers_have_forgotten():
     cluster.run(10)
     cluster.demand(rq.Override([], True), who=OPERATOR)
     cluster.run(10)
-    assert history[-1] == {NARROW}, "a restore alone lifts no limit"
-    cluster.demand(rq.Revoke("ash", "ash-2"), who=OPERATOR)
-    cluster.run(2)
-    assert history[-1] == set()
+    assert history[-1] == {NARROW, WIDE}, "a restore alone lifts no limit"
+    reopen(cluster, "ash-1", 2)
+    assert history[-1] == {WIDE}

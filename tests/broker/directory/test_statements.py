@@ -59,7 +59,8 @@ def test_a_model_that_no_host_holds_any_more_is_hidden(statement):
 def test_a_host_is_told_of_each_change_once_and_only_of_its_own_supplier():
     statements, sent = offered(stated(1, STRICT, supplier="birch")).statements, []
     assert statements.greet("ash", "ash-1").shared == []
+    own = Shared("toy", OPEN, ("ash-1",))
     statements.hear("ash", "ash-2", Statement(1, {"toy": STRICT}))
     for _ in range(2):
         statements.tell(lambda host, message: sent.append((host, message.shared + message.unsaved)))
-    assert sent == [("ash-1", [Shared("toy", STRICT, ("ash-2",))])]
+    assert sent == [("ash-1", [own, Shared("toy", STRICT, ("ash-2",))])]

@@ -15,7 +15,7 @@ from support.fmus import build as build_quirk
 from support.net import Keys, Recorder
 
 from convoy.cli.main import main
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import Refused
 from convoy.examples.build import build
 from convoy.host.commands import check
 from convoy.host.commands.joining import Answers, join
@@ -98,7 +98,7 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
     keys, path, models = Keys(tmp_path / "cluster"), tmp_path / "site" / "host.toml", tmp_path / "fmus"
     models.mkdir()
     (models / "lag.fmu").write_bytes(fmus["lag2"])
-    spent, policy = [], {"customers": ["korvath, acme"], "scouts": True}
+    spent, policy = [], {"customers": ["korvath, acme"], "scouts": True, "broker_networks": ["127.0.0.1"]}
 
     async def redeem(applicant):
         if spent:
@@ -113,6 +113,8 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         )
         other = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0)
         brokers = {"broker-1": server.address, "no-broker": f"127.0.0.1:{other.sockets[0].getsockname()[1]}"}
+        unlisted = await asyncio.start_server(lambda *_: spent.append("dialled"), "127.0.0.2", 0)
+        brokers = {"unlisted": f"127.0.0.2:{unlisted.sockets[0].getsockname()[1]}"} | brokers
         text = Invitation(
             "host", "voltcell", "token", time.time() + 60, brokers, credentials.ca.public_bytes(Encoding.DER)
         ).text()
@@ -130,6 +132,8 @@ def test_one_command_joins_and_may_be_repeated(tmp_path, fmus):
         found = [finding async for finding in check.findings(config.load(path))]
         server.close()
         other.close()
+        unlisted.close()
+        assert "dialled" not in spent
         return {finding.subject for finding in found if finding.verdict == "ok"}
 
     passed = asyncio.run(main()) - {"instances"}  # which depends on the machine
@@ -273,8 +277,8 @@ def test_masking_takes_features_out_of_the_platform():
     assert "+fma" not in masked.replace("+fma4", "") and "+avx2" not in masked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 234: only a greeting shows what is there")
-def test_a_join_greets_no_local_service_that_an_invitation_names(tmp_path):
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost", "127.1", "[::ffff:127.0.0.1]"])
+def test_a_join_greets_no_local_service_that_an_invitation_names(tmp_path, host):  # bug 234
     greeted, keys = [], Keys(tmp_path / "cluster")
 
     def serve(_, writer):
@@ -283,10 +287,10 @@ def test_a_join_greets_no_local_service_that_an_invitation_names(tmp_path):
 
     async def main():
         async with await asyncio.start_server(serve, "127.0.0.1", 0) as service:
-            brokers = {"broker-1": f"127.0.0.1:{service.sockets[0].getsockname()[1]}"}
+            brokers = {"broker-1": f"{host}:{service.sockets[0].getsockname()[1]}"}
             ca = keys.authority.ca.public_bytes(Encoding.DER)
             text = Invitation("host", "voltcell", "token", time.time() + 60, brokers, ca).text()
-            with pytest.raises(ConvoyError):
+            with pytest.raises(Refused, match="add --broker-network"):
                 await join(text, Answers(tmp_path, customers=["acme"], scouts=False), tmp_path / "host.toml")
 
     asyncio.run(main())

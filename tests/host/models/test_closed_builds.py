@@ -15,16 +15,15 @@ from support.library import hurry, offered, opened, pin, put, refresh_until, set
 from support.supplier import host_config
 from support.trust import wait_for
 
-from convoy.broker.directory import catalogue_limit
+from convoy.broker.directory import closings
 from convoy.fleet.fleet import Fleet
-from convoy.host.models import former, unpacked
+from convoy.host.models import unpacked
+from convoy.host.models.library import Library
 from convoy.host.models.model_folder import scan
-from convoy.host.models.version import Version
 from convoy.host.owner.config import Policy
 from convoy.host.policy_watcher import Rulebook
 from convoy.scenario.model.plan import GroupSpec, UnitSpec
-from convoy.wire.messages.access_policy import Statement, Terms
-from convoy.wire.messages.hosting import Elsewhere
+from convoy.wire.messages.access_policy import Terms
 
 OPEN = Policy(customers=("korvath", "rival"))
 NARROW = Policy(customers=("korvath",), parameters=())
@@ -51,6 +50,12 @@ async def change(library, config, policy):
     config.defaults = policy
     library.apply_policy()
     await library._tasks.idle()
+
+
+def hear(library, config, key, policy):
+    """The directory has this policy as the build's last."""
+    config.elsewhere = {"/".join(key): frozenset([Terms(policy.customers, policy.parameters)])}
+    library.apply_policy()
 
 
 @pytest.mark.parametrize("when", ["after the new build is ready", "at once", "while the host is down"])
@@ -81,13 +86,15 @@ def test_a_replaced_build_does_not_open_with_its_successor(tmp_path, when):
         assert is_narrow(library, old) and {offer.seats for offer in library.offers()} == {3}
         put(config, "old")
         await settle(library)
-        assert allows(library, old, "rival", x0=1.0), "its owner has put it back"
+        assert allows(library, old, "rival", x0=1.0), (
+            "only the directory keeps it closed once its file is back"
+        )
 
     asyncio.run(main())
 
 
 @pytest.mark.parametrize("mark", ["intact", "forged"])
-def test_a_build_from_the_vault_keeps_its_terms_or_serves_only_those_who_pin_it(tmp_path, monkeypatch, mark):
+def test_a_build_from_the_vault_keeps_both_the_vaults_terms_and_the_directorys(tmp_path, monkeypatch, mark):
     hurry(monkeypatch)
     config = host_config(tmp_path, defaults=NARROW)
     old = put(config, "old")
@@ -104,16 +111,17 @@ def test_a_build_from_the_vault_keeps_its_terms_or_serves_only_those_who_pin_it(
         config.defaults = OPEN
         library = await opened(config)
         pin(library, old)
-        await refresh_until(library, lambda: interface(library, old))
-        assert allows(library, old, "korvath") and not allows(library, old, "rival")
-        assert is_narrow(library, old) or mark == "forged"
+        config.elsewhere = {}
+        await refresh_until(library, lambda: old in library._offers)
+        assert not interface(library, old), "the directory has no terms for it"
+        hear(library, config, old, NARROW if mark == "forged" else OPEN)
+        assert is_narrow(library, old)
 
     asyncio.run(main())
 
 
 def as_left_by_0_4(config, index):
     unpacked.write(config.data / "models" / "index", index)
-    (config.data / "models" / "former").unlink()
 
 
 @pytest.mark.parametrize("file", ["replaced before", "replaced meanwhile", "unchanged"])
@@ -130,63 +138,66 @@ def test_the_upgrade_opens_no_build_whose_file_is_gone(tmp_path, file):
             put(config, "new")
         config.defaults = OPEN
         library = await opened(config)
-        assert allows(library, old, "rival") == allows(library, old, "korvath") == (file == "unchanged")
-        pin(library, old)
-        await settle(library)
-        assert allows(library, old, "korvath") and allows(library, old, "rival") == (file == "unchanged")
-        assert interface(library, old).customers == (OPEN if file == "unchanged" else NARROW).customers
+        assert bool(interface(library, old)) == (file == "unchanged")
+        hear(library, config, old, NARROW)
+        assert is_narrow(library, old)  # bug 175
 
     asyncio.run(main())
 
 
-LOST_TERMS = pytest.mark.xfail(strict=True, reason="bug 175: a pinned build takes its successor's parameters")
-
-
-@pytest.mark.parametrize("opens", ["never", "afterwards", pytest.param("before", marks=LOST_TERMS)])
-def test_a_build_that_is_pinned_after_the_upgrade_stays_narrow(tmp_path, opens):
-    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+@pytest.mark.parametrize("admitted", [(), ("korvath",)])
+def test_what_0_5_stored_of_other_hosts_terms_for_a_build_still_holds(tmp_path, admitted):
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
     old = put(config, "old")
 
     async def main():
         (await opened(config)).close()
+        stored = {
+            "terms": [config.terms_of("lag"), Terms()],
+            "admitted": admitted,
+            "outlived": [],
+            "revision": 3,
+        }
+        unpacked.write(
+            config.data / "models/index", [{"name": "lag", "sha256": old[1], "stamp": None} | stored]
+        )
         put(config, "new")
-        index = [{"name": old[0], "sha256": old[1], "stamp": None, "needed_at": 1.0}]
-        as_left_by_0_4(config, index)
-        config.defaults = OPEN if opens == "before" else NARROW
         library = await opened(config)
-        pin(library, old)
-        await settle(library)
-        await change(library, config, NARROW if opens == "never" else OPEN)
-        assert is_narrow(library, old)
+        assert allows(library, old, "korvath") == bool(admitted) and not allows(library, old, "rival")
 
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("source", ["its shelf", "the vault"])
-@pytest.mark.parametrize("closed_by", ["another host", "this host"])
-def test_a_pin_outweighs_only_what_was_last_heard_of_other_hosts(tmp_path, monkeypatch, source, closed_by):
-    hurry(monkeypatch)
-    closed = Policy(customers=("other",), parameters=())
-    config = host_config(tmp_path, defaults=closed if closed_by == "this host" else Policy(customers=("*",)))
-    config.elsewhere = {
-        "lag": frozenset([Terms(("other",), ()) if closed_by == "another host" else Terms(("*",))])
-    }
-    old = put(config, "old")
+def test_an_edit_opens_nothing_on_other_hosts_before_a_look_at_the_folder(tmp_path):
+    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+    old = "/".join(put(config, "old"))
 
     async def main():
         library = await opened(config)
-        await library._depot._tasks.idle()
-        library.close()
-        if source == "the vault":
-            shutil.rmtree(config.data)
+        rulebook = Rulebook(agent := Mock(config=config, library=library))
+        rulebook.offer()
         put(config, "new")
-        config.defaults, config.elsewhere = OPEN, {}
-        library = await opened(config)
-        pin(library, old)
-        await refresh_until(library, lambda: interface(library, old))
-        await settle(library)
-        assert allows(library, old, "korvath", x0=1.0) == (closed_by == "another host")
-        assert not allows(library, old, "rival") and interface(library, old).parameters == ()
+        rulebook._take(structs.replace(config, defaults=OPEN))
+        assert agent.statement.files == (old,) and not agent.statement.undone
+        await library._tasks.idle()
+        rulebook.offer()
+        assert agent.statement.builds == (old,) and agent.statement.undone
+
+    asyncio.run(main())
+
+
+def test_a_file_that_was_copied_anew_while_its_host_was_stopped_is_not_replaced(tmp_path):
+    """As in a container. An edit at the same restart would otherwise not open it."""
+    config = host_config(tmp_path, models_in_vault=False)
+    old = "/".join(put(config, "old"))
+
+    async def main():
+        (await opened(config)).close()
+        put(config, "old")
+        seen = []
+        library = Library(config, lambda: seen.append(library.builds()))
+        await library.refresh()
+        assert seen and all(each == ({old}, {}) for each in seen)
 
     asyncio.run(main())
 
@@ -246,8 +257,10 @@ def test_no_broker_stores_what_a_misspelt_table_or_a_file_with_an_error_would_hi
     assert b"battery_cell" in stored and b"silicon_share" not in stored
 
 
-def older_terms_put_back(tmp_path, check, recalls=False):
+@pytest.mark.parametrize("host", ["emptied", "revoked"])
+def test_older_terms_in_the_vault_open_nothing(tmp_path, monkeypatch, host):  # bug 252
     """The owner narrows a build and replaces it. Its earlier terms return to the vault, and a run pins it."""
+    hurry(monkeypatch)
     config = host_config(tmp_path, defaults=OPEN)
     old = put(config, "old")
 
@@ -260,6 +273,7 @@ def older_terms_put_back(tmp_path, check, recalls=False):
         await refresh_until(library, lambda: b"rival" not in path.read_bytes())
         agent = Mock(config=config, library=library, statement=None)
         Rulebook(agent).offer()
+        (record := closings.Closings()).take("s-1", agent.statement)
         library.close()
         await library._depot._tasks.idle()
         shutil.rmtree(config.data)
@@ -267,31 +281,14 @@ def older_terms_put_back(tmp_path, check, recalls=False):
         put(config, "new")
         config.defaults = OPEN
         library = await opened(config)
-        if recalls:
-            emptied = Rulebook(Mock(config=config, library=library, statement=None))
-            emptied.hear("b1", Elsewhere([], agent.statement), ["b1"])
+        Rulebook(agent := Mock(config=config, library=library)).offer()
+        record.retire("s-1") if host == "revoked" else record.take("s-1", agent.statement)
+        config.elsewhere = {"/".join(old): frozenset(record.terms_of("/".join(old)))}
         pin(library, old)
         await refresh_until(library, lambda: interface(library, old))
-        assert allows(library, old, "korvath")
-        return check(library, old)
+        assert is_narrow(library, old)
 
-    return asyncio.run(main())
-
-
-def test_older_terms_in_the_vault_open_a_build_to_no_other_customer(tmp_path, monkeypatch):
-    hurry(monkeypatch)
-    assert not older_terms_put_back(tmp_path, lambda library, old: allows(library, old, "rival"))
-
-
-ONLY_THE_VAULT = pytest.mark.xfail(strict=True, reason="bug 252: a revocation lifts the host's policy")
-
-
-@pytest.mark.parametrize("host", ["emptied", pytest.param("revoked", marks=ONLY_THE_VAULT)])
-def test_older_terms_in_the_vault_publish_no_more_of_a_build(tmp_path, monkeypatch, host):
-    hurry(monkeypatch)
-    assert not older_terms_put_back(
-        tmp_path, lambda library, old: allows(library, old, "korvath", x0=1.0), recalls=host == "emptied"
-    )
+    asyncio.run(main())
 
 
 def build(lab, gain):
@@ -326,7 +323,7 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
     file = lab.dir / "nodes/s-1/host.toml"
     backup = {
         path: path.read_bytes()
-        for path in map(file.with_name("data").joinpath, ("models/index", "models/former"))
+        for path in map(file.with_name("data").joinpath, ("models/index", "stated-s-1"))
     }
     file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
     wait_for(lambda: not current(lab))
@@ -364,182 +361,10 @@ def test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_th
     lab.fleet("kill", "s-1")
     lab.convoy("revoke", "s", "s-1", "--profile", Fleet(lab.dir).operator_profile).check_returncode()
     lab.fleet("start", "s-2")
+    other = "--config", lab.dir / "nodes/s-2/host.toml"
+    wait_for(lambda: "closed: lag: it is limited by s-1" in lab.convoy("host", "status", *other).stdout)
+    assert "did you mean" in lab.convoy("host", "reopen", "lga", *other).stderr
+    assert f"{new[:12]} is open to korvath" in lab.convoy("host", "reopen", "lag", *other).stdout
     wait_for(lambda: current(lab) == [(new, 1)])
     assert lab.convoy("submit", lab.scenario("old", {"a": ("lag", f'version = "{old}"')})).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
-
-
-def test_what_another_host_stated_of_a_build_ends_if_the_file_here_outlives_it(tmp_path):
-    """As when a model is opened in the middle of a roll-out, and runs then pin the build that is left."""
-    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
-    old = put(config, "old")
-    config.elsewhere = {"/".join(old): frozenset([Terms()])}
-
-    async def main():
-        library = await opened(config)
-        await settle(library)
-        put(config, "new")
-        await settle(library)
-        assert allows(library, old, "rival")
-        config.elsewhere = {"/".join(old): frozenset([Terms(), Terms(("korvath",), ())])}
-        await change(library, config, OPEN)
-        assert is_narrow(library, old)
-
-    asyncio.run(main())
-
-
-def test_a_host_remembers_the_terms_of_a_models_last_deleted_builds():
-    terms = {}
-    for number in range(20):
-        terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms((str(number),)),))])
-    assert list(terms) == [f"lag/{number}" for number in range(11, 20)]
-    assert former.to_state(terms, {"lag": Terms(("19",), seats=1)}).keys() == terms.keys() - {"lag/19"}
-    assert former.to_state(terms, {"pump": Terms()}) == terms
-
-
-def test_builds_on_a_models_present_terms_push_out_no_closed_one():  # bug 547
-    terms = {"lag/closed": Terms()}
-    for number in range(20):
-        terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms(("*",)),))])
-    assert list(terms) == ["lag/closed", *(f"lag/{number}" for number in range(11, 20))]
-
-
-@pytest.mark.xfail(strict=True, reason="bug 547: only so many deleted builds are remembered")
-def test_nor_do_any_number_on_other_terms():
-    terms = {"lag/closed": Terms()}
-    for number in range(20):
-        terms = former.updated(terms, [Version("lag", f"{number:02}", None, (Terms((str(number),)),))])
-    assert "lag/closed" in terms
-
-
-def test_builds_of_models_that_are_gone_take_no_room_from_the_others():  # bug 547
-    long = Terms(("x" * 400_000,))
-    terms = {f"gone{number}/0": long for number in range(20)}
-    assert list(former.to_state(terms, {"lag": Terms(("x" * 2_000_000,))})) == ["gone18/0", "gone19/0"]
-
-
-async def emptied_host(config, *heard):
-    """Returns its library and its rulebook, which has heard these statements of an earlier life."""
-    library = await opened(config)
-    rulebook = Rulebook(Mock(config=config, library=library, statement=None))
-    for statement in heard:
-        rulebook.hear("b1", Elsewhere([], statement), ["b1"])
-        await settle(library)
-    return library, rulebook
-
-
-def stated_by(config, library, revision):
-    Rulebook(agent := Mock(config=config, library=library, statement=None)).offer()
-    return structs.replace(agent.statement, revision=revision)
-
-
-@pytest.mark.parametrize(
-    "trouble",
-    ["many builds", "many closed builds", "no files", "lagging", "lagging, restart", "lagging last"],
-)
-def test_an_emptied_host_states_again_that_it_closed_a_build(tmp_path, trouble):  # bug 547
-    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
-    label = "/".join(put(config, "old"))
-
-    async def main():
-        library = await opened(config)
-        before = stated_by(config, library, 5)
-        wide = library.former.terms[label]
-        await change(library, config, NARROW)
-        narrow = library.former.terms[label]
-        if "many" in trouble:  # their labels sort after any other
-            earlier = {f"lag/z{number}": narrow if "closed" in trouble else wide for number in range(8)}
-            library.former.terms = earlier | library.former.terms
-        put(config, "new")
-        if trouble != "many closed builds":
-            await settle(library)
-            await change(library, config, OPEN)
-        after = stated_by(config, library, 6)
-        library.close()
-        shutil.rmtree(config.data)
-        config.defaults = OPEN
-        heard = {"lagging": [before, after], "lagging last": [after, before]}.get(trouble, [after])
-        if trouble == "no files":
-            (config.models / "lag.fmu").unlink()
-            library, _ = await emptied_host(config, after)
-            heard = [stated_by(config, library, 7)]
-            assert heard[0].terms.get(label) == narrow
-            library.close()
-            put(config, "new")
-        if trouble == "lagging, restart":
-            (await emptied_host(config, before))[0].close()
-        library, _ = await emptied_host(config, *heard)
-        assert narrow != wide and stated_by(config, library, 9).terms.get(label) == narrow
-
-    asyncio.run(main())
-
-
-def test_what_an_emptied_host_has_repeated_of_a_lagging_broker_outweighs_no_better_word(tmp_path):  # bug 547
-    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
-    put(config, "new")
-
-    async def main():
-        library, rulebook = await emptied_host(config, Statement(5, {"lag/old": Terms(("*",))}))
-        for policy in NARROW, OPEN:
-            await change(library, config, policy)
-            rulebook.offer()
-        repeated = rulebook._agent.statement
-        assert repeated.revision > 6
-        for statement in repeated, Statement(6, {"lag/old": Terms()}), repeated:
-            rulebook.hear("b1", Elsewhere([], statement), ["b1"])
-        return rulebook._agent.statement.terms["lag/old"]
-
-    assert asyncio.run(main()) == Terms()
-
-
-def test_the_brokers_keep_the_newest_terms_of_revoked_hosts_builds_and_none_of_their_models():
-    kept = []
-    for number in range(8):
-        terms = {"lag": Terms(), "lag/same": Terms(), f"lag/{number}": Terms(("x" * 1_000_000,))}
-        kept = catalogue_limit.bequeathed(kept, f"s-{number}", Statement(1, terms))
-    assert [each.model for each in kept] == ["lag/7", "lag/same", "lag/6", "lag/5", "lag/4"]
-
-
-def test_a_host_whose_data_is_restored_opens_no_build_that_it_closed_since(tmp_path):
-    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
-    old = put(config, "old")
-
-    async def main():
-        library = await opened(config)
-        kept = {name: (config.data / "models" / name).read_bytes() for name in ("index", "former")}
-        await change(library, config, NARROW)
-        put(config, "new")
-        await settle(library)
-        await change(library, config, OPEN)
-        Rulebook(agent := Mock(config=config, library=library, statement=None)).offer()
-        library.close()
-        for name, data in kept.items():
-            (config.data / "models" / name).write_bytes(data)
-        library = await opened(config)
-        restored = Rulebook(Mock(config=config, library=library, statement=None))
-        restored.hear("b1", Elsewhere([], agent.statement), ["b1"])
-        pin(library, old)
-        await settle(library)
-        return is_narrow(library, old)
-
-    assert asyncio.run(main())
-
-
-def test_a_lagging_broker_closes_no_build_that_its_host_has_opened_since(tmp_path):
-    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
-    old = put(config, "old")
-
-    async def main():
-        library = await opened(config)
-        Rulebook(agent := Mock(config=config, library=library, statement=None)).offer()
-        await change(library, config, OPEN)
-        put(config, "new")
-        await settle(library)
-        library.close()
-        library = await opened(config)
-        restarted = Rulebook(Mock(config=config, library=library, statement=None))
-        restarted.hear("b1", Elsewhere([], agent.statement), ["b1"])
-        await settle(library)
-        return allows(library, old, "rival", x0=1.0)
-
-    assert asyncio.run(main())

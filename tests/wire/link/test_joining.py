@@ -114,6 +114,7 @@ def test_a_customer_and_a_host_join_a_running_cluster_and_are_revoked(tmp_path):
         home.mkdir()
         models = str(tmp_path / "models" / "eastwork")
         options = "--models", models, "--name", "new-1", "--customers", "korvath", "--no-scouts"
+        options += "--broker-network", "127.0.0.0/8"
         processes.start(home, "convoy", "host", "--invitation", text, *options)
         try:
             for wanted in True, False:

@@ -4,6 +4,7 @@ import functools
 import logging
 from collections import ChainMap, Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -19,7 +20,7 @@ from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import Names, Terms, narrowed
 from convoy.wire.messages.hosting import Offer, Offered
-from convoy.wire.messages.offers import MAX_STATEMENT_BYTES, Basket, Malformed, kept, weigh
+from convoy.wire.messages.offers import MAX_WHOLE_STATEMENT_BYTES, Basket, Malformed, kept, weigh
 
 logger = logging.getLogger(__name__)
 
@@ -116,7 +117,9 @@ class Catalogue:
 
     def hear(self, supplier: str, host: str, last: Offer) -> Offer:
         """Takes the end of an offer, and gives the whole, with each model as it is `Kept`."""
-        limits.require(len(msgspec.msgpack.encode(last.statement)), MAX_STATEMENT_BYTES, "bytes of policy")
+        limits.require(
+            len(msgspec.msgpack.encode(last.statement)), MAX_WHOLE_STATEMENT_BYTES, "bytes of policy"
+        )
         self.gather(supplier, host, last.models)
         basket, entries = self._baskets[host]
         if last.statement:
@@ -200,6 +203,8 @@ class Catalogue:
         votes = self._current.get(model)
         if votes and known and model in self._stand_ins:
             votes = votes - self._outdated(model, self._build(known[0]))
+        if votes and len(votes) > 1:  # a host with a closed build's file must not close the model
+            votes = Counter({v: n for v, n in votes.items() if not self._is_held_back(model, v)}) or votes
         if not votes:
             return self._known.get(model, ())
         current = known[0] if known and known[0] in votes else max(votes, key=lambda v: (votes[v], v))
@@ -213,6 +218,16 @@ class Catalogue:
         if version not in self._builds:
             self._builds[version] = msgspec.msgpack.decode(version, type=_Build).sha256
         return self._builds[version]
+
+    def _terms(self, model: str, version: Version) -> tuple[tuple[Terms, ...], tuple[Terms, ...]]:
+        """Those of the model, and those of this build alone."""
+        supplier, _, name = model.partition("/")
+        terms_of = functools.partial(self.statements.terms, supplier)
+        return terms_of(name), terms_of(f"{name}/{self._build(version)}")
+
+    def _is_held_back(self, model: str, version: Version) -> bool:
+        of_model, of_build = self._terms(model, version)
+        return not all(any(each.is_within(kept) for each in of_model) for kept in of_build)
 
     def _returning(self, model: str) -> list[Version]:
         """The known versions whose builds no host offers just now, though one is about to."""
@@ -253,33 +268,28 @@ class Catalogue:
 
     async def apply_terms(self, tasks: Tasks) -> None:
         """Does in slices what the next `visible` would do at once, which for large models takes seconds."""
-        terms_of, size_bytes = functools.cache(self.statements.terms), 0
+        size_bytes = 0
         for model in sorted(self._known.keys() | self._current.keys()):
-            supplier, _, name = model.partition("/")
             for version in self.versions(model):
                 before = self._narrowed.get(version)
-                self._narrow(version, tuple(terms_of(supplier).get(name, ())))
+                self._narrow(model, version)
                 size_bytes += len(version) * (self._narrowed[version] is not before)
                 if size_bytes > _SLICE_BYTES:
                     size_bytes = 0
                     await tasks.pause()
-                    terms_of.cache_clear()
 
     def visible(self, customer: str | None) -> dict[str, list[Version]]:
         """By model, the versions that a customer may see, the current one first. None sees all.
 
-        The terms of all a supplier's hosts hold, whichever host made the offer.
+        All its supplier's closings hold, whichever host made the offer.
         """
-        visible, terms_of = {}, functools.cache(self.statements.terms)
-        held_by = functools.cache(self.statements.held)
+        visible, held_by = {}, functools.cache(self.statements.held)
         for model in sorted(self._known.keys() | self._current.keys()):
             supplier, _, name = model.partition("/")
-            stated, held = terms_of(supplier), held_by(supplier)
+            held = held_by(supplier)
             if customer is not None and held is not None and name not in held:
                 continue  # no host holds it any more, so nobody could take back what it last allowed
-            versions = [
-                self._narrow(version, tuple(stated.get(name, ()))) for version in self.versions(model)
-            ]
+            versions = [self._narrow(model, version) for version in self.versions(model)]
             shared = [v for v in versions if v and v.is_open(customer)]
             if shared and shared[0] is versions[0]:
                 visible[model] = [v.for_customers if customer else v.whole for v in shared]
@@ -289,8 +299,9 @@ class Catalogue:
         """How many connected hosts offer the current version."""
         return self._offered[model][self.versions(model)[0]] if model in self._current else 0
 
-    def _narrow(self, version: Version, terms: tuple[Terms, ...]) -> _Narrowed | None:
+    def _narrow(self, model: str, version: Version) -> _Narrowed | None:
         """None if the terms are past a limit, and so cannot be applied."""
+        terms = tuple(dict.fromkeys(chain(*self._terms(model, version))))
         if version not in self._narrowed or self._narrowed[version][0] != terms:
             self._narrowed[version] = terms, _apply(version, terms)
         return self._narrowed[version][1]

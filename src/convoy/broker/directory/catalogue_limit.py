@@ -2,12 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import accumulate
-
-from msgspec import msgpack
-
-from convoy.wire.messages.access_policy import Shared, Statement
-from convoy.wire.messages.offers import MAX_STATEMENT_BYTES
 
 SUPPLIER_BYTES = 512 << 20  # twice what one host may offer. Every broker must forget at the same entry
 _MODEL_BYTES = 16 << 10  # counted for each model besides its versions, so that tiny ones have a limit too
@@ -31,16 +25,6 @@ def fitting(models: Iterable[tuple[str, Versions]]) -> Iterator[tuple[str, Versi
         if used_bytes[supplier] + size_bytes <= SUPPLIER_BYTES:
             used_bytes[supplier] += size_bytes
             yield model, versions
-
-
-def bequeathed(before: list[Shared], host: str, statement: Statement) -> list[Shared]:
-    """With a revoked host's terms for replaced builds. The newest are kept, as many as fill a statement."""
-    replaced = statement.of_replaced_builds
-    left = [Shared(label, terms, (f"{host} (revoked)",)) for label, terms in replaced.items()]
-    older = (each for each in before if replaced.get(each.model) != each.terms)
-    kept = [*reversed(left), *older]
-    totals = accumulate(len(msgpack.encode(each)) for each in kept)
-    return [each for each, total in zip(kept, totals, strict=True) if total <= MAX_STATEMENT_BYTES]
 
 
 class Remembered:

@@ -11,8 +11,9 @@ from typing import Literal
 
 from msgspec import structs
 
-from convoy.broker.directory import batches, catalogue_limit
+from convoy.broker.directory import batches, catalogue_limit, early_closings
 from convoy.broker.directory.batches import Batch, Slot
+from convoy.broker.directory.closings import Closings
 from convoy.broker.directory.entries import (
     Abandoned,
     AnyEntry,
@@ -43,7 +44,7 @@ from convoy.broker.directory.entries import (
 from convoy.broker.directory.identities import Register
 from convoy.broker.directory.outcomes import Decisions
 from convoy.broker.directory.running_time import RunningTime
-from convoy.wire.messages.access_policy import Shared, Statement
+from convoy.wire.messages.access_policy import Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.trust.identity import Identity
 from convoy.wire.trust.revocation import Revocation
@@ -79,11 +80,9 @@ class Directory:
         self.counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
         self._remembered = catalogue_limit.Remembered()
         self.models = self._remembered.models
-        self.statements: dict[str, dict[str, Statement]] = {}  # by supplier and host
-        # By supplier, newest first: the terms on which revoked hosts had last held replaced builds.
-        self.bequests: dict[str, list[Shared]] = {}
+        self.closings: dict[str, Closings] = {}  # by supplier
+        self.statements: dict[str, dict[str, Statement]] = {}  # of those, by supplier and host
         self.statements_version = 0
-        self.stated_at: dict[str, tuple[int, int]] = {}  # by supplier: the last entry that changed those
         self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
         # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
@@ -162,9 +161,9 @@ class Directory:
                 for holder in entry.holders:
                     self.register.meet(holder)
             case Revoked():
-                self._revoke(self.register.scope(entry))
+                self._revoke(self.register.scope(entry), entry.keeps_closings)
             case RevokedAgain() if entry.revocation.id not in self.register.revocation_ids:
-                self._revoke(entry.revocation)
+                self._revoke(entry.revocation, entry.keeps_closings)
             case SignedOut():
                 self.signed_out.setdefault(entry.user, deque(maxlen=_SIGN_OUTS)).append(entry.session)
             case MetricsToken():
@@ -301,6 +300,14 @@ class Directory:
         if not any(each.company == supplier for each in self._revoked_since(entry)):
             self._set_aside.pop(entry.model, None)
             self._remembered.add(entry.model, entry.versions)
+        if entry.revocations is None and entry.versions:
+            early_closings.take_published(self._closings_to_change(supplier), entry.versions[0])
+
+    def _closings_to_change(self, supplier: str) -> Closings:
+        closings = self.closings.setdefault(supplier, Closings())
+        self.statements[supplier] = closings.statements
+        self.statements_version, closings.position = self.version, (self.epoch, self.version)
+        return closings
 
     def _state(self, entry: Stated) -> None:
         supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
@@ -310,10 +317,10 @@ class Directory:
         if entry.revocations is None and lifted is not None and revision <= lifted + _REVOKED_REVISIONS:
             return  # before 0.5.0, only this told a late entry from one of the name's next holder
         (self.early_hosts.add if entry.revocations is None else self.early_hosts.discard)(host)
-        hosts = self.statements.setdefault(supplier, {})
+        hosts = self.statements.get(supplier, {})
         if host not in hosts or revision > hosts[host].revision:
-            hosts[host], self.statements_version = entry.statement, self.version
-            self.stated_at[supplier] = self.epoch, self.version
+            take = early_closings.take if entry.statement.files is None else Closings.take
+            take(self._closings_to_change(supplier), host, entry.statement)
         if entry.revocations is None:
             self._bring_back(supplier, entry.statement)
 
@@ -322,21 +329,20 @@ class Directory:
             if (versions := self._set_aside.pop(f"{supplier}/{name}", None)) is not None:
                 self._remembered.add(f"{supplier}/{name}", versions)
 
-    def _revoke(self, revocation: Revocation) -> None:
+    def _revoke(self, revocation: Revocation, keeps_closings: bool) -> None:
         """A model stays only if no revoked host had it and another has. Hosts that are up offer anew."""
         supplier, ended = revocation.company, self.register.revoke(revocation)
         hosts, theirs = self.statements.get(supplier, {}), set[str]()
         named = [host for host in hosts if revocation.names("host", supplier, host)]
         gone = [host for host in named if not self.register.holders_of(supplier, host)]
-        for host in gone:
-            statement = hosts.pop(host)
-            theirs.update(statement.terms)
-            self.bequests[supplier] = catalogue_limit.bequeathed(
-                self.bequests.get(supplier, []), host, statement
-            )
-            self._lifted[supplier, host] = statement.revision
-        if supplier in self.statements:  # its hosts may know terms of this one that a restore has taken away
-            self.statements_version, self.stated_at[supplier] = self.version, (self.epoch, self.version)
+        if (
+            supplier in self.closings
+        ):  # also if none is gone: hosts may know closings that a restore has undone
+            closings = self._closings_to_change(supplier)
+            for host in gone:
+                theirs.update(hosts[host].terms)
+                self._lifted[supplier, host] = hosts[host].revision
+                (Closings.retire if keeps_closings else early_closings.retire)(closings, host)
         if gone or revocation.name is None or any(each.role == "host" for each in ended):
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs
             for model in self._remembered.of(supplier):

@@ -21,7 +21,7 @@ from convoy.fmi.sandbox.network import addresses_of
 from convoy.host import policy_watcher
 from convoy.host.models.library import Library
 from convoy.host.models.unpacked import Shelf
-from convoy.host.owner import access_log, status_file
+from convoy.host.owner import access_log, closings, status_file
 from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.open_vault import Storage
 from convoy.scenario.model.patterns import fits
@@ -30,7 +30,7 @@ from convoy.vault.store import VaultDown
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route, describe_proxy
-from convoy.wire.messages.access_policy import Shared, Terms
+from convoy.wire.messages.access_policy import Shared, Terms, unlimited
 from convoy.wire.messages.hosting import Elsewhere, Offered
 from convoy.wire.messages.stepping import ToHost
 from convoy.wire.trust.identity import Credentials
@@ -48,7 +48,7 @@ class Finding(NamedTuple):
 
 
 class _Listener:
-    """Takes a broker's first message, which has the terms of the supplier's other hosts."""
+    """Takes a broker's first message, which has the supplier's closings."""
 
     def __init__(self, shared: list[Shared]) -> None:
         self.done = asyncio.Event()
@@ -77,7 +77,7 @@ async def findings(config: HostConfig) -> AsyncIterator[Finding]:
 
 
 async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
-    """Adds to `shared` what the brokers say of the other hosts' terms."""
+    """Adds to `shared` what the brokers say of the supplier's closings."""
     route = Route(config.proxy, config.ca_file)
     try:
         credentials = config.load_credentials()
@@ -195,7 +195,7 @@ async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Find
     ]
     with tempfile.TemporaryDirectory(prefix="convoy-check-") as scratch:
         config = structs.replace(config, data=Path(scratch), models_in_vault=False)
-        config.elsewhere = policy_watcher.by_model(shared)
+        config.elsewhere = policy_watcher.beyond_the_file(config, shared)
         library = Library(config, lambda: None)
         await library.refresh()
         if config.close_misspelt(library.held() or set()):
@@ -227,13 +227,18 @@ def _policy(
 ) -> Iterator[Finding]:
     name = offer.interface.name
     model = library.prepared(name, offer.interface.sha256).model
-    own = _effect(config.terms_of(name), model)
-    shared = [each for each in shared if each.model == name and _effect(each.terms, model) != own]
+    own, label = config.terms_of(name), f"{name}/{offer.interface.sha256}"
+    effects = {name: _effect(own, model), label: _effect(unlimited(own), model)}
+    shared = [s for s in shared if s.model in effects and _effect(s.terms, model) != effects[s.model]]
     if config.policy_of(name).customers is None:
         yield Finding("problem", name, 'nobody may use it; under [defaults], add customers = ["COMPANY"]')
-    for text in policy_watcher.disagreements(config, name, shared):
-        advice = "Give all hosts the same policy, or have the operator revoke one that is retired"
-        yield Finding("problem", name, f"{text}. The stricter holds on every host. {advice}")
+    for text in closings.limits(config, label, shared):
+        yield Finding("problem", name, text)
+    for each in shared:
+        others = sorted(set(each.hosts) - {config.name})
+        if each.model == name and others and own.is_within(each.terms):
+            text = f"its policy is wider on {listed(others)}: {closings.differences(own, each.terms)}"
+            yield Finding("problem", name, f"{text}. Give all hosts the same policy")
 
 
 def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Finding]:

@@ -7,6 +7,7 @@ import tomli_w
 from msgspec import Struct, structs
 
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.host.links.allowed_addresses import Reach
 from convoy.host.owner import config
 from convoy.scenario.model import toml_file
 from convoy.wire.link import enrolment
@@ -46,6 +47,7 @@ class Answers(Struct):
     ca_file: Path | None = None
     customers: list[str] | None = None  # each may hold several names, between commas
     scouts: bool | None = None
+    broker_networks: list[str] | None = None
 
     def customer_names(self) -> list[str]:
         names = [name for text in self.customers or () for name in text.replace(",", " ").split()]
@@ -54,7 +56,7 @@ class Answers(Struct):
     def keys(self) -> dict[str, str]:
         """As host.toml has them. Paths become absolute, since the file may lie elsewhere."""
         given = {key: value for key, value in structs.asdict(self).items() if value is not None}
-        for key in "customers", "scouts":
+        for key in "customers", "scouts", "broker_networks":
             given.pop(key, None)
         if self.vault and "://" not in self.vault:
             given["vault"] = Path(self.vault)
@@ -79,9 +81,11 @@ async def join(text: str, answers: Answers, path: Path) -> None:
         and answers.customer_names() != sorted(settings.defaults.customers or ())
     ):
         raise Refused(f"{path}: exists with another policy; edit it, and leave out --customers and --scouts")
+    if not set(answers.broker_networks or ()) <= set(settings.broker_networks):
+        raise Refused(f"{path}: exists with other broker_networks; edit it, and leave out --broker-network")
     if not settings.models.is_dir():
         raise Refused(f"{settings.models}: is not a folder; --models names the folder that holds the FMUs")
-    route = Route(settings.proxy, settings.ca_file)
+    route = Route(settings.proxy, settings.ca_file, Reach(settings, is_joining=document is not None).vet)
     try:
         await enrolment.join(invitation, settings.name, settings.credentials, route)
     except ConvoyError as error:
@@ -117,6 +121,7 @@ def _document(invitation: enrolment.Invitation, answers: Answers) -> dict[str, o
         "credentials": "credentials",
         **answers.keys(),
         "scouts": answers.scouts,
+        **({"broker_networks": answers.broker_networks} if answers.broker_networks else {}),
         "defaults": {"customers": answers.customer_names()},
         "brokers": invitation.brokers,
     }

@@ -1,10 +1,11 @@
-"""Which addresses a host dials, of those that it learns from brokers.
+"""Which addresses a host dials, of those that it learns from brokers or an invitation.
 
 Whoever runs the cluster names them, and must not get connections opened inside the supplier's network.
 """
 
 import asyncio
 import ipaddress
+import shlex
 import socket
 from collections.abc import Iterator
 from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
@@ -13,8 +14,8 @@ import psutil
 
 from convoy.host.owner.config import HostConfig
 from convoy.scenario.model.patterns import fits
+from convoy.wire.link.enrolment import NotDialled
 from convoy.wire.link.route import split_address
-from convoy.wire.trust.identity import Denied
 
 Address = IPv4Address | IPv6Address
 Network = IPv4Network | IPv6Network
@@ -27,12 +28,15 @@ _RESOLVING_S = 2.0  # behind a proxy, the local resolver may never answer
 class Reach:
     """Public addresses, those beside the brokers of the host's file, and those that its owner lists."""
 
-    def __init__(self, config: HostConfig) -> None:
-        self._own_hosts = {split_address(address)[0].lower() for address in config.brokers.values()}
+    def __init__(self, config: HostConfig, is_joining: bool = False) -> None:
+        """While a host `is_joining` it has no file yet, and its brokers are not its owner's choice."""
+        self._is_joining = is_joining
+        chosen = () if is_joining else config.brokers.values()
+        self._own_hosts = {split_address(address)[0].lower() for address in chosen}
         self._listed_names, self._listed = config.allowed_brokers()
 
     async def vet(self, host: str, proxied: bool) -> list[str]:
-        """What to dial for this host name or address. Raises Denied.
+        """What to dial for this host name or address. Raises NotDialled.
 
         A name is replaced by the addresses that were judged, as it may resolve to others a moment later.
         """
@@ -44,20 +48,23 @@ class Reach:
         local = list(local_networks())
         for address in addresses:
             if _is_inside(address, local) and not any(address in network for network in allowed):
-                raise _refusal(f"{address} is a local or private address", str(address))
+                raise self._refusal(f"{address} is a local or private address", str(address))
         # A proxy may know names that this machine does not, and may admit brokers only by name.
         if proxied and _domain(name) in map(_domain, self._own_hosts):
             return [host]
         if proxied and not addresses:
-            raise _refusal("only the proxy could tell where that name leads", name)
+            raise self._refusal("only the proxy could tell where that name leads", name)
         return [str(address) for address in addresses]
 
-
-def _refusal(reason: str, entry: str) -> Denied:
-    return Denied(
-        f"not dialled, as {reason}, and the host's file has no broker near it; "
-        f'if a broker is there, add "{entry}" to broker_networks, and restart the agent'
-    )
+    def _refusal(self, reason: str, entry: str) -> NotDialled:
+        if self._is_joining:
+            return NotDialled(
+                f"not dialled, as {reason}; if a broker is there, add --broker-network {shlex.quote(entry)}"
+            )
+        return NotDialled(
+            f"not dialled, as {reason}, and the host's file has no broker near it; "
+            f'if a broker is there, add "{entry}" to broker_networks, and restart the agent'
+        )
 
 
 async def resolve(host: str) -> list[Address]:

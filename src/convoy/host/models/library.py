@@ -15,8 +15,7 @@ from convoy.errors import Refused
 from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id
 from convoy.host.models import unpacked
-from convoy.host.models.former import FormerBuilds
-from convoy.host.models.model_folder import TWINS, Files, is_alike, is_in, scan
+from convoy.host.models.model_folder import TWINS, Files, is_alike, is_copied_anew, is_in, scan
 from convoy.host.models.offer_limit import Selection
 from convoy.host.models.offering import offer_of
 from convoy.host.models.pins import Key, Pinned
@@ -25,7 +24,7 @@ from convoy.host.models.recheck import Scrub
 from convoy.host.models.schedule import Rota
 from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
 from convoy.host.models.vault_sync import Depot, Stock
-from convoy.host.models.version import Version, lasting
+from convoy.host.models.version import Version
 from convoy.host.owner import policy
 from convoy.host.owner.config import HostConfig, Rules
 from convoy.scenario.model import limits, platforms
@@ -34,7 +33,7 @@ from convoy.scenario.model.sized_variables import inlets
 from convoy.text import printable, quoted, suggestion
 from convoy.vault.access import in_thread
 from convoy.wire.link.background import Background
-from convoy.wire.messages.access_policy import EVERYONE, Statement, Terms
+from convoy.wire.messages.access_policy import Terms, unlimited
 from convoy.wire.messages.hosting import Offered
 
 logger = logging.getLogger(__name__)
@@ -65,14 +64,15 @@ class Library:
         self._index = self._shelf.folder / "index"
         self.pinned = Pinned()
         self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
+        self.overruled: set[str] = set()  # models and builds that are open wider than this host allows
+        self._policy_changes = self._looked_after = 0  # the second counts those before the last look
+        self._last_look: Files = {}
         self.reopened = False  # it took up models that an earlier life had prepared
         self._depot = Depot(config, self.pinned, self._adopt)
         self._workshop = Workshop()
         self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
         self._untidy = False
         self._versions: dict[Key, Version] = {}  # all that are on the shelf
-        self.former = FormerBuilds(self._shelf.folder)
-        self.revision = 0  # of this host's latest statement
         self._indexed: list[Version] = []  # as the disk has them
         self._prepared: dict[Key, Prepared] = {}
         self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
@@ -93,7 +93,16 @@ class Library:
 
     def offers(self) -> list[Offered]:
         """Current versions first."""
-        return sorted(self._offers.values(), key=lambda offer: (not offer.current, offer.interface.name))
+        offers = (offer for key, offer in self._offers.items() if not self._is_withheld(key))
+        return sorted(offers, key=lambda offer: (not offer.current, offer.interface.name))
+
+    def _is_withheld(self, key: Key) -> bool:
+        if not (version := self._versions.get(key)):
+            return True
+        return self._lacks_terms(version) or not self.overruled.isdisjoint((version.name, version.label))
+
+    def _lacks_terms(self, version: Version) -> bool:
+        return version.is_borrowed and version.label not in self._config.elsewhere
 
     def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
@@ -116,21 +125,29 @@ class Library:
         """The policy, and what each of these versions keeps of an earlier one."""
         rules = self._config.rules_of(name)
         versions = [self._versions[name, sha256] for sha256 in sha256s]
-        kept = [terms for each in versions for terms in each.limits(rules, customer, self._stated(each))]
+        kept = [terms for each in versions for terms in (*each.limits(customer), *self._closings(each))]
         return structs.replace(rules, terms=(*rules.terms, *kept))
 
     def _known(self, name: str, sha256: str) -> Prepared:
         return self._prepared.get((name, sha256)) or self._last_prepared[name, sha256]
 
-    def _stated(self, version: Version) -> frozenset[Terms]:
-        own = self.former.terms.get(version.label) if version.borrowers is not None else None
-        return self._config.elsewhere.get(version.label, frozenset()) | ({own} if own else set())
+    def _closings(self, version: Version) -> Iterable[Terms]:
+        return [Terms()] if self._lacks_terms(version) else self._config.elsewhere.get(version.label, ())
 
-    def recall(self, stated: Statement) -> None:
-        """Takes what the brokers have of this host's earlier word."""
+    def builds(self) -> tuple[set[str], dict[str, Terms]]:
+        """The labels of the owner's files, and of the builds that were, with this host's terms then."""
         versions = self._versions.values()
-        files = {each.label for each in versions if is_in(self._seen or {}, each)}
-        self._offers_stale |= self.former.recall(stated, versions, files)
+        files = {each.label for each in versions if is_in(self._last_look, each)}
+        own = {each.label: each.terms[0] for each in versions if each.terms and not each.is_borrowed}
+        return files, {label: terms for label, terms in own.items() if label not in files}
+
+    @property
+    def has_looked(self) -> bool:
+        """Whether it has read the folder since the policy last changed."""
+        return self._looked_after == self._policy_changes
+
+    def _own_terms(self, name: str) -> tuple[Terms]:
+        return (unlimited(self._config.terms_of(name)),)
 
     def held(self) -> set[str] | None:
         """The models in the folder or still on offer. None until the folder has been read."""
@@ -145,6 +162,7 @@ class Library:
 
         What it closes is closed at once. What it opens waits for a look at the folder, a moment later.
         """
+        self._policy_changes += 1
         self._make_offers()
         self._tasks.start(self._look_again())
 
@@ -167,11 +185,6 @@ class Library:
     def keep(self, sha256s: Iterable[str]) -> None:
         """Says which versions are in use, all of them. They stay on offer."""
         self._in_use = frozenset(sha256s)
-
-    def awaits_pin(self, customer: str, spec: GroupSpec) -> bool:
-        """Whether a refusal may pass, once a broker has said that the run pins a replaced build."""
-        versions = (self._versions.get((unit.model, unit.sha256)) for unit in spec.units)
-        return any(version and version.could_be_lent_to(customer) for version in versions)
 
     def refusal(
         self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None,
@@ -246,13 +259,12 @@ class Library:
         """
         versions = *self._versions.values(), *(version for version, _ in self._preparing.values())
         current = [version for version in versions if version.stamp]
-        terms = [(lasting(self._config.rules_of(each.name)), self._stated(each)) for each in current]
+        terms, changes = [self._own_terms(each.name) for each in current], self._policy_changes
         files = await in_thread(lambda: scan(self._config.models))
+        self._last_look, self._looked_after = files, changes
         for version, before in zip(current, terms, strict=True):
-            if is_in(files, version) and (version.terms, version.outlived) != before:
-                version.terms, version.outlived = before
-                version.revision = max(version.revision, self.revision)
-                version.borrowers, self._offers_stale = None, True
+            if is_in(files, version) and (version.terms != before or version.is_borrowed):
+                version.terms, version.borrowers, self._offers_stale = before, None, True
         return files
 
     async def _follow_folder(self) -> None:
@@ -274,7 +286,7 @@ class Library:
             if version.name not in files or not (key in self._prepared or is_in(files, version)):
                 version.stamp = None
         self._take_up([name for name in files if before.get(name) == files[name]], files)
-        self._retain(files)
+        self._retain()
         await self._publish()
 
     def _take_up(self, names: list[str], files: Files) -> None:
@@ -298,8 +310,7 @@ class Library:
                     name, "it waits for a [policy] of its own, as one of a like name has lost its file"
                 )
             elif self._rota.is_due((name, stamp, self._access(name))):
-                terms = lasting(self._config.rules_of(name))
-                self._prepare(Version(name, "", stamp, terms, revision=self.revision), path)
+                self._prepare(Version(name, "", stamp, self._own_terms(name)), path)
 
     def _is_prepared_as_told(self, key: Key) -> bool:
         name, prepared = key[0], self._prepared.get(key)
@@ -309,12 +320,10 @@ class Library:
     def _is_needed(self, key: Key) -> bool:
         return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
 
-    def _retain(self, files: Files) -> None:
+    def _retain(self) -> None:
         """Keeps replaced versions ready, until every broker says that no run pins them."""
         now_s = time.monotonic()
         for key, version in list(self._versions.items()):
-            if not is_in(files, version):
-                self._offers_stale |= version.lend_to(self.pinned.customers.get(key, ()))
             if self._is_needed(key) or key not in self._needed_s:
                 self._needed_s[key] = now_s
                 self._withdrawn.pop(key, None)
@@ -343,14 +352,12 @@ class Library:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = await in_thread(lambda: scan(self._config.models))
-        self.former.load()
         for version in unpacked.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
-            # An earlier release stored no terms. The present ones may be meant for a successor only.
-            if version.terms is None and version.borrowers is None:
-                own, *_ = version.terms = lasting(self._config.rules_of(version.name))
-                if not is_in(files, version):
-                    version.terms, version.borrowers = (structs.replace(own, customers=(EVERYONE,)),), ()
+            if await in_thread(partial(is_copied_anew, files, version)):
+                version.stamp = files[version.name][1]
+            if version.terms is None:  # before 0.5.0. The present ones may be meant for a successor only
+                version.borrowers = ()
             self._versions[key] = version
             prepared = self._shelf.load(version.sha256, text_bytes)
             if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
@@ -442,7 +449,6 @@ class Library:
         wanted = {
             key: bool(self._versions[key].stamp) for key in self._prepared if key not in self._withdrawn
         }
-        self.former.follow(self._versions.values())
         files = self._seen or {}
         ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
         fetched = self._missing() if self._config.models_in_vault else set()
@@ -456,7 +462,6 @@ class Library:
             self._make_offers()
             self._on_change()
         known = [structs.replace(version) for version in self._versions.values()]
-        await self.former.store()
         if known != self._indexed:
             await in_thread(partial(unpacked.write, self._index, known))
             self._indexed = known
@@ -478,7 +483,7 @@ class Library:
                 offer.interface.customers != (),
             )
             for key, offer in self._offers.items()
-            if self._is_needed(key)
+            if self._is_needed(key) and not self._is_withheld(key)
         ]
 
     def _missing(self) -> set[Key]:
@@ -494,7 +499,6 @@ class Library:
     async def _adopt(self, key: Key, terms: tuple[Terms, ...] | None, fmu: Path) -> bool:
         version = Version(*key, None, terms, borrowers=())  # a signature does not show terms to be the last
         async with self._lock:
-            version.lend_to(self.pinned.customers.get(key, ()))
             self._prepare(version, fmu)
             _, task = self._preparing[version.name, fmu]
         await task

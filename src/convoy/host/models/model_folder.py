@@ -3,6 +3,7 @@
 import os
 from pathlib import Path
 
+from convoy.host.models.vault_builds import sha256_of
 from convoy.host.models.version import Stamp, Version
 
 _UNREADABLE: Stamp = (-1, -1, -1, -1)
@@ -39,6 +40,17 @@ def scan(folder: Path) -> Files:
 def is_alike(one: Stamp, other: Stamp) -> bool:
     """Whether they differ at most as a `chmod` makes them."""
     return one[:3] == other[:3]
+
+
+def is_copied_anew(files: Files, version: Version) -> bool:
+    """Whether the owner's file has another stamp than this version's, but the same bytes."""
+    if not version.stamp or version.name not in files or is_in(files, version):
+        return False
+    path, stamp = files[version.name]
+    try:
+        return stamp[0] == version.stamp[0] and sha256_of(path) == version.sha256
+    except OSError:
+        return False
 
 
 def is_in(files: Files, version: Version) -> bool:

@@ -29,8 +29,18 @@ class Report(Struct, kw_only=True):
     problems: dict[str, str] = {}  # by model
     audit_problem: str | None = None  # it drains meanwhile
     file_problem: str | None = None  # why a change to host.toml is not in force
-    shared: list[Shared] = []  # the terms of the supplier's other hosts
+    shared: list[Shared] = []  # the supplier's closings
+    closed: dict[str, list[str]] = {}  # by model: how those hold it tighter than this host's file does
+    files: list[str] = []  # the builds in the folder, as MODEL/SHA256
+    ticket: str = ""  # for the next `Order`. It changes once the brokers have saved one
     written_at: float = field(default_factory=time.time)
+
+
+class Order(Struct):
+    """DATA/reopen: `convoy host reopen` asks this of the agent. The ticket keeps a restored one void."""
+
+    ticket: str
+    builds: list[str]
 
 
 def status_file(config: HostConfig) -> Path:
@@ -40,6 +50,10 @@ def status_file(config: HostConfig) -> Path:
 def drain_file(config: HostConfig) -> Path:
     """While it exists, the agent takes no new units and hands over those that it has."""
     return config.data / "drain"
+
+
+def order_file(config: HostConfig) -> Path:
+    return config.data / "reopen"
 
 
 def require_the_agents_user(config: HostConfig) -> None:

@@ -38,6 +38,10 @@ _SPENT_FILE = "invitation.sha256"
 _TEXT_LIMIT = 100_000
 
 
+class NotDialled(Denied):
+    """A route's `vet` has forbidden an address. Another broker's may do."""
+
+
 def new_token() -> str:
     """A secret for one invitation. Brokers store only its `token_sha256`."""
     return secrets.token_urlsafe(18)
@@ -135,7 +139,7 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
     for broker, address in invitation.brokers.items():
         try:
             await greet(broker, address, route, Greeter(broker, ca, lambda _: request, conclude))
-        except Unavailable as error:
+        except (Unavailable, NotDialled) as error:
             problems.append(error)
         else:
             granted[0].save()
@@ -143,4 +147,5 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
             pending.unlink()
             return granted[0]
     late = " The invitation has also expired." if time.time() > invitation.expires_unix_s else ""
-    raise Unavailable("\n  ".join([f"No broker could enrol {name}.{late}", *map(str, problems[:5])]))
+    kind = Refused if all(isinstance(each, NotDialled) for each in problems) else Unavailable
+    raise kind("\n  ".join([f"No broker could enrol {name}.{late}", *map(str, problems[:5])]))

@@ -1,13 +1,13 @@
-"""The terms on which a supplier's hosts offer a model. Where they differ, every host's limits hold.
+"""The terms on which a supplier offers its models.
 
-Hosts cannot reach each other. So each states its terms with its offer, the directory keeps them for the
-time that the host is down, and brokers pass them on. Another host's terms can only narrow a host's own.
+Hosts cannot reach each other. So each states its terms with its offer, the directory records them as
+closings, and brokers pass those on. A closing can only narrow a host's own terms.
 """
 
 from collections.abc import Iterable, Sequence
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, msgpack, structs
 
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.model.patterns import matcher, require_affordable
@@ -16,6 +16,7 @@ EVERYONE = "*"
 
 Names = tuple[str, ...]
 Number = Annotated[int, Meta(ge=0, le=1 << 52)]
+Position = tuple[int, int]  # the epoch and index of an entry of the directory
 
 
 class Terms(Struct, frozen=True, omit_defaults=True):
@@ -40,6 +41,27 @@ class Terms(Struct, frozen=True, omit_defaults=True):
         named, fits = set(self.parameters), matcher(self.parameters)
         return [v for v in parameters if (v.name in named if v.local else fits(v.name))]
 
+    @property
+    def digest(self) -> bytes:
+        import hashlib  # only now: workers import this module, and a model would get its libcrypto
+
+        return hashlib.sha256(msgpack.encode(self)).digest()[:16]
+
+    def is_within(self, other: "Terms") -> bool:
+        """Whether these allow nothing that the others do not, of any model. Patterns are compared as text."""
+        lists = ((getattr(self, k), getattr(other, k)) for k in ("customers", "outputs", "paths", "binaries"))
+        counts = (self.seats, other.seats), (self.instances, other.instances)
+        if self.parameters is None:
+            has_parameters = other.parameters is None or "*" in other.parameters
+        else:  # not even "*" stands for an inner variable's name
+            has_parameters = set(self.parameters) <= set(other.parameters or ())
+        return (
+            has_parameters
+            and all("*" in theirs or set(own) <= set(theirs) for own, theirs in lists)
+            and all(most is None or (own is not None and own <= most) for own, most in counts)
+            and self.scouts <= other.scouts
+        )
+
 
 def unlimited(terms: Terms) -> Terms:
     """What stays with a build. Its model's present limits hold for all builds together."""
@@ -50,33 +72,44 @@ def model_of(label: str) -> str:
     return label.rpartition("/")[0]
 
 
-class Statement(Struct, frozen=True):
-    """A host's terms for every model that it holds or names. The highest `revision` is the newest.
+class Undone(NamedTuple):
+    """An edit has taken a model's terms out of a host's file."""
 
-    Under `MODEL/SHA256` are those on which it last held that build, if they differ.
+    model: str
+    digest: bytes  # of those terms
+    revision: int  # of the last statement that had them
+
+
+class Statement(Struct, frozen=True):
+    """A host's terms and builds, and its owner's acts. It is stored. The highest `revision` is the newest.
+
+    A subject is a model, or a build under its label, `MODEL/SHA256`.
     """
 
     revision: Number
-    terms: dict[str, Terms]
+    terms: dict[str, Terms]  # of each model that it holds or names, and of `builds` whose terms differ
     absent: Names = ()  # the models that it only names
-    builds: Names = ()  # each `MODEL/SHA256`, oldest first. One without terms was last held on its model's
+    builds: Names = ()  # those that were its owner's files, and that it still keeps
+    files: Names | None = None  # the builds that are its owner's files. None before 0.6.0
+    recorded: dict[str, Number] = {}  # by subject: the revision under which it saw the same saved
+    undone: tuple[Undone, ...] = ()
+    reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
+
+    @property
+    def of_models(self) -> dict[str, Terms]:
+        return {model: terms for model, terms in self.terms.items() if "/" not in model}
 
     @property
     def of_builds(self) -> dict[str, Terms]:
-        return {label: terms for label, terms in self.terms.items() if "/" in label}
-
-    @property
-    def of_all_builds(self) -> dict[str, Terms]:
-        """With those that were last held on their model's terms."""
+        """The terms on which each was last its owner's file."""
         models = {label: self.terms.get(model_of(label)) for label in self.builds}
-        return {label: unlimited(terms) for label, terms in models.items() if terms} | self.of_builds
+        own = {label: terms for label, terms in self.terms.items() if "/" in label}
+        return {label: unlimited(terms) for label, terms in models.items() if terms} | own
 
     @property
-    def of_replaced_builds(self) -> dict[str, Terms]:
-        """All but the newest of each model that the host holds, unless that has terms of its own."""
-        newest = {model_of(label): label for label in self.builds}
-        current = {newest[model] for model in self.held & newest.keys()} - self.terms.keys()
-        return {label: terms for label, terms in self.of_all_builds.items() if label not in current}
+    def subjects(self) -> dict[str, Terms | None]:
+        """All that it names. A build that is its owner's file has no terms of its own."""
+        return {**self.of_models, **self.of_builds, **dict.fromkeys(self.files or ())}
 
     @property
     def held(self) -> set[str]:
@@ -84,11 +117,18 @@ class Statement(Struct, frozen=True):
 
 
 class Shared(Struct, frozen=True):
-    """Terms for a model, and some of the hosts that state them."""
+    """Terms that hold on all a supplier's hosts, and some of the hosts that have set them."""
 
-    model: str
+    model: str  # or a build's label
     terms: Terms
     hosts: Names
+
+
+def by_subject(shared: Iterable[Shared]) -> dict[str, tuple[Terms, ...]]:
+    terms: dict[str, dict[Terms, None]] = {}
+    for each in shared:
+        terms.setdefault(each.model, {})[each.terms] = None
+    return {subject: tuple(each) for subject, each in terms.items()}
 
 
 def narrowed(interface: Interface, terms: Sequence[Terms]) -> Interface:

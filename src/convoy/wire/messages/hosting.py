@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from convoy.scenario.model.interface import Interface, ProbedStart
-from convoy.wire.messages.access_policy import Shared, Statement
+from convoy.wire.messages.access_policy import Position, Shared, Statement
 from convoy.wire.trust.revocation import Revocation
 
 PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
@@ -63,12 +63,13 @@ class Offer(Message):
 
 
 class Elsewhere(Message):
-    """Broker to host: first on every connection, and again on a change. Its other hosts' terms."""
+    """Broker to host: first on every connection, and again on a change. Its supplier's closings."""
 
     shared: list[Shared]  # as in the broker's directory, which may lag
     own: Statement | None  # the newest that the broker knows of this host
-    position: tuple[int, int] = (0, 0)  # of the directory's entry that last changed the supplier's terms
+    position: Position = (0, 0)  # of the directory's entry that last changed the supplier's terms
     unsaved: list[Shared] = []  # what the broker has heard, and its directory lacks
+    saved_revision: int = 0  # of this host's statement in that directory
 
 
 class Load(Message):

@@ -19,6 +19,7 @@ MAX_MODELS = 5000  # that one host offers
 MAX_INTERFACE_BYTES = 4 << 20
 MAX_OFFER_BYTES = 256 << 20  # of all its interfaces
 MAX_STATEMENT_BYTES = 4 << 20  # of its terms for all its models
+MAX_WHOLE_STATEMENT_BYTES = 16 << 20  # with its builds' labels and its owner's acts
 _PART_BYTES = 1 << 20
 _MAX_DIMENSIONS = 64
 _MAX_NAMING_CHARACTERS = 1024  # a broker keeps these decoded. A file's name has at most 255
@@ -116,12 +117,6 @@ def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str
                 fitting[model] = closed
                 excess_bytes -= sizes[model] - len(msgspec.msgpack.encode(closed))
     return fitting
-
-
-def named(builds: tuple[str, ...], terms: dict[str, Terms], absent: tuple[str, ...]) -> tuple[str, ...]:
-    """The builds, if a statement has room for them. They close no model."""
-    fits = len(msgspec.msgpack.encode(Statement(1 << 52, terms, absent, builds))) <= MAX_STATEMENT_BYTES
-    return builds if fits else ()
 
 
 def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:

@@ -1,0 +1,56 @@
+# Closing is a record
+
+## The problem
+
+Up to 0.5.0 a closing existed only as part of [one host's newest statement](policy-across-hosts.md). Whatever a host stopped saying was open. So a host had to remember its deleted builds,
+take its own words back from brokers after losing its disk, and judge whether those lagged. A revoked host had to bequeath them. Bugs 76, 173, 175, 182, 252, 421, 541, 545, 547 and 641 each added a rule,
+and three of them stayed open. The other way round, a dead host kept a model closed until an operator revoked it: the supplier could do nothing, and the operator could open what the supplier had closed.
+
+## The design
+
+The directory keeps *closings*: terms for a model or a build, with the host that set them (`broker/directory/closings.py`). A statement can add one. Leaving one unsaid does nothing.
+
+| Question | Rule |
+| --- | --- |
+| What closes? | Terms that the directory has not had from that host. A statement says under which revision the host saw each saved. So an old disk repeats nothing, and a restored directory takes them again. |
+| What opens? | An edit names the terms that left the file, and lifts those of that host. `convoy host reopen` lifts all that is stricter than one host's file. |
+| What of a late or repeated act? | It carries the revision or position that it knew, and lifts no later closing. |
+| What does a replaced build keep? | Its model's closings, copied by the directory before it applies that statement's openings. |
+| What may be forgotten? | Only what no host, up or down, has. A build from the vault that has no closing is not served, so forgetting does not open it. |
+| What of a host whose limit was lifted? | Its file still binds it. It stops offering the model, as a refusal would fail the runs that were placed on it. |
+
+The directory can only narrow. A host still applies its own file, and its own last terms for each build on its shelf.
+
+## Options
+
+None was a matter of speed. They were compared on paper, by the faults that each survives.
+
+| Option | Fails when |
+| --- | --- |
+| One policy for each model; the last statement wins | Any host with an old file starts. |
+| Only a command opens | Every added customer needs an edit on each host and a command, and 0.5.0's scripts stop working. |
+| Only an edit that a running agent sees opens | Stop, edit and start is ordinary, and containers know no other way. |
+| An edit is a difference from one remembered copy | `host.toml` is restored with one folder and not the other. So there are two copies, in `data` and `credentials`, and both must agree. |
+| An edit lifts the same terms on all hosts | During a rolling edit, the first host gets all the runs. |
+| A file that is put back reopens its build, as in 0.5.0 | A restored folder or a `touch` looks the same. |
+| Keep a tombstone for each lifted closing | They never end, and closing again on the same terms is mistaken for a repeat. |
+
+## The upgrade
+
+The directory's log is read from its start, so no file is converted (`early_closings.py`). An old statement lifts what it lifted then, but builds that it only stopped naming stay closed.
+For releases before 0.5.0 the log still has what each build published, which is what [bug 175](bugs/175-upgrade-opened-a-closed-build.md) had thought lost. A host that has just been upgraded remembers no statement, so it reports no edit.
+
+## What failed
+
+`sim.closings` mixes edits, replacements and `reopen` with hosts that are cut off, emptied, restored and revoked, and brokers that die. It requires that the closings follow from the acts alone.
+
+- A restored host that first heard a lagging broker, and then a current one, doubted all that it had seen saved, and closed a model again. That was 1 seed in 200. It now doubts only what was confirmed since it started.
+- `reopen` at first lifted every other host's closing, equal ones too. A trace showed that the next rolling edit would then take all unedited hosts off the model.
+- The story was wrong twice: its hosts stored their memory only while linked, and a revoked one could still speak.
+
+## Cost
+
+- Retiring the only host that had a limit, or rolling back to a build that was closed, takes one `reopen`.
+- A build that any host gives up while its model is closed stays closed, even if that host only came back late. Its runs stall until the file is put back and reopened. The directory cannot tell that from a deliberate withdrawal.
+- An old `host.toml` that is put back alone is an edit. An edit that is made together with a restore of `data` or `credentials` is not, and if it returns to the restored terms it closes only that host.
+- The source did not shrink. `former.py`, bequests and lending by pins are gone, but the record, its migration and the command are longer.

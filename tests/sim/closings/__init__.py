@@ -1,0 +1,1 @@
+"""A supplier's policy, on simulated brokers and hosts. Run `python -m sim.closings`."""

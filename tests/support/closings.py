@@ -1,0 +1,84 @@
+"""A supplier's host, as far as its policy goes: the real rulebook, with no FMU, disk or link."""
+
+from pathlib import Path
+
+from convoy.host.owner.config import HostConfig, Policy
+from convoy.host.owner.statement import OwnStatement
+from convoy.host.policy_watcher import Rulebook
+
+
+class PolicyHost:
+    """It is the rulebook's agent and library. Its one model is `toy`, and a customer's name is one letter."""
+
+    has_looked = True
+
+    def __init__(self, name, send, customers, build="1"):
+        self.name, self._send = name, send
+        self.disk = {"customers": customers, "build": build, "shelf": {}, "credentials": None, "data": None}
+        self.start()
+
+    def start(self):
+        self.config, self.library, self.statement, self.overruled = self._file(), self, None, set()
+        self.rulebook = Rulebook(self)
+        self.rulebook._own = OwnStatement([self.disk["credentials"], self.disk["data"]])
+        self._look()
+
+    def _file(self):
+        folders = dict.fromkeys(("data", "credentials", "models"), Path("/nowhere"))
+        policy = Policy(customers=tuple(self.disk["customers"]))
+        return HostConfig(name=self.name, supplier="ash", brokers={"b1": "b1:1"}, defaults=policy, **folders)
+
+    def _look(self):
+        self.disk["shelf"] = self.disk["shelf"] | {self.label: self.config.terms_of("toy")}
+        self.rulebook.offer()
+
+    @property
+    def label(self):
+        return f"toy/{self.disk['build']}"
+
+    def store(self):
+        self.disk["credentials"] = self.disk["data"] = self.rulebook._own.memory
+
+    def edit(self, customers):
+        self.disk["customers"] = customers
+        self.rulebook._take(self._file())
+        self._look()
+
+    def install(self, build):
+        self.disk["build"] = build
+        self._look()
+
+    def reopen(self):
+        self.rulebook.reopen([self.label])
+
+    def serves(self):
+        """The customers to whom it offers the build in its folder."""
+        terms = *self.config.rules_of("toy").terms, *self.config.elsewhere.get(self.label, ())
+        return "" if "toy" in self.overruled else admitted(terms)
+
+    def held(self):
+        return {"toy"}
+
+    def builds(self):
+        return {self.label}, {
+            label: each for label, each in self.disk["shelf"].items() if label != self.label
+        }
+
+    def offer(self):
+        self._send(self.statement)
+
+    def apply_policy(self):
+        pass
+
+    def policy_changed(self, before):
+        pass
+
+
+def admitted(terms):
+    return "".join(sorted(set.intersection(*(set(each.customers) for each in terms))))
+
+
+def recorded(directory, build=None):
+    """The customers to whom the directory leaves the model open, or one of its builds."""
+    closings = directory.closings["ash"]
+    return admitted(closings.terms_of("toy") + closings.terms_of(f"toy/{build}"))
