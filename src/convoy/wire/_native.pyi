@@ -46,8 +46,10 @@ class Wiring:
     def matching(self, first: int, count: int, block: bytes | memoryview, /) -> int:
         """How many of the block's leading rows equal what `gather` would give."""
 
-def shuffle(count: int, cells: int, rows: bytes, /) -> bytes: ...
-def unshuffle(count: int, cells: int, planes: bytes, /) -> bytes: ...
+def shuffle(count: int, cells: int, rows: bytes, with_beats: bool = False, /) -> bytes:
+    """`with_beats`, columns leave out rows that repeat at a regular beat, and each is one code longer."""
+
+def unshuffle(count: int, cells: int, planes: bytes, with_beats: bool = False, /) -> bytes: ...
 def pack_changes(cells: int, rows: bytes | memoryview, base: bytes, skip: int, /) -> bytes:
     """The rows in few bytes, if they are close to the base's rows after its first `skip`."""
 

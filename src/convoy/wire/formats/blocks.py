@@ -10,7 +10,7 @@ from convoy.scenario.model.interface import CELL_BYTES
 from convoy.wire._native import shuffle, unshuffle
 
 _HEADER = struct.Struct("<BQII")  # format, first step, rows, cells a row
-_FORMAT = 1
+_PLAIN, _WITH_BEATS = 1, 2  # the formats
 _compressor = zstandard.ZstdCompressor(level=1, write_content_size=False)
 
 
@@ -23,24 +23,27 @@ class Block(NamedTuple):
     rows: bytes
 
 
-def pack(first_step: int, count: int, cells: int, rows: bytes) -> bytes:
-    return _HEADER.pack(_FORMAT, first_step, count, cells) + _compressor.compress(shuffle(count, cells, rows))
+def pack(first_step: int, count: int, cells: int, rows: bytes, with_beats: bool = False) -> bytes:
+    """`with_beats`, a slow unit's columns hold only its own steps."""
+    header = _HEADER.pack(_WITH_BEATS if with_beats else _PLAIN, first_step, count, cells)
+    return header + _compressor.compress(shuffle(count, cells, rows, with_beats))
 
 
 def unpack(data: bytes, only: Sequence[int] | None = None) -> Block:
     """`only` names cells, in rising order. Rows then consist of those, and the others cost less to skip."""
     version, first_step, count, cells = _HEADER.unpack_from(data)
-    if version != _FORMAT:
+    if version not in (_PLAIN, _WITH_BEATS):
         raise ValueError(f"these rows are stored in format {version}, which needs a newer Convoy")
-    planes = zstandard.decompress(data[_HEADER.size :], max_output_size=count * cells * CELL_BYTES + 1)
+    codes = count + (with_beats := version == _WITH_BEATS)
+    planes = zstandard.decompress(data[_HEADER.size :], max_output_size=codes * cells * CELL_BYTES + 1)
     if only is not None and len(only) < cells:
-        starts = [(plane * cells + cell) * count for plane in range(CELL_BYTES) for cell in only]
-        planes, cells = b"".join([planes[start : start + count] for start in starts]), len(only)
-    return Block(first_step, count, cells, unshuffle(count, cells, planes))
+        starts = [(plane * cells + cell) * codes for plane in range(CELL_BYTES) for cell in only]
+        planes, cells = b"".join([planes[start : start + codes] for start in starts]), len(only)
+    return Block(first_step, count, cells, unshuffle(count, cells, planes, with_beats))
 
 
 def cut(data: bytes, last_step: int) -> bytes:
     """Without the rows after this step."""
     first_step, _, cells, rows = unpack(data)
     count = last_step + 1 - first_step
-    return pack(first_step, count, cells, rows[: count * cells * CELL_BYTES])
+    return pack(first_step, count, cells, rows[: count * cells * CELL_BYTES], data[0] == _WITH_BEATS)

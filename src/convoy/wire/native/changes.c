@@ -4,10 +4,12 @@
  * the base's last row. Each column begins with the number of rows that did not change. The rest follows in runs.
  * Changes are smooth in time, so a run holds their differences of whichever order takes fewest bits: one byte
  * for that order and the width, and then the values, with the sign in the lowest bit.
+ * If a byte HELD and a Beat come before the runs, those hold only the first row that changed, and the beat's.
  */
-#include "rows.h"
+#include "beat.h"
 
 enum { RUN = 16, ORDERS = 4, WIDEST = 56 }; /* a wider value takes all 64 bits */
+enum { HELD = 63, LEAST_HELD_ROWS = 4, NUMBER_BYTES = 6 }; /* no run has the width HELD */
 
 typedef struct { const char *rows; Size count, cells; } Base;
 
@@ -55,21 +57,40 @@ static unsigned char *pack_run(unsigned char *to, const Cell *changes, int count
     return to;
 }
 
+static unsigned char *pack_number(unsigned char *to, Size number) {
+    for (; number > 127; number >>= 7) *to++ = number | 128;
+    return *to = number, to + 1;
+}
+
+/* Gives the end of its bytes, or NULL if they are damaged. */
+static const unsigned char *unpack_number(const unsigned char *from, const unsigned char *end, Size *number) {
+    *number = 0;
+    for (int byte = 0; byte < NUMBER_BYTES && from < end; byte++) {
+        *number |= (Size)(*from & 127) << 7 * byte;
+        if (*from++ < 128) return from;
+    }
+    return NULL;
+}
+
+static inline Cell change_at(const char *rows, Base base, Size row, Size cell) {
+    return load(rows + (row * base.cells + cell) * sizeof(Cell)) - base_cell(base, row, cell);
+}
+
 static PyObject *pack(const char *rows, Size count, Base base) {
     Size cells = base.cells;
-    PyObject *packed = PyBytes_FromStringAndSize(NULL, cells * (count * sizeof(Cell) + count / RUN + 8) + 8);
+    PyObject *packed = PyBytes_FromStringAndSize(NULL, cells * (count * sizeof(Cell) + count / RUN + 2 + 3 * NUMBER_BYTES) + 8);
     if (!packed) return NULL;
     unsigned char *start = (unsigned char *)PyBytes_AS_STRING(packed), *to = start;
     for (Size cell = 0; cell < cells; cell++) {
         Size row = 0;
-        while (row < count && load(rows + (row * cells + cell) * sizeof(Cell)) == base_cell(base, row, cell)) row++;
-        Size rest = row;
-        for (; rest > 127; rest >>= 7) *to++ = rest | 128;
-        *to++ = rest;
+        while (row < count && !change_at(rows, base, row, cell)) row++;
+        to = pack_number(to, row);
+        Beat beat = {0, 1};
+        if (count - row >= LEAST_HELD_ROWS) beat = BEAT_OF(row, count, at, change_at(rows, base, at, cell));
+        if (beat.period > 1) *to = HELD, to = pack_number(pack_number(to + 1, beat.first - row), beat.period);
         for (Cell changes[RUN], last[ORDERS] = {0}; row < count;) {
-            int run = Py_MIN(RUN, count - row);
-            for (int i = 0; i < run; i++, row++)
-                changes[i] = load(rows + (row * cells + cell) * sizeof(Cell)) - base_cell(base, row, cell);
+            int run = 0;
+            for (; run < RUN && row < count; row = beat_after(beat, row)) changes[run++] = change_at(rows, base, row, cell);
             to = pack_run(to, changes, run, last);
         }
     }
@@ -101,17 +122,26 @@ static const unsigned char *unpack_run(const unsigned char *from, const unsigned
 
 static int unpack(const unsigned char *from, const unsigned char *end, Cell *rows, Size count, Base base) {
     for (Size cell = 0, cells = base.cells; cell < cells; cell++) {
-        Size same = 0, row = 0;
-        for (int shift = 0, more = 1; more; shift += 7) {
-            if (from == end || shift > 35) return 0;
-            same |= (Size)(*from & 127) << shift, more = *from++ >> 7;
-        }
-        if (same > count) return 0;
+        Size same, row = 0;
+        if (!(from = unpack_number(from, end, &same)) || same > count) return 0;
         for (; row < same; row++) rows[row * cells + cell] = base_cell(base, row, cell);
-        for (Cell changes[RUN], last[ORDERS] = {0}; row < count;) {
-            int run = Py_MIN(RUN, count - row);
+        Beat beat = {row + 1, 1};
+        Size left = count - row;
+        if (left && from < end && *from == HELD) {
+            if (!(from = unpack_number(from + 1, end, &beat.first)) || !(from = unpack_number(from, end, &beat.period)) ||
+                !beat.first || !beat.period || (beat.first += row) > count)
+                return 0;
+            left = 1 + (count - beat.first + beat.period - 1) / beat.period;
+        }
+        for (Cell changes[RUN], last[ORDERS] = {0}; left > 0; left -= RUN) {
+            int run = Py_MIN(RUN, left);
             if (!(from = unpack_run(from, end, changes, run, last))) return 0;
-            for (int i = 0; i < run; i++, row++) rows[row * cells + cell] = base_cell(base, row, cell) + changes[i];
+            if (left == count - row)
+                for (int i = 0; i < run; i++, row++) rows[row * cells + cell] = base_cell(base, row, cell) + changes[i];
+            else
+                for (int i = 0; i < run; i++)
+                    for (Size next = Py_MIN(beat_after(beat, row), count); row < next; row++)
+                        rows[row * cells + cell] = base_cell(base, row, cell) + changes[i];
         }
     }
     return from == end;

@@ -1,6 +1,6 @@
 /* Rows in memory: a sliding buffer for each producer, the gathering of input rows from several such
  * buffers, and the byte shuffle that lets saved rows compress. ../_native.pyi documents each call. */
-#include "rows.h"
+#include "beat.h"
 
 #include <structmember.h>
 
@@ -193,38 +193,75 @@ static PyTypeObject WiringType = {
     .tp_dealloc = (destructor)wiring_free, .tp_methods = wiring_methods,
 };
 
-/* Each column becomes its second differences, as integers with the sign in the lowest bit, stored as
- * eight planes of bytes. A smooth signal's upper planes are then zeros. */
+/* One column's bytes, in eight planes. */
+typedef struct {
+    unsigned char *first;
+    Size plane_bytes;
+} Planes;
+
+static inline void put_code(Planes planes, Size at, Cell code) {
+#pragma GCC unroll 8
+    for (int byte = 0; byte < 8; byte++) planes.first[at + byte * planes.plane_bytes] = code >> 8 * byte;
+}
+
+static inline Cell code_at(Planes planes, Size at) {
+    Cell code = 0;
+#pragma GCC unroll 8
+    for (int byte = 0; byte < 8; byte++) code |= (Cell)planes.first[at + byte * planes.plane_bytes] << 8 * byte;
+    return code;
+}
+
+static inline Cell value_at(const unsigned char *column, Size row_bytes, Size row) {
+    Cell value;
+    return memcpy(&value, column + row * row_bytes, sizeof value), value;
+}
+
+/* A column becomes its second differences, as integers with the sign in the lowest bit. A smooth signal's upper planes
+ * are then zeros. `with_beat`, only the first row and the beat's are there, zeros follow, and one more code is the beat. */
+static inline void shuffle_column(const unsigned char *column, Size row_bytes, Size count, Planes planes, bool with_beat) {
+    Beat beat = with_beat && count ? BEAT_OF(0, count, row, value_at(column, row_bytes, row)) : (Beat){1, 1};
+    Cell last = 0, slope = 0;
+    for (Size row = 0, at = 0; row < count; row = with_beat ? beat_after(beat, row) : row + 1) {
+        Cell value = value_at(column, row_bytes, row), code = value - last - slope;
+        put_code(planes, at++, (code << 1) ^ -(code >> 63));
+        slope = row ? value - last : 0, last = value;
+    }
+    if (with_beat) put_code(planes, count, (Cell)(beat.first - 1) << 32 | (beat.period - 1));
+}
+
+static inline void unshuffle_column(unsigned char *column, Size row_bytes, Size count, Planes planes, bool with_beat) {
+    Cell last = 0, slope = 0, code = with_beat ? code_at(planes, count) : 0;
+    Beat beat = {(code >> 32) + 1, (code & UINT32_MAX) + 1};
+    for (Size row = 0, at = 0, next = 0; row < count; row++) {
+        if (!with_beat || row == next) {
+            code = code_at(planes, at++), next = beat_after(beat, row);
+            Cell value = last + slope + ((code >> 1) ^ -(code & 1));
+            slope = row ? value - last : 0, last = value;
+        }
+        memcpy(column + row * row_bytes, &last, sizeof last);
+    }
+}
+
 static PyObject *reshuffle(PyObject *args, int forward) {
     Size count, cells;
     Py_buffer view;
-    if (!PyArg_ParseTuple(args, "nny*", &count, &cells, &view)) return NULL;
-    if (!holds(&view, count, cells)) return refuse(&view, "the block has the wrong size");
-    PyObject *result = PyBytes_FromStringAndSize(NULL, view.len);
+    int with_beats = 0;
+    if (!PyArg_ParseTuple(args, "nny*|p", &count, &cells, &view, &with_beats)) return NULL;
+    if (!is_range(0, count) || !holds(&view, count + (with_beats && !forward), cells))
+        return refuse(&view, "the block has the wrong size");
+    Size row_bytes = cells * sizeof(Cell), size = (count + (with_beats && forward)) * row_bytes, codes = count + with_beats;
+    PyObject *result = PyBytes_FromStringAndSize(NULL, size);
     if (!result) return PyBuffer_Release(&view), NULL;
     unsigned char *made = (unsigned char *)PyBytes_AS_STRING(result);
-    unsigned char *rows = forward ? view.buf : made, *planes = forward ? made : view.buf;
-    Size plane_bytes = count * cells;
+    if (forward && with_beats) memset(made, 0, size);
     PyThreadState *thread = forward ? NULL : PyEval_SaveThread(); /* a client decodes several runs at once */
     for (Size cell = 0; cell < cells; cell++) {
-        Cell last = 0, slope = 0, value, code;
-        for (Size i = 0; i < count; i++) {
-            unsigned char *in_row = rows + (i * cells + cell) * sizeof(Cell), *in_planes = planes + cell * count + i;
-            if (forward) {
-                memcpy(&value, in_row, sizeof value);
-                code = value - last - slope;
-                code = (code << 1) ^ -(code >> 63);
-#pragma GCC unroll 8
-                for (int byte = 0; byte < 8; byte++) in_planes[byte * plane_bytes] = code >> 8 * byte;
-            } else {
-                code = 0;
-#pragma GCC unroll 8
-                for (int byte = 0; byte < 8; byte++) code |= (Cell)in_planes[byte * plane_bytes] << 8 * byte;
-                value = last + slope + ((code >> 1) ^ -(code & 1));
-                memcpy(in_row, &value, sizeof value);
-            }
-            slope = i ? value - last : 0, last = value;
-        }
+        unsigned char *column = (forward ? (unsigned char *)view.buf : made) + cell * sizeof(Cell);
+        Planes planes = {(forward ? made : (unsigned char *)view.buf) + cell * codes, codes * cells};
+        if (forward && with_beats) shuffle_column(column, row_bytes, count, planes, true);
+        else if (forward) shuffle_column(column, row_bytes, count, planes, false);
+        else if (with_beats) unshuffle_column(column, row_bytes, count, planes, true);
+        else unshuffle_column(column, row_bytes, count, planes, false);
     }
     if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&view);
