@@ -6,12 +6,13 @@ from support.client import status_of, wired_plan
 
 from convoy.client import advice
 from convoy.client.crowd import Crowded, ends_s
-from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
+from convoy.client.cycles import Edge, slowest_cycle
 from convoy.client.forecast import forecast
 from convoy.client.overview import overview, times_left_s
 from convoy.client.pace import Conditions
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.model.plan import Connection
+from convoy.scenario.model.schedule import Schedule, steps_per_lap
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.requests import Models
 from convoy.wire.messages.status import HostStatus, LoopLimit, LoopStatus, ProofStop
@@ -32,14 +33,16 @@ def job(wires=STAR, scouts=True, **options):
 
 
 def ratio(cycle, seconds):
-    return sum(seconds[edge.consumer] for edge in cycle) / sum(edge.delay_steps for edge in cycle)
+    return sum(seconds[edge.consumer] for edge in cycle) / sum(edge.schedule.delay_steps for edge in cycle)
 
 
 @pytest.mark.parametrize("seed", range(40))
 def test_the_slowest_cycle_is_the_slowest_of_all_cycles(seed):
     dice = random.Random(seed)
     seconds = {node: dice.uniform(0.02, 0.08) for node in range(5)}
-    edges = {pair: Edge(*pair, dice.choice([1, 1, 3, 50]), 1) for pair in itertools.permutations(seconds, 2)}
+    edges = {
+        pair: Edge(*pair, Schedule(dice.choice([1, 1, 3, 50]))) for pair in itertools.permutations(seconds, 2)
+    }
     edges = dict(dice.sample(list(edges.items()), 9))
     laps = (itertools.pairwise((*p, p[0])) for n in range(2, 6) for p in itertools.permutations(seconds, n))
     cycles = [cycle for lap in laps if all(cycle := [edges.get(pair) for pair in lap])]
@@ -53,7 +56,7 @@ def test_the_slowest_cycle_is_the_slowest_of_all_cycles(seed):
     [([(1, 1), (1, 1)], 2), ([(7, 1), (1, 1)], 8), ([(1, 10), (1, 1)], 10), ([(5, 10)] * 2, 20)],
 )
 def test_delays_and_bus_periods_let_steps_through(timings, steps):
-    assert steps_per_lap([Edge(0, 0, *timing) for timing in timings]) == steps
+    assert steps_per_lap([Schedule(*timing) for timing in timings]) == steps
 
 
 def test_lockstep_costs_the_mean_round_trip_of_the_slowest_cycle():

@@ -16,6 +16,7 @@ from convoy.checker import lockstep
 from convoy.client.api import Client
 from convoy.master.exact.run import ExactRun
 from convoy.master.scouts import layout
+from convoy.scenario.model.schedule import Schedule
 from convoy.scenario.resolve.resolver import resolve
 from convoy.wire._native import Rows, Wiring
 
@@ -80,7 +81,7 @@ def test_every_way_to_run_a_scenario_rounds_alike(tmp_path, monkeypatch):
 def test_the_master_gathers_and_matches_rounded_values(code):
     rows = Rows(1, 0)
     rows.put(0, 4, struct.pack("<" + code * 4, 0.125, 0.375, -0.05, 1.4))
-    wiring = Wiring([(rows, 0, 1, 1, 0.5, 2.0, 0.0, code != "d")])
+    wiring = Wiring([(rows, 0, Schedule(), code != "d", 0.5, 2.0, 0.0, code != "d")])
     rounded = struct.pack("<" + code * 4, 0, 1, 0, 3)  # ties go to even, and there is no -0
     assert wiring.gather(1, 4) == rounded
     assert (wiring.matching(1, 4, rounded), wiring.matching(1, 4, rows.get(0, 4))) == (4, 0)

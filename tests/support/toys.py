@@ -9,11 +9,15 @@ import struct
 from array import array
 from bisect import bisect_right
 from dataclasses import dataclass, field
+from graphlib import TopologicalSorter
+
+from msgspec.structs import replace
 
 from convoy.fmi.run.group import ModelError
 from convoy.fmi.run.scouts import Answer
-from convoy.scenario.model.definition import Scenario, Unit, Wire
+from convoy.scenario.model.definition import Event, Scenario, Unit, Wire
 from convoy.scenario.model.interface import Interface, Variable
+from convoy.scenario.model.plan import UNCONNECTED
 
 INPUTS, OUTPUTS = ("a", "b", "c"), ("x", "switch")
 PARAMETERS = ("x0", "memory", "error_at", "crash_at", "hang_at")
@@ -27,6 +31,16 @@ def interface(supplier, scouts=True, exact_state=True):
         supplier, "toy", "0" * 64, "toy", "3.0", variables(INPUTS), variables(OUTPUTS), variables(PARAMETERS),
         scouts=scouts, exact_state=exact_state,
     )  # fmt: skip
+
+
+def for_mixing(plain):
+    """The interface that `mixed` needs: `switch` is narrow enough for one more input, which is a float."""
+    x, switch = plain.outputs
+    return replace(
+        plain,
+        inputs=(*plain.inputs, Variable("level", start=0.0)),
+        outputs=(x, replace(switch, type="Int32")),
+    )
 
 
 @dataclass
@@ -43,6 +57,7 @@ class Toy:
 
     def step(self, k):
         pull = self.inputs["a"] - self.inputs["b"] // 2 + 1000 * self.inputs["c"] % 7
+        pull += int(5000 * self.inputs.get("level", 0))
         self.x = (self.x + pull) // self.parameters.get("memory", 4) + k * 7919 % 10_007
         self.x = (self.x + 2**50) % 2**51 - 2**50
 
@@ -70,6 +85,34 @@ def random_scenario(random, suppliers, steps, name="toy"):
     return Scenario(name, f"{name}.toml", 1.0, float(steps), units, tuple(wires))
 
 
+def mixed(random, scenario):
+    """The same with units' own steps, connections in the same step, means and events."""
+    steps, order = round(scenario.stop_s), random.sample(list(scenario.units), len(scenario.units))
+    units, at_once = {}, random.choice([0.3, 0.9])
+    for name, unit in scenario.units.items():
+        m = random.choice([each for each in (1, 1, 1, 2, 3, 5, 10) if steps % each == 0])
+        failures = {key: k + -k % m for key, k in unit.parameters.items() if key.endswith("_at")}
+        units[name] = replace(unit, step_s=float(m), parameters=unit.parameters | failures)
+    wires = [*scenario.connections] + [
+        Wire(
+            f"{random.choice(order)}.switch", f"{name}.level", random.choice([1, 4]), average=unit.step_s > 1
+        )
+        for name, unit in units.items()
+        if random.random() < 0.4
+    ]
+    ranks = {name: rank for rank, name in enumerate([*scenario.tables, *order])}
+    for at, wire in enumerate(wires):
+        if ranks[wire.source.split(".")[0]] < ranks[wire.target.split(".")[0]] and random.random() < at_once:
+            wires[at] = replace(wire, delay_steps=0)
+    events = []
+    while random.random() < 0.6:
+        name, target = random.choice(order), random.choice([*INPUTS, "level"])
+        at = float(random.randint(0, steps - round(units[name].step_s)))
+        change = {"add" if target == "level" else "set": random.randrange(100)}
+        events.append(Event(f"{name}.{target}", at, random.choice([None, at + 10, at + 37]), **change))
+    return replace(scenario, units=units, connections=tuple(wires), events=tuple(events))
+
+
 def ring(suppliers, steps, delay_steps=1, memory=2000, **parameters):
     """One unit for each supplier. The parameters are the last unit's."""
     units = {
@@ -81,12 +124,28 @@ def ring(suppliers, steps, delay_steps=1, memory=2000, **parameters):
     return Scenario("ring", "ring.toml", 1.0, float(steps), units, tuple(wires))
 
 
+def stride(scenario, target):
+    return round(scenario.units[target.split(".")[0]].step_s or 1)
+
+
 def carried(scenario, wire, rows, k):
-    """What a connection gives step k. A table has one column, and holds its values."""
-    row = max(k - wire.delay_steps, 0) // wire.sample_steps * wire.sample_steps
+    """What a connected input gets for step k. A table has one column, and holds its values."""
+    m, period = stride(scenario, wire.target), wire.sample_steps
+    row = (max(k - m + 1 - wire.delay_steps, 0) if wire.delay_steps else k) // period * period
     if table := scenario.tables.get(wire.source.partition(".")[0]):
-        return int(array("d", table.values)[bisect_right(array("d", table.times_s), row) - 1])
-    return rows[row][wire.source]
+        value = int(array("d", table.values)[bisect_right(array("d", table.times_s), row) - 1])
+    elif wire.average and k:
+        value = sum(rows[max(row - back, 0)][wire.source] for back in range(m)) / m
+    else:
+        value = rows[row][wire.source]
+    return after_events(scenario, wire.target, value, k)
+
+
+def after_events(scenario, target, value, k):
+    for event in scenario.events:
+        if event.input == target and event.at <= k - stride(scenario, target) < (event.until or k):
+            value = value + event.add if event.set is None else event.set
+    return value
 
 
 def most_rounds(scenario):
@@ -113,11 +172,21 @@ def lockstep(scenario):
         if before == reading:
             break
     rows = [read()]
+    order = TopologicalSorter(dict.fromkeys(toys, ()))
+    for wire in scenario.connections:
+        if wire.delay_steps == 0 and (producer := wire.source.split(".")[0]) in toys:
+            order.add(wire.target.split(".")[0], producer)
+    strides = {name: stride(scenario, name) for name in order.static_order()}
+    fed = dict.fromkeys(each.input for each in scenario.events) | {w.target: w for w in scenario.connections}
+    inputs = {name: [each for each in fed.items() if each[0].split(".")[0] == name] for name in toys}
     for k in range(1, round(scenario.stop_s) + 1):
-        set_inputs(rows, k)
-        for toy in toys.values():
-            toy.step(k)
-        rows.append(read())
+        rows.append(dict(rows[-1]))
+        for name in (name for name, m in strides.items() if k % m == 0):
+            for target, wire in inputs[name]:
+                value = carried(scenario, wire, rows, k) if wire else after_events(scenario, target, 0, k)
+                toys[name].inputs[target.split(".")[1]] = value
+            toys[name].step(k)
+            rows[k] |= {f"{name}.{key}": value for key, value in toys[name].read().items()}
     return rows
 
 
@@ -148,9 +217,24 @@ class ToyGroup:
 
     def _set(self, inputs, k):
         for toy, unit in zip(self.toys, self.spec.units, strict=True):
-            for feed in unit.feeds:
-                row = max(k - feed.delay_steps, 0) // feed.sample_steps * feed.sample_steps
-                toy.inputs[feed.variable] = (self.rows[row] if feed.inside else inputs)[feed.cell]
+            for feed in unit.feeds if k % unit.stride == 0 else ():
+                if feed.delay_steps or k == 0:
+                    toy.inputs[feed.variable] = self._fed(feed, unit.stride, inputs, k)
+
+    def _fed(self, feed, stride, inputs, k):
+        if feed.inside:
+            values = [self.rows[row][feed.cell] for row in feed.schedule(stride).rows(k)]
+            value = sum(values) / len(values) if feed.average else values[0]
+        elif feed.cell == UNCONNECTED:
+            value = 0
+        elif feed.variable == "level":
+            (value,) = struct.unpack("<d", struct.pack("<q", inputs[feed.cell]))
+        else:
+            value = inputs[feed.cell]
+        for each in feed.overrides:
+            if each.first_row <= k - stride < each.end_row:
+                value = each.value + value * each.adds
+        return value
 
     def read(self):
         before, self.reading = self.reading, [toy.read() for toy in self.toys]
@@ -174,6 +258,12 @@ class ToyGroup:
             k = self.step + 1
             self._set(values[done * width : (done + 1) * width], k)
             for index, (toy, unit) in enumerate(zip(self.toys, self.spec.units, strict=True)):
+                if k % unit.stride:
+                    continue
+                for feed in unit.feeds:
+                    if feed.delay_steps == 0:
+                        self.rows[k] = self._read()
+                        toy.inputs[feed.variable] = self._fed(feed, unit.stride, (), k)
                 crashes = k in (toy.parameters.get("crash_at"), toy.parameters.get("hang_at"))
                 if crashes and what == "step":
                     raise Crash(index, k, k == toy.parameters.get("hang_at"))

@@ -2,10 +2,12 @@
 
 import math
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import fmpy
+import numpy as np
 from fmpy.fmi1 import FMICallException
 from fmpy.fmi2 import FMU2Slave, fmi2Discard, fmi2Terminated
 from fmpy.fmi3 import FMU3Slave
@@ -17,7 +19,8 @@ _EPSILON = sys.float_info.epsilon
 class Instance:
     """One unit of the checker's own loop."""
 
-    def __init__(self, name: str, fmu: Path, folder: Path, step_s: float) -> None:
+    def __init__(self, name: str, fmu: Path, folder: Path, step_s: float, every: int) -> None:
+        """It takes one step in `every` steps of `step_s`."""
         fmpy.extract(fmu, folder)  # a library of its own, so no globals are shared
         xml = folder / "modelDescription.xml"
         etree.parse(xml, etree.XMLParser(remove_comments=True, remove_pis=True)).write(
@@ -33,7 +36,12 @@ class Instance:
         self._has_events = any(v.type == "Clock" for v in variables) and interface.hasEventMode
         self._cuts_steps = interface.canHandleVariableCommunicationStepSize
         self._unit_s = _time_unit_s(description)
-        self._step, self._start = self._own_time(step_s), 0.0
+        self.every = every
+        self._step, self._row_step, self._start = self._own_time(every * step_s), self._own_time(step_s), 0.0
+        self._clocks = [  # each with its shift and its interval, in rows
+            (reference, round(shift * self._unit_s / step_s), round(interval * self._unit_s / step_s))
+            for reference, shift, interval in _periodic_clocks(xml)
+        ]
         self.has_ended = False
         self._next_event = math.inf
         self._time = 0.0  # at which the next step begins; kept only for events
@@ -59,6 +67,10 @@ class Instance:
             return value
         return next(int(item.value) for item in self.variables[name].declaredType.items if item.name == value)
 
+    def held(self, name: str, value: Any) -> Any:
+        """A number as the variable's type holds it."""
+        return float(np.float32(value)) if self.variables[name].type == "Float32" else value
+
     def declared_start(self, name: str) -> Any:
         variable = self.variables[name]
         if variable.start is None or variable.type.startswith(("Real", "Float")):
@@ -70,7 +82,7 @@ class Instance:
     ) -> None:
         """With `steps`, it is told when they end."""
         self._start = start = self._own_time(start_s)
-        stop = max(start + steps * self._step, start + (steps - 1) * self._step + self._step)
+        stop = max(start + steps * self._row_step, start + (steps - self.every) * self._row_step + self._step)
         experiment = {"startTime": start, "stopTime": stop if steps else None, "tolerance": tolerance}
         if self._version_2:
             self._slave.setupExperiment(**experiment)  # first, since it resets some FMUs' parameters
@@ -81,15 +93,20 @@ class Instance:
         self._slave.enterInitializationMode(**({} if self._version_2 else experiment))
         self._set(inputs)
 
-    def set_inputs(self, inputs: dict[str, Any]) -> None:
+    def set_inputs(self, inputs: dict[str, Any], k: int) -> None:
+        """For the step that gives row k. Clocks tick here too."""
+        since = ((clock, k - self.every - shift, interval) for clock, shift, interval in self._clocks)
+        ticking = [clock for clock, rows, interval in since if rows >= 0 and rows % interval == 0]
         before, self._inputs = self._inputs, inputs
         rare = ("tunable", "discrete") if self._has_events else ("tunable",)
         discrete = [name for name in inputs if self._started and self.variables[name].variability in rare]
-        if not any(repr(inputs[name]) != repr(before[name]) for name in discrete):
+        if not ticking and not any(repr(inputs[name]) != repr(before[name]) for name in discrete):
             self._set({name: value for name, value in inputs.items() if name not in discrete})
         elif self._has_events:
             self._slave.enterEventMode()
             self._set(inputs)
+            for clock in ticking:
+                self._slave.setClock([clock], [True])
             self._settle(self._time)
         else:
             self._set(inputs)
@@ -102,7 +119,7 @@ class Instance:
             self._settle(self._start)
 
     def step(self, k: int) -> None:
-        time, length = self._start + (k - 1) * self._step, self._step
+        time, length = self._start + (k - self.every) * self._row_step, self._step
         if self._version_2:
             try:
                 self._slave.doStep(time, length)
@@ -125,7 +142,7 @@ class Instance:
                 self._slave.enterEventMode()
                 self._settle(time)
             length = end - time
-        self._time = self._start + k * self._step
+        self._time = self._start + k * self._row_step
 
     def _own_time(self, time_s: float) -> float:
         return float(time_s if self._unit_s == 1 else f"{time_s / self._unit_s:.15g}")
@@ -155,6 +172,21 @@ class Instance:
             if self.has_ended:
                 return
         self._slave.enterStepMode()
+
+
+def _periodic_clocks(xml: Path) -> Iterator[tuple[int, float, float]]:
+    """The input clocks' references, shifts and intervals, which FMPy does not read."""
+    root = etree.parse(xml)
+    types = {each.get("name"): dict(each.items()) for each in root.iterfind("TypeDefinitions/ClockType")}
+    for element in root.iterfind("ModelVariables/Clock[@causality='input']"):
+        clock = types.get(element.get("declaredType"), {}) | dict(element.items())
+        shift, interval = (
+            int(clock.get(f"{time}Counter", 0)) / int(clock.get("resolution", 1))
+            or float(clock.get(f"{time}Decimal", 0))
+            for time in ("shift", "interval")
+        )
+        if clock["intervalVariability"] != "triggered":
+            yield int(clock["valueReference"]), shift, interval
 
 
 def _time_unit_s(description: Any) -> float:

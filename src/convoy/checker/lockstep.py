@@ -1,7 +1,8 @@
 """What a scenario means, as a plain loop over FMPy calls, written from docs/scenarios.md.
 
-It knows numeric and Boolean scalars, parameters without units, `delay_steps`, `sample_steps`, `factor`,
-`offset`, `map`, resolutions, `keep`, plain tables, and stops on plain numbers. `read` refuses all else.
+It knows numeric and Boolean scalars, parameters without units, units' own steps, delays, periods, means,
+events, `factor`, `offset`, `map`, resolutions, `keep`, plain tables, and stops on plain numbers. `read`
+refuses all else.
 """
 
 import math
@@ -20,11 +21,13 @@ from convoy.checker.system import System, fits
 Columns = dict[str, np.typing.NDArray[Any]]
 
 _KEYS = {
-    "scenario": {"step", "stop", "units", "connections", "resolutions", "stops", "keep", "tables"},
+    "scenario": {"step", "stop", "units", "connections", "resolutions", "stops", "keep", "tables", "events"},
+    "event": {"input", "at", "until", "set", "add"},
     "table": {"file"},
-    "unit": {"model", "parameters", "start", "tolerance", "may_end"},
+    "unit": {"model", "parameters", "start", "tolerance", "may_end", "step", "any_step"},
     "stop": {"signal", "min", "max", "from", "to", "longer_than"},
-    "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution", "map"},
+    "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution", "map"}
+    | {"delay", "period", "average"},
 }
 _DTYPES = {"Real": "float64", "Integer": "int32", "Boolean": "bool", "Enumeration": "int64"}
 
@@ -34,6 +37,7 @@ def read(path: Path) -> dict[str, Any]:
     units = scenario.get("units", {}).values()
     parts = {"scenario": [scenario], "unit": units, "connection": scenario.get("connections", [])}
     parts["stop"] = stops = scenario.get("stops", {}).values()
+    parts["event"] = scenario.get("events", [])
     parts["table"] = scenario.get("tables", {}).values()
     for kind, listed in parts.items():
         if unknown := sorted({key for table in listed for key in table} - _KEYS[kind]):
@@ -80,13 +84,9 @@ def run(path: Path, models: Path, count: int) -> Columns:
 
     with tempfile.TemporaryDirectory() as scratch, chdir(scratch):  # a model may write a log where it is
         system, rows = started(scenario, models, Path(scratch), lambda system, row: ends(system, [row]))
-        units, outputs = system.units, system.outputs
+        outputs = system.outputs
         while not ends(system, rows):
-            k = len(rows)
-            system.set_inputs(rows, k)
-            for unit in units.values():
-                unit.step(k)
-            rows.append(system.read_row())
+            system.step(rows)
 
     columns: Columns = {"time": np.array([k * step_s for k in range(len(rows))])}
     for (name, (_, variable)), values in zip(outputs.items(), zip(*rows, strict=True), strict=True):

@@ -39,7 +39,7 @@ class _Search:
         reading = self._settle(system, self._read(system, asleep), asleep)
         while asleep:
             asleep.pop(0)
-            system.set_inputs([reading], 0, asleep)
+            system.set_inputs(reading, asleep)
             reading = self._settle(system, self._read(system, asleep), asleep)
         self._moment = "leaving"
         system.start()
@@ -50,12 +50,10 @@ class _Search:
                 raise FloatingPointError(f"{name} gave a NaN in row 0")
         return row
 
-    def step(self, system: System, row: Row) -> None:
+    def step(self, system: System, row: Row) -> list[Row]:
         self._moment = "stepping"
-        system.set_inputs([row], 1)
-        for name, unit in system.units.items():
-            system.busy = name
-            unit.step(1)
+        system.step(rows := [row])
+        return rows
 
     def _read(self, system: System, asleep: list[str]) -> Row:
         reading = system.read_row(asleep)
@@ -65,7 +63,7 @@ class _Search:
 
     def _settle(self, system: System, reading: Row, asleep: list[str]) -> Row:
         for _ in range(self._rounds):
-            system.set_inputs([reading], 0, asleep)
+            system.set_inputs(reading, asleep)
             before, reading = reading, self._read(system, asleep)
             if repr(before) == repr(reading):  # unlike ==, it tells 0.0 from -0.0
                 break
@@ -109,8 +107,7 @@ def started(
         try:
             if ends(system, row := search.attempt(system)):
                 return system, [row]
-            search.step(system, row)
-            return system, [row, system.read_row()]
+            return system, search.step(system, row)
         except (FMICallException, FloatingPointError):
             if not search.change(system.busy):
                 raise

@@ -3,6 +3,7 @@
 import fnmatch
 import re
 from collections.abc import Collection
+from graphlib import TopologicalSorter
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,11 @@ import numpy as np
 from convoy.checker.instance import Instance
 
 Row = list[Any]
+_Wire = tuple[
+    dict[str, Any], int | list[float], str
+]  # its keys, a place in a row or a table's values, the input
+
+_FLOATS = ("Real", "Float64", "Float32")
 
 
 def fits(name: str, pattern: str) -> bool:
@@ -28,30 +34,50 @@ class System:
         for index, (name, table) in enumerate(scenario["units"].items()):
             number = plain[: index + 1].count(plain[index])
             told, fmu = plain[index] + f"-{number}" * (number > 1), models / f"{table['model']}.fmu"
-            self.units[name] = Instance(told, fmu, folder / str(index), float(scenario["step"]))
+            every = self._steps(table.get("step", scenario["step"]))
+            self.units[name] = Instance(told, fmu, folder / str(index), float(scenario["step"]), every)
         self.outputs = {
             f"{name}.{v.name}": (name, v) for name, unit in self.units.items() for v in unit.outputs
         }
         self._getters = [(n, v.name, *self.units[n].access("get", v)) for n, v in self.outputs.values()]
-        self._wires = [self._wire(dict(wire)) for wire in scenario.get("connections", [])]
+        self._columns = {
+            name: [at for at, each in enumerate(self._getters) if each[0] == name] for name in self.units
+        }
+        self._wires: dict[str, list[_Wire]] = {name: [] for name in self.units}
+        order = TopologicalSorter[str](dict.fromkeys(self.units, ()))
+        for wire in map(dict, scenario.get("connections", [])):
+            producer, consumer = wire["from"].partition(".")[0], wire["to"].partition(".")[0]
+            self._wires[consumer].append(self._wire(wire))
+            if wire.get("delay_steps") == 0 and producer in self.units:
+                order.add(consumer, producer)
+        self._order = list(order.static_order())
+        self._events: dict[str, list[tuple[str, dict[str, Any]]]] = {name: [] for name in self.units}
+        for event in scenario.get("events", []):
+            name, _, variable = event["input"].partition(".")
+            self._events[name].append((variable, event))
 
-    def _wire(self, wire: dict[str, Any]) -> tuple[dict[str, Any], int | list[float], str, str]:
-        """With the source's place in a row, or a table's values."""
+    def _steps(self, seconds: float) -> int:
+        return round(seconds / float(self._scenario["step"]))
+
+    def _wire(self, wire: dict[str, Any]) -> _Wire:
         name, _, variable = wire["to"].partition(".")
-        if self.units[name].variables[variable].type in ("Real", "Float64", "Float32"):
+        for seconds, steps in ("delay", "delay_steps"), ("period", "sample_steps"):
+            if seconds in wire:
+                wire[steps] = self._steps(wire[seconds])
+        if self.units[name].variables[variable].type in _FLOATS:
             for pattern, resolution in reversed(self._scenario.get("resolutions", {}).items()):
                 if fits(wire["to"], pattern):
                     wire.setdefault("resolution", resolution)
         else:
             wire.pop("factor", None)  # it only says that the numbers mean the same
         if values := self._scenario["table_columns"].get(wire["from"]):
-            return wire | {"map": {}}, values, name, variable
+            return wire | {"map": {}}, [self.units[name].held(variable, each) for each in values], variable
         producer, output = self.outputs[wire["from"]]
         wire["map"] = {
             self.units[producer].number(output.name, old): self.units[name].number(variable, new)
             for old, new in wire.get("map", ())
         }
-        return wire, list(self.outputs).index(wire["from"]), name, variable
+        return wire, list(self.outputs).index(wire["from"]), variable
 
     def initialise(self, told_stop: Collection[str]) -> None:
         steps = round(self._scenario["stop"] / self._scenario["step"])
@@ -67,23 +93,54 @@ class System:
             row.append(self._start_value(name, variable) if name in asleep else getter(reference)[0])
         return row
 
-    def set_inputs(self, rows: list[Row], k: int, asleep: Collection[str] = ()) -> None:
-        inputs: dict[str, dict[str, Any]] = {name: {} for name in self.units}
-        for wire, column, name, variable in self._wires:
-            period = wire.get("sample_steps", 1)
-            source = max(k - wire.get("delay_steps", 1), 0) // period * period
-            value = rows[source][column] if isinstance(column, int) else column[source]
+    def set_inputs(self, reading: Row, asleep: Collection[str]) -> None:
+        """Before row 0."""
+        for name in self.units:
+            if name not in asleep:
+                self._call(name).set_inputs(self._inputs(name, [reading], 0), 0)
+
+    def step(self, rows: list[Row]) -> None:
+        """Adds the next row."""
+        k = len(rows)
+        rows.append(row := list(rows[-1]))
+        for name in self._order:
+            if k % self.units[name].every == 0:
+                self._call(name).set_inputs(self._inputs(name, rows, k), k)
+                self.units[name].step(k)
+                for column in self._columns[name]:
+                    *_, getter, reference = self._getters[column]
+                    row[column] = getter(reference)[0]
+
+    def _inputs(self, name: str, rows: list[Row], k: int) -> dict[str, Any]:
+        unit, inputs = self.units[name], {}
+        m = unit.every
+        for wire, column, variable in self._wires[name]:
+            delay, period = wire.get("delay_steps", 1), wire.get("sample_steps", 1)
+            last = (max(k - m + 1 - delay, 0) if delay else k) // period * period
+            read = [max(last - back, 0) for back in reversed(range(m if k and wire.get("average") else 1))]
+            value, *later = (rows[row][column] if isinstance(column, int) else column[row] for row in read)
             if value is None:
-                inputs[name][variable] = self._start_value(name, variable) or 0
+                inputs[variable] = self._start_value(name, variable) or 0
                 continue
+            if unit.variables[variable].type in _FLOATS:
+                for each in later:  # `sum` would make up for rounding
+                    value = float(value) + each
+                value /= len(read)
             if "factor" in wire or "offset" in wire:
                 value = wire.get("factor", 1.0) * value + wire.get("offset", 0.0)
             if "resolution" in wire:
                 value = float(np.rint(value / wire["resolution"])) * wire["resolution"] + 0.0
-            inputs[name][variable] = wire["map"].get(value, value)
-        for name in self.units:
-            if name not in asleep:
-                self._call(name).set_inputs(inputs[name])
+            inputs[variable] = wire["map"].get(value, value)
+        for variable, event in self._events[name]:
+            if variable not in inputs:
+                inputs[variable] = unit.held(variable, self._start_value(name, variable))
+            until = self._steps(event["until"]) if "until" in event else k
+            if self._steps(event["at"]) <= k - m < until:
+                is_set = "set" in event
+                inputs[variable] = (
+                    unit.number(variable, event["set"]) if is_set else inputs[variable] + event["add"]
+                )
+        return inputs
 
     def start(self) -> None:
         for name in self.units:

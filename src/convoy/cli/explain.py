@@ -136,6 +136,7 @@ def _show_hop(hop: Hop, head: str, tail: str) -> None:
     link = hop.connection
     timing = (("delay", link.delay_steps), ("sampled every", link.sample_steps))
     declared = "".join(f", {word} {steps} steps" for word, steps in timing if steps > 1)
+    declared += ", in the same step" * (link.delay_steps == 0) + ", averaged" * link.average
     costs = f"{duration(hop.round_trip_s)} round trip, {duration(hop.step_cost_s)} a step"
     say(f"  {head} {listed(hop.units)} at {hop.supplier} ({costs})")
     say(f"  {tail}   {link.source} → {link.target}{declared}")

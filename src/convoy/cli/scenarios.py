@@ -11,9 +11,11 @@ from convoy.client.api import Client
 from convoy.client.files import atomic
 from convoy.client.wording import count, size
 from convoy.errors import Refused
+from convoy.scenario.resolve.loop_lags import loop_lags
 from convoy.scenario.resolve.resolver import unconnected_inputs
 from convoy.text import listed, quoted
 
+_SHOWN_LOOPS = 10
 _SHOWN_INPUTS = 30
 
 
@@ -28,6 +30,7 @@ def check(
         checked = client.check(files, scouts=not no_scouts)
         plans = [job.plan for job in checked.jobs]
         loose = unconnected_inputs(plans, client.models().models)
+    lags = loop_lags(plans)
     if as_json:
         runs = [
             {"name": p.name, "steps": p.steps, "units": len(p.units), "signals": len(p.columns)}
@@ -38,6 +41,7 @@ def check(
                 "runs": runs,
                 "result_bytes": checked.result_bytes,
                 "unconnected_inputs": loose,
+                "loops": [lag._asdict() for lag in lags],
                 "notes": checked.notes,
             }
         )
@@ -50,6 +54,12 @@ def check(
     )
     if loose:
         say(f"Not connected, so held at their start values: {listed(loose, _SHOWN_INPUTS)}.")
+    if lags:
+        say("Lags around the loops. A lag can make a stable loop diverge, and delay_steps = 0 shortens it:")
+    for lag in lags[:_SHOWN_LOOPS]:
+        say(f"  {lag.lag_s:g} s: {' → '.join((*lag.units, lag.units[0]))}")
+    if len(lags) > _SHOWN_LOOPS:
+        say(f"  and {len(lags) - _SHOWN_LOOPS:,} more, which --json lists")
     show_notes(checked.notes)
 
 

@@ -17,7 +17,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import measures, patterns
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.interface import Variable
-from convoy.scenario.model.plan import Plan, Table
+from convoy.scenario.model.plan import Event, Plan, Table
 from convoy.scenario.model.platforms import agree
 from convoy.scenario.resolve.settings import basis, settings
 from convoy.text import listed
@@ -222,6 +222,8 @@ def _settings(plan: Plan, scenario: ScenarioManifest) -> dict[str, str]:
         },
         **{f"start of {name}": f"{u.start_s!r} s" for name, u in scenario.units.items() if u.start_s},
         **{f"tolerance of {name}": repr(u.tolerance) for name, u in scenario.units.items() if u.tolerance},
+        **{f"step of {name}": f"{u.step_s!r} s" for name, u in scenario.units.items() if u.step_s},
+        **{f"event {number}": _event(event) for number, event in enumerate(scenario.events, 1)},
         "endings": "; ".join(scenario.endings) or "none",
         **{f"connection to {c.target}": _wiring(c) for c in scenario.connections},
         **tables,
@@ -240,11 +242,18 @@ def _table(plan: Plan, table: Table, sha256: str) -> str:
     return f"{': '.join(filter(None, parts))} ({sha256[:12]})"
 
 
+def _event(event: Event) -> str:
+    keys = {"at": event.at, "until": event.until, "set": event.set, "add": event.add}
+    return ", ".join([event.input, *(f"{key} = {each!r}" for key, each in keys.items() if each is not None)])
+
+
 def _wiring(connection: ConnectionManifest) -> str:
     text = f"from {connection.source}"
     for key in ("delay_steps", "sample_steps"):
         if (steps := getattr(connection, key)) != 1:
             text += f", {key} = {steps}"
+    if connection.average:
+        text += ", average = true"
     if connection.map:
         text += f", map = {list(map(list, connection.map))}"
     if connection.resolution:

@@ -3,10 +3,9 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from convoy.scenario.model.plan import last_fed_step
+from convoy.scenario.model.schedule import Schedule
 
 _MARGIN = 1e-9
-_LAPS = 64
 
 
 class Edge(NamedTuple):
@@ -14,35 +13,23 @@ class Edge(NamedTuple):
 
     producer: int
     consumer: int
-    delay_steps: int
-    sample_steps: int
+    schedule: Schedule
 
-    def reach(self, row: int) -> int:
-        """The last step that the consumer can take once the producer has given `row`."""
-        return last_fed_step(row, self.delay_steps, self.sample_steps)
-
-
-def steps_per_lap(cycle: Sequence[Edge]) -> float:
-    """How far the groups get each time that rows travel once around, after the first laps have settled."""
-    rows = [0]
-    for _ in range(2 * _LAPS):
-        row = rows[-1]
-        for edge in cycle:
-            row = edge.reach(row)
-        rows.append(row)
-    return (rows[-1] - rows[_LAPS]) / _LAPS
+    @property
+    def steps(self) -> int:
+        return self.schedule.longest_lag_steps
 
 
 def slowest_cycle(edges: Sequence[Edge], seconds: Mapping[int, float]) -> list[Edge]:
     """`seconds` is the time from a group's inputs leaving the master to its outputs arriving there.
 
     This is the maximum cycle ratio: look for a cycle that is slower than the slowest so far, until there is
-    none. A sampled edge counts with the most that it can let through.
+    none.
     """
     best: list[Edge] = []
     step_s = -1.0
-    while cycle := _gaining_cycle(edges, [seconds[e.consumer] - step_s * e.reach(0) for e in edges]):
-        found_s = sum(seconds[e.consumer] for e in cycle) / sum(e.reach(0) for e in cycle)
+    while cycle := _gaining_cycle(edges, [seconds[e.consumer] - step_s * e.steps for e in edges]):
+        found_s = sum(seconds[e.consumer] for e in cycle) / sum(e.steps for e in cycle)
         if found_s <= step_s:
             break
         best, step_s = cycle, found_s

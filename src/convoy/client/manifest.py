@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from convoy.client.columns import flat, is_text, numbers
 from convoy.client.selection import Selection
-from convoy.scenario.model.plan import Column, Plan
+from convoy.scenario.model.plan import Column, Event, Plan
 from convoy.wire.messages.status import State, Warnings
 
 MANIFEST_KEY = "convoy.manifest"
@@ -26,6 +26,7 @@ class UnitManifest(Struct, omit_defaults=True):
     version: str = ""  # as its supplier calls it
     start_s: float | None = None
     tolerance: float | None = None
+    step_s: float | None = None  # if it is not the scenario's
 
 
 class ConnectionManifest(Struct, omit_defaults=True):
@@ -38,6 +39,7 @@ class ConnectionManifest(Struct, omit_defaults=True):
     conversion: tuple[float, float] | None = None  # factor, offset
     resolution: float | None = None
     map: tuple[tuple[int, int], ...] = ()
+    average: bool = False
 
 
 class ScenarioManifest(Struct, omit_defaults=True):
@@ -50,6 +52,7 @@ class ScenarioManifest(Struct, omit_defaults=True):
     connections: list[ConnectionManifest]
     tables: dict[str, str]  # the SHA-256 of each
     endings: tuple[str, ...] = ()  # what can finish it early
+    events: tuple[Event, ...] = ()
 
 
 class Manifest(Struct, kw_only=True):
@@ -79,11 +82,18 @@ def describe(plan: Plan) -> ScenarioManifest:
         name = unit.name
         model, version = f"{supplier}/{unit.model}", plan.stated.versions.get(name, "")
         units[name] = UnitManifest(
-            model, unit.sha256, unit.platform, unit.parameters, version, unit.start_s or None, unit.tolerance
+            model,
+            unit.sha256,
+            unit.platform,
+            unit.parameters,
+            version,
+            unit.start_s or None,
+            unit.tolerance,
+            float(f"{unit.stride * plan.step_s:.15g}") if unit.stride > 1 else None,
         )
     connections = [
         ConnectionManifest(
-            c.source, c.target, c.delay_steps, c.sample_steps, c.conversion, c.resolution, c.map
+            c.source, c.target, c.delay_steps, c.sample_steps, c.conversion, c.resolution, c.map, c.average
         )
         for c in plan.connections
     ]
@@ -96,6 +106,7 @@ def describe(plan: Plan) -> ScenarioManifest:
         connections,
         tables,
         tuple(each.reason for each in plan.endings),
+        plan.stated.events,
     )
 
 

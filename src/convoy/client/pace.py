@@ -7,9 +7,10 @@ from typing import NamedTuple, Self
 
 from msgspec import Struct
 
-from convoy.client.cycles import Edge, slowest_cycle, steps_per_lap
+from convoy.client.cycles import Edge, slowest_cycle
 from convoy.scenario.model import measures
 from convoy.scenario.model.plan import Connection, Plan
+from convoy.scenario.model.schedule import steps_per_lap
 from convoy.wire.messages.requests import Models
 from convoy.wire.messages.status import HostStatus, RunStatus
 
@@ -76,18 +77,19 @@ class Graph:
             units = group.spec.units
             group_of.update((unit.name, index) for unit in units)
             measured = status.units.get(units[0].name) if status else None
-            probed_s = sum(conditions.step_costs_s.get(f"{group.supplier}/{u.model}", 0.0) for u in units)
+            probed_s = sum(
+                conditions.step_costs_s.get(f"{group.supplier}/{u.model}", 0.0) / u.stride for u in units
+            )
             self.stages[group.stage].append(index)
             self.round_trips_s.append(trips_s.get(group.supplier, 0.0))
             self.step_costs_s.append((measured and measured.step_cost_s) or probed_s)
         self.crossings: dict[Connection, Edge] = {}  # the connections inside a loop and between suppliers
-        for connection in plan.connections:
+        for connection, schedule in plan.schedules().items():
             producer = group_of.get(connection.source.partition(".")[0])
             consumer = group_of[connection.target.partition(".")[0]]
             if producer in self.stages[plan.groups[consumer].stage] and producer != consumer:
                 assert producer is not None
-                edge = Edge(producer, consumer, connection.delay_steps, connection.sample_steps)
-                self.crossings[connection] = edge
+                self.crossings[connection] = Edge(producer, consumer, schedule)
 
     def units(self, groups: Sequence[int]) -> list[str]:
         return [unit.name for index in groups for unit in self.plan.groups[index].spec.units]
@@ -122,10 +124,13 @@ class Graph:
         """A stage's pace, if the connections `delayed` had a delay of at least `delay_steps`."""
         seconds = {index: self.round_trips_s[index] + self.step_costs_s[index] for index in groups}
         edges = {
-            edge._replace(delay_steps=max(edge.delay_steps, delay_steps)) if connection in delayed else edge
+            edge._replace(schedule=edge.schedule._replace(delay_steps=delay_steps))
+            if connection in delayed and connection.delay_steps < delay_steps
+            else edge
             for connection, edge in self.crossings.items()
             if edge.consumer in seconds
         }
         cycle = slowest_cycle(sorted(edges), seconds)
-        network_s = sum(seconds[edge.consumer] for edge in cycle) / steps_per_lap(cycle) if cycle else 0.0
+        lap_s = sum(seconds[edge.consumer] for edge in cycle)
+        network_s = lap_s / steps_per_lap([edge.schedule for edge in cycle]) if cycle else 0.0
         return Lockstep(cycle, network_s, max(self.step_costs_s[index] for index in groups))

@@ -1,5 +1,6 @@
 """Every call raises ValueError for a block of the wrong size, or rows that are not held."""
 
+from convoy.scenario.model.schedule import Schedule
 from convoy.wire._native import Rows, Wiring
 
 class Solver:
@@ -9,14 +10,14 @@ class Solver:
         self,
         members: list[tuple[Wiring, Rows, int, int, int, int, int]],
         signal_cells: list[int],
-        pins: list[tuple[int, int, int, int]],
+        pins: list[tuple[int, int, Schedule]],
         front: int,
         /,
     ) -> None:
         """A member gives how many of its signals others read, how many it has, and the same for its pins.
 
         Last comes a byte that only groups of one supplier share.
-        A pin has its number (see wire/native/linear.h), its signal's index, its delay and its sampling.
+        A pin has its number (see wire/native/linear.h), its signal's index and its schedule.
         """
 
     def take(

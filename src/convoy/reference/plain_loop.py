@@ -1,14 +1,19 @@
 """The contract's plain loop on one machine, for someone who holds all of a scenario's FMUs.
 
 It shares the FMI calls with the cluster and nothing else: every unit is alone in its Group and takes one
-step at a time, and all delays, sampling and conversions are worked out here from the rows so far.
+step at a time, and every input is worked out here from the rows so far: which rows it reads, their
+mean, its conversion and its events.
 """
 
 import math
 import os
+import struct
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import nullcontext
+from functools import reduce
 from itertools import accumulate, chain, islice, pairwise
+from operator import add
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
@@ -17,19 +22,22 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from convoy.fmi.package import cell_layout
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.unit_process import Remote
 from convoy.scenario.model import elements, sized_variables
-from convoy.scenario.model.interface import CELL_BYTES
-from convoy.scenario.model.plan import Feed, GroupSpec, Plan
+from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Variable
+from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, Override, Plan, Source
 from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.scenario.semantics.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.semantics.stop_watch import Lookout
 from convoy.scenario.semantics.table_sampling import table_rows
 
 BLOCK_BYTES = 1 << 20
+
+_FORMS = {"Float64": "<d", "Float32": "<f4x"}
 
 Cells = NDArray[np.uint64]
 Make = Callable[[GroupSpec, list[Model], Path, int, Care], Group | Remote]
@@ -41,10 +49,60 @@ class _Wire(NamedTuple):
     cell: int  # of a row: the saved row, then the tables' columns
     delay_steps: int
     sample_steps: int
+    stride: int  # of its unit
+    average: bool
     conversion: tuple[float, float] | None
     resolution: float | None
-    narrow: bool  # a Float32
+    output_type: str
+    input_type: str
     map: dict[int, int]  # of cells
+    overrides: list[Override]  # unless the input is a float, their values are cells
+    start: int | None  # the cell that stands in for an output's, if it is not connected
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether the input gets its output's cell as it is."""
+        changes = self.average, self.conversion, self.resolution, self.map, self.overrides
+        return self.output_type == self.input_type and not any(changes)
+
+
+def _wires(
+    feed: Feed,
+    variable: Variable,
+    model: Model,
+    stride: int,
+    sources: tuple[Source, ...],
+    starts: list[int],
+    own: int,
+) -> Iterator[_Wire]:
+    """One for each cell of a feed. `starts` has each producer's first cell, and `own` is its group's."""
+    value_cells = variable.cells // max(math.prod(variable.shape), 1)
+
+    def cell_of(value: object, at: int) -> int:
+        encoded = cell_layout.encode(model, replace(variable, shape=()), value, value_cells)
+        return int(np.frombuffer(encoded, np.uint64)[at % value_cells])
+
+    pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
+    for at in range(variable.cells):
+        cell, kind, start = own + feed.cell + at, feed.cell_type or variable.type, None
+        timing: Feed | Source = feed
+        conversion, resolution = feed.conversion, feed.resolution
+        if feed.cell == UNCONNECTED:
+            cell, start = UNCONNECTED, cell_of(variable.start, at)
+        elif not feed.inside:
+            timing = source = sources[feed.cell + at]
+            cell, kind = starts[source.producer] + source.cell, source.widened or kind
+            if source.resolution:
+                conversion, resolution = (source.factor, source.offset), source.resolution
+        overrides = [
+            each if variable.type in FLOATS else replace(each, value=cell_of(each.value, at))
+            for each in feed.overrides
+            if each.element == at // value_cells
+        ]
+        yield _Wire(
+            cell, timing.delay_steps, timing.sample_steps, stride, timing.average,
+            conversion, resolution, kind, variable.type, pairs, overrides, start,
+        )  # fmt: skip
 
 
 class _Unit(NamedTuple):
@@ -53,6 +111,7 @@ class _Unit(NamedTuple):
     group: Group | Remote
     inputs: slice  # of the bytes of all wires
     name: str
+    reads_same_step: bool
 
 
 class Attempts:
@@ -124,22 +183,11 @@ class _System:
                 inputs = {variable.name: variable for variable in sized_variables.inlets(model)}
                 first, feeds = len(wires), []
                 for feed in unit.feeds:
-                    variable = elements.part(inputs[feed.variable], feed.index).variable
+                    whole = inputs[feed.variable]
+                    whole = replace(whole, start=unit.parameters.get(whole.name, whole.start))
+                    variable = elements.part(whole, feed.index).variable
                     feeds.append(Feed(feed.variable, len(wires) - first, index=feed.index))
-                    pairs = {old % 2**64: new % 2**64 for old, new in feed.map}
-                    for cell in range(feed.cell, feed.cell + variable.cells):
-                        where = start + cell, feed.delay_steps, feed.sample_steps
-                        conversion, resolution = feed.conversion, feed.resolution
-                        if not feed.inside:
-                            source = group.sources[cell]
-                            where = (
-                                starts[source.producer] + source.cell,
-                                source.delay_steps,
-                                source.sample_steps,
-                            )
-                            if source.resolution:
-                                conversion, resolution = (source.factor, source.offset), source.resolution
-                        wires.append(_Wire(*where, conversion, resolution, variable.type == "Float32", pairs))
+                    wires += _wires(feed, variable, model, unit.stride, group.sources, starts, start)
                 output_cells = sum(
                     variable.cells for variable in model.outputs if variable.name in unit.outputs
                 )
@@ -157,7 +205,9 @@ class _System:
                     alone = make(spec, [models[unit.sha256]], folder, fd, care)
                 finally:
                     os.close(fd)
-                self.units.append(_Unit(alone, slice(first * CELL_BYTES, len(wires) * CELL_BYTES), unit.name))
+                own = slice(first * CELL_BYTES, len(wires) * CELL_BYTES)
+                at_once = any(wire.delay_steps == 0 for wire in wires[first:])
+                self.units.append(_Unit(alone, own, unit.name, at_once))
 
     def initialise(self) -> bytes:
         """Gives row 0."""
@@ -176,8 +226,8 @@ class _System:
             if not rounds.go_on(any(changed for _, changed in readings)):
                 break
             wiring.store(0, b"".join(row for row, _ in readings) + tables)
-            inputs = wiring.inputs(places)
-            for group, own, name in units:
+            inputs = wiring.inputs(0, places)
+            for group, own, name, _ in units:
                 wires = self._wires[own.start // CELL_BYTES : own.stop // CELL_BYTES]
                 lacking = tuple(at for at, wire in enumerate(wires) if wire.cell in unread)
                 group.set(inputs[own], Gaps((0,) * (name in rounds.asleep), lacking))
@@ -199,20 +249,20 @@ class _Wiring:
         self._cells = np.array([wire.cell for wire in wires], np.int64)
         self._delays = np.array([wire.delay_steps for wire in wires], np.int64)
         self._samples = np.array([wire.sample_steps for wire in wires], np.int64)
-        self._depth = min(int((self._delays + self._samples).max(initial=1)), plan.steps + 1)
+        self._strides = np.array([wire.stride for wire in wires], np.int64)
+        reaches = self._delays + self._samples + 2 * (self._strides - 1)
+        self._depth = min(int(reaches.max(initial=1)), plan.steps + 1)
         self._width = plan.row_cells + sum(len(table.columns) for table in plan.tables)
-        self._rows = memoryview(bytearray(self._depth * self._width * CELL_BYTES))
+        self._rows = memoryview(bytearray(max(self._depth * self._width, 1) * CELL_BYTES))
         self._flat: Cells = np.frombuffer(self._rows, np.uint64)
-        self._converted = [
-            (index, wire) for index, wire in enumerate(wires) if wire.conversion or wire.resolution
-        ]
-        self._mapped = [(index, wire.map) for index, wire in enumerate(wires) if wire.map]
+        self._changing = [(index, wire) for index, wire in enumerate(wires) if not wire.is_plain]
         self.block_steps = max(BLOCK_BYTES // (CELL_BYTES * max(self._width, len(wires), 1)), 1)
 
     def prepare(self, first_step: int, count: int) -> Iterator[tuple[NDArray[np.int64], bytes]]:
         """For each step: where its inputs lie, and its row of the tables."""
         steps = np.arange(first_step, first_step + count)[:, None]
-        rows = np.maximum(steps - self._delays, 0) // self._samples * self._samples
+        rows = np.where(self._delays > 0, np.maximum(steps - self._strides + 1 - self._delays, 0), steps)
+        rows = rows // self._samples * self._samples
         tables = [np.zeros((count, 0), np.uint64)]
         for table in self._plan.tables:
             values = table_rows(table, self._plan.step_s, first_step, count)
@@ -223,19 +273,38 @@ class _Wiring:
         start = step % self._depth * len(row)
         self._rows[start : start + len(row)] = row
 
-    def inputs(self, places: NDArray[np.int64]) -> bytes:
+    def inputs(self, step: int, places: NDArray[np.int64], only: slice | None = None) -> bytes:
+        """Those of the units that take this step, or `only` these bytes. The rest mean nothing."""
         cells = self._flat[places]
-        for index, wire in self._converted:
-            factor, offset = wire.conversion or (1.0, 0.0)
-            value = cells[index : index + 1].view(np.float32 if wire.narrow else np.float64)
-            with np.errstate(over="ignore"):
-                wide = factor * float(value[0]) + offset
-                value[0] = (
-                    np.rint(wide / wire.resolution) * wire.resolution + 0.0 if wire.resolution else wide
-                )
-        for index, pairs in self._mapped:
-            cells[index] = pairs.get(int(cells[index]), cells[index])
+        with np.errstate(all="ignore") if self._changing else nullcontext():
+            for index, wire in self._changing:
+                if step % wire.stride == 0 and (not only or only.start <= index * CELL_BYTES < only.stop):
+                    cells[index] = self._changed(wire, step, int(places[index]))
         return cells.tobytes()
+
+    def _changed(self, wire: _Wire, step: int, place: int) -> int:
+        """The cell that an input gets, from the row that has this place."""
+        count = wire.stride if wire.average and step else 1
+        last = max(step - wire.stride + 1 - wire.delay_steps, 0) if wire.delay_steps else step
+        places = (
+            place - min(back, last) * self._width for back in reversed(range(count))
+        )  # they wrap around
+        cells = [int(self._flat[each]) for each in places] if wire.start is None else [wire.start]
+        events = [each for each in wire.overrides if each.first_row <= step - wire.stride < each.end_row]
+        if wire.input_type not in FLOATS:
+            return int(events[-1].value) if events else wire.map.get(cells[0], cells[0])
+        form = _FORMS.get(wire.output_type, "<q")
+        value = reduce(add, (struct.unpack(form, cell.to_bytes(CELL_BYTES, "little"))[0] for cell in cells))
+        value /= count
+        if wire.conversion:
+            value = wire.conversion[0] * value + wire.conversion[1]
+        if wire.resolution:
+            value = np.rint(value / wire.resolution) * wire.resolution + 0.0
+        for event in events:
+            value = value + event.value if event.adds else event.value
+        if wire.input_type == "Float32":
+            return int(np.float32(value).view(np.uint32))
+        return int(np.float64(value).view(np.uint64))
 
 
 def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: Lookout) -> Iterator[bytes]:
@@ -251,10 +320,13 @@ def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: 
     for first, end in pairwise(chain([1], range(2, plan.steps + 1, wiring.block_steps), [plan.steps + 1])):
         rows: list[bytes] = []
         for step, (places, tables) in enumerate(wiring.prepare(first, end - first), first):
-            inputs = wiring.inputs(places)
-            outputs = []
-            for group, own, _ in units:
-                outputs.append(group.advance(inputs[own], 1, math.inf)[1])
+            inputs = wiring.inputs(step, places)
+            outputs: list[bytes] = []
+            for group, own, _, reads_same_step in units:
+                if reads_same_step:
+                    wiring.store(step, b"".join(outputs).ljust(len(row), b"\0") + tables)
+                given = wiring.inputs(step, places, own) if reads_same_step else inputs
+                outputs.append(group.advance(given[own], 1, math.inf)[1])
                 if group.failure:
                     if rows:
                         yield b"".join(rows)

@@ -1,5 +1,7 @@
 """Every call raises ValueError for a block of the wrong size, or rows that are not held."""
 
+from convoy.scenario.model.schedule import Schedule
+
 class Rows:
     """Consecutive rows of one producer, from step `first` to just before `end`."""
 
@@ -29,22 +31,22 @@ class Rows:
         """Forget the rows before `first`, and those from `end` on."""
 
 class Wiring:
-    """Makes rows whose cells each tap a producer: (rows, cell, delay_steps, sample_steps).
+    """Makes rows whose cells each tap a producer: (rows, cell, schedule).
 
-    A tap may go on with (resolution, factor, offset, is a Float32). If its resolution is not 0, every call
-    works with the converted and rounded values.
+    A tap may go on with (form, resolution, factor, offset, gives a Float32); see native/convert.h. The
+    last three count only with a resolution. Every call works with the values as the consumer gets them.
     """
 
     def __init__(
         self,
-        taps: list[tuple[Rows, int, int, int] | tuple[Rows, int, int, int, float, float, float, bool]],
+        taps: list[tuple[Rows, int, Schedule] | tuple[Rows, int, Schedule, int, float, float, float, bool]],
         /,
     ) -> None: ...
     def gather(self, first: int, count: int, /) -> bytes:
         """The rows that these steps read. Past a producer's end, its last row is held."""
 
     def matching(self, first: int, count: int, block: bytes | memoryview, /) -> int:
-        """How many of the block's leading rows equal what `gather` would give."""
+        """How many of the block's leading rows equal what `gather` would give, in the cells that are used."""
 
 def shuffle(count: int, cells: int, rows: bytes, with_beats: bool = False, /) -> bytes:
     """`with_beats`, columns leave out rows that repeat at a regular beat, and each is one code longer."""

@@ -89,12 +89,6 @@ def test_a_model_that_takes_one_internal_step_a_call_whatever_its_length_fails(l
         lab.run({"a": "m"})
 
 
-def test_a_step_that_a_model_was_not_exported_for_is_mentioned(lab):
-    clock(lab, "s", 2, experiment='<DefaultExperiment stepSize="0.004"/>')
-    assert "a was exported for steps of 0.004 s" in notes(lab.plan({"a": "m"}, step=0.01))[0]
-    assert not lab.plan({"a": "m"}, step=0.1).stated.remarks
-
-
 def test_a_suggested_start_time_is_mentioned(lab):
     clock(lab, "min", experiment='<DefaultExperiment startTime="2"/>')
     assert "a starts at time 0, though its model suggests 120 s" in notes(lab.plan({"a": "m"}))[0]

@@ -40,7 +40,7 @@ def test_a_message_names_the_file_the_place_and_the_nearest_name(tmp_path):
         (wire("pack.mode", "inverter.state", "factor = 2"), "only floating-point values can be converted"),
         (wire(*VOLTAGE) * 2, "2: inverter.dc_voltage is wired twice: connection 1 already feeds it"),
         (wire(*VOLTAGE, "delay_step = 2"), 'unknown key "delay_step"; did you mean "delay_steps"?'),
-        (wire(*VOLTAGE, "delay_steps = 0"), "delay_steps: must be at least 1"),
+        (wire(*VOLTAGE, "delay_steps = -1"), "delay_steps: must be at least 0"),
         (wire(*VOLTAGE, "sample_steps = 0x" + "f" * 5000), "sample_steps: must be at least 1"),
         (wire(*VOLTAGE, "delay_steps = 1.5"), "delay_steps: must be a whole number, not 1.5"),
         (wire(*VOLTAGE, "delay_steps = 9_000_000"), "values held back for connection 1"),

@@ -721,3 +721,15 @@ def test_mapping_a_component_without_a_source_takes_over_no_other(tmp_path):
     with pytest.raises(Refused, match="for spare"):
         imported(tmp_path, text, mapping=mapping)
     assert imported(tmp_path, text, mapping=mapping | {"spare": "voltcell/cells"})
+
+
+def test_a_components_own_step_is_imported_or_refused(tmp_path):
+    def hinted(step_s):
+        return system(
+            pack(f'<Annotations><Annotation><StepSizeHint value="{step_s}"/></Annotation></Annotations>')
+        )
+
+    assert [unit(plan_of(tmp_path, hinted(step_s)), "pack").stride for step_s in (0, 0.5, 1)] == [1, 1, 2]
+    for step_s in 0.25, 0.75, 1.5:
+        with pytest.raises(Refused, match=f"own step, of {step_s} s, must be a whole multiple"):
+            imported(tmp_path, hinted(step_s))

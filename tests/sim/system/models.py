@@ -8,12 +8,13 @@ from support import toys
 from convoy.errors import Refused
 from convoy.fmi.run.group import ModelError
 from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
+from convoy.scenario.model.plan import UNCONNECTED
 
 MOST_UNITS = 6
 FAILURES = ("error_at", "crash_at", "hang_at")
 
 
-def random_scenario(random, name, suppliers):
+def random_scenario(random, name, suppliers, mixes=False):
     """Rings and single units, wired to each other and to a table. Unit names are unique to the scenario."""
     steps = random.choice([1, 20, 120, 120, 250, 400])
     names = [f"{name}u{number}" for number in range(random.randint(1, MOST_UNITS))]
@@ -52,7 +53,8 @@ def random_scenario(random, name, suppliers):
         times_s = array("d", range(0, steps + 1, random.choice([1, 7, 50])))
         values = array("d", [random.randrange(10**5) for _ in times_s])
         tables["cycle"] = Series(("load",), (None,), times_s.tobytes(), values.tobytes(), "hold", True)
-    return Scenario(name, f"{name}.toml", 1.0, float(steps), units, tuple(wires), tables)
+    scenario = Scenario(name, f"{name}.toml", 1.0, float(steps), units, tuple(wires), tables)
+    return toys.mixed(random, scenario) if mixes else scenario
 
 
 def loop_of(scenario, unit):
@@ -111,7 +113,8 @@ class WatchedGroup(toys.ToyGroup):
         super()._set(inputs, k)
         if k and self._real:
             for toy, unit in zip(self.toys, self.spec.units, strict=True):
-                given = {feed.variable: toy.inputs[feed.variable] for feed in unit.feeds if not feed.inside}
+                taken = (f.variable for f in unit.feeds if not f.inside and f.cell != UNCONNECTED)
+                given = {name: toy.inputs[name] for name in taken if k % unit.stride == 0}
                 if not self._cluster.checker.unit_steps(unit.name, k, given) and self._chance("choke"):
                     toy.parameters = {**toy.parameters, self._cluster.random.choice(FAILURES): k}
 

@@ -19,6 +19,7 @@ from sim.system.models import MOST_UNITS, fits, random_scenario
 SUPPLIERS = ["ash", "birch", "cedar"]
 PATIENCE_S = 60.0  # after healing, some run must save a step or end this often
 TIDY_S = 20.0
+MIXED_FROM = 1_000_000  # seeds from here on have units' own steps, same-step connections, means and events
 
 # Short runs reach the code behind these limits only if the limits are small.
 SMALL_LIMITS = {
@@ -72,6 +73,7 @@ class Story(Faults):
         self.listed = set(self.names)  # the brokers that the operator knows to be in the directory
         self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
+        self.mixes = seed >= MIXED_FROM
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
         aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
         self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
@@ -114,6 +116,7 @@ class Story(Faults):
         """Any one host can hold a whole run, unless places are tight: then it takes all of them together."""
         random = self.random
         interface = toys.interface(supplier, random.random() < 0.85, random.random() < 0.7)
+        interface = toys.for_mixing(interface) if self.mixes else interface
         round_trip_s = random.uniform(0.02, 0.08)
         settings = {"cores": random.choice([1, 1, 0.01]), "scout_cores": random.choice([None, None, 1e-4])}
         for number in range(1, random.choice([1, 2, 2, 3]) + 1):
@@ -170,7 +173,7 @@ class Story(Faults):
 
     def scenario(self, name):
         seats = [(host.interface.supplier, host.seats or MOST_UNITS) for host in self.hosts.values()]
-        while not fits(scenario := random_scenario(self.random, name, self.suppliers), seats):
+        while not fits(scenario := random_scenario(self.random, name, self.suppliers, self.mixes), seats):
             pass
         return scenario
 

@@ -13,12 +13,15 @@ from sim.checker import Violation
 from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
-from sim.system.story import Story
+from sim.system.story import MIXED_FROM, Story
 
 SEEDS = 200
 
 
-@pytest.mark.parametrize("first", [*range(0, SEEDS, 10), *range(WIDER_FROM, WIDER_FROM + 30, 10)])
+@pytest.mark.parametrize(
+    "first",
+    [*range(0, SEEDS, 10), *range(WIDER_FROM, WIDER_FROM + 30, 10), *range(MIXED_FROM, MIXED_FROM + 30, 10)],
+)
 def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Story, seed))] == []
 

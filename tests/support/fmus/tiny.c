@@ -65,6 +65,11 @@ int fmi2GetBooleanStatus(Model *m, int kind, int *value) { return *value = m->en
 int fmi2GetRealStatus(Model *m, int kind, double *value) { return *value = m->time, OK; }
 #else
 ACCESS(Float64, double) ACCESS(Int32, int) ACCESS(UInt64, uint64_t) ACCESS(Boolean, bool)
+ACCESS(Float32, float) ACCESS(Int16, int16_t)
+int fmi3SetClock(Model *m, unsigned *refs, size_t count, bool *values) { /* it counts the ticks */
+    for (size_t i = 0; i < count; i++) V[refs[i]] += values[i];
+    MOVE(EVENTS, EVENTS);
+}
 void *fmi3InstantiateCoSimulation(const char *name, void *token, void *folder, bool visible, bool logs, bool events) {
     return make(name, events);
 }

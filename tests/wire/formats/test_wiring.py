@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from convoy.scenario.model.schedule import Schedule
 from convoy.wire._native import Rows, Wiring
 
 
@@ -24,6 +25,6 @@ def test_each_step_gets_the_row_that_it_reads_or_else_its_producers_last(seed):
         for step in range(first, first + count)
         for (_, _, delay, sample), column in zip(taps, columns, strict=True)
     ]
-    wiring = Wiring(taps)
+    wiring = Wiring([(rows, cell, Schedule(*timing)) for rows, cell, *timing in taps])
     assert wiring.gather(first, count) == array("Q", expected).tobytes()
     assert wiring.matching(first, count, array("Q", expected)) == count

@@ -181,7 +181,10 @@ def sketch(plan: Plan) -> Plan:
     """Only what decides which hosts can take its groups."""
 
     def bare(group: Group) -> Group:
-        units = tuple(UnitSpec(u.name, u.model, u.sha256, u.platform, {}, (), ()) for u in group.spec.units)
+        units = tuple(
+            UnitSpec(u.name, u.model, u.sha256, u.platform, {}, (), (), stride=u.stride)
+            for u in group.spec.units
+        )
         spec = GroupSpec(plan.step_s, units, 0, 0)
         return Group(group.supplier, group.stage, spec, (), group.scouts, group.exact_state)
 

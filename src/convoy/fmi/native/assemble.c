@@ -48,7 +48,8 @@ void loop_free(Loop *loop) {
         batch_free(unit->outputs);
         for (Range *next; unit->ranges; unit->ranges = next) next = unit->ranges->next, free(unit->ranges);
         place_free(unit->place);
-        unit->place = NULL;
+        free(unit->clocks);
+        unit->place = NULL, unit->clocks = NULL;
         if (unit->library) continue;
         free(unit->prefix);
         free(unit->name);
@@ -58,7 +59,11 @@ void loop_free(Loop *loop) {
     }
     if (loop->progress && loop->progress != &loop->unshared_progress) munmap((void *)loop->progress, sizeof(Progress));
     free(loop->units);
-    for (size_t i = 0; i < loop->feed_count; i++) free(loop->feeds[i].map);
+    for (Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
+        for (Override *next; feed->overrides; feed->overrides = next) next = feed->overrides->next, free(feed->overrides);
+        free(feed->map);
+        free(feed->start);
+    }
     free(loop->feeds);
     free(loop->reading);
     free(loop->staged);
@@ -94,7 +99,7 @@ bool add_unit(Call *call) {
     if (!unit) return system_failed(call);
     *unit = (Unit){.index = (int)loop->unit_count, .version = version, .uses_events = uses_events && version == 3,
                    .prefix = strdup(prefix), .name = strdup(name),
-                   .token = strdup(token), .step = step, .internal_step = internal_step,
+                   .token = strdup(token), .step = step, .internal_step = internal_step, .stride = 1, .row_step = step,
                    .varies_steps = varies_steps, .events.next_time = INFINITY,
                    .start = start, .stop = stop, .tolerance = tolerance, .last_step = last_step,
                    .ended_cell = ended_cell,
@@ -102,6 +107,31 @@ bool add_unit(Call *call) {
     units[loop->unit_count++] = unit;
     if (!place_new(folder, &unit->place)) return system_failed(call);
     return unit_instantiate(loop, unit, library);
+}
+
+/* NULL for no bytes, or no memory. */
+static void *copy_of(const char *bytes, size_t size) {
+    void *copy = size ? malloc(size) : NULL;
+    return copy ? memcpy(copy, bytes, size) : NULL;
+}
+
+bool set_rhythm(Call *call) {
+    int64_t index, stride, size;
+    double row_step;
+    const char *clocks;
+    Unit *unit;
+    if (!take(call, "nndy", &index, &stride, &row_step, &clocks, &size) || !ready(call, ASSEMBLING) ||
+        !(unit = unit_at(call, index)))
+        return false;
+    if (stride < 1 || unit->clocks || (size && !unit->uses_events)) return invalid(call, "a unit has a wrong stride or clock");
+    for (size_t i = 0; i < size / sizeof(Clock); i++) {
+        Clock clock;
+        memcpy(&clock, clocks + i * sizeof clock, sizeof clock);
+        if (clock.interval < 1 || clock.shift < 0) return invalid(call, "a clock has a wrong interval or shift");
+    }
+    if (size && !(unit->clocks = copy_of(clocks, size))) return system_failed(call);
+    unit->stride = stride, unit->row_step = row_step, unit->clock_count = size / sizeof(Clock);
+    return true;
 }
 
 /* From layout.Batch: its type, its value references and its values' cells (UInt32), and the cells of a value. */
@@ -211,33 +241,58 @@ bool configure(Call *call) {
 
 bool add_feed(Call *call) {
     Loop *loop = call->loop;
-    int64_t from, to, cells, map_bytes;
-    const char *pairs;
-    int64_t delay, sample;
-    int inside, type, converts;
-    double factor, offset, resolution;
-    if (!take(call, "innnnniidddy", &inside, &from, &to, &cells, &delay, &sample, &type, &converts, &factor,
-                          &offset, &resolution, &pairs, &map_bytes) ||
+    int64_t from, to, cells, map_bytes, start_bytes, delay, sample, stride;
+    const char *pairs, *start;
+    int unit, inside, average, type, converts;
+    Conversion how;
+    if (!take(call, "iinnn" "nnni" "iiiiddd" "yy", &unit, &inside, &from, &to, &cells, &delay, &sample, &stride, &average,
+              &type, &converts, &how.form, &how.scales, &how.factor, &how.offset, &how.resolution,
+              &pairs, &map_bytes, &start, &start_bytes) ||
         !ready(call, ASSEMBLING))
         return false;
-    if (!within(from, cells, inside ? loop->output_cells : loop->input_cells) || !within(to, cells, loop->staged_cells))
+    size_t room = inside ? loop->output_cells : start_bytes ? start_bytes / sizeof(Cell) : loop->input_cells;
+    if (!within(from, cells, room) || !within(to, cells, loop->staged_cells))
         return invalid(call, "a connection lies outside its row");
-    if (delay < 1 || sample < 1) return invalid(call, "a delay or a sampling period is less than one step");
+    Schedule schedule = {delay, sample, stride, 1, inside && average};
+    if (!schedule_is_sound(&schedule)) return invalid(call, "a delay, a sampling period or a stride is out of range");
     if (converts && type != FLOAT64 && type != FLOAT32) return invalid(call, "only floats can be converted");
-    size_t depth = inside && cells && (delay > 1 || sample > 1) ? (size_t)((delay - 1) / sample) + 2 : 0;
+    how.narrow = type == FLOAT32;
+    /* The reading itself is the row before or, for a unit with no delay, this one. */
+    bool has_ring = inside && cells && schedule_reach(&schedule) > (delay > 0);
+    int64_t lag = schedule_reach(&schedule) - (sample - 1);
+    size_t depth = has_ring ? (size_t)(lag ? (lag - 1) / sample : 0) + 2 : 0;
     if (depth && depth > (MOST_HISTORY_CELLS - loop->history_cells) / cells)
         return invalid(call, "the delays inside the group hold more than 512 MiB of values");
     Feed *feeds = realloc(loop->feeds, (loop->feed_count + 1) * sizeof *feeds);
     if (!feeds) return system_failed(call);
     loop->feeds = feeds;
-    size_t map_cells = map_bytes / (2 * sizeof(Cell)) * 2;
-    Cell *map = map_cells ? malloc(map_cells * sizeof(Cell)) : NULL;
-    if (map_cells && !map) return system_failed(call);
-    if (map) memcpy(map, pairs, map_cells * sizeof(Cell));
-    Conversion conversion = {factor, offset, resolution, type == FLOAT32};
-    feeds[loop->feed_count++] =
-        (Feed){from, to, cells, inside, converts, conversion, delay, sample, loop->history_cells, depth, map, map_cells};
+    Feed feed = {.unit = unit, .from_cell = from, .to_cell = to, .cells = cells, .inside = inside, .converts = converts,
+                 .is_same_step = inside && !delay, .conversion = how, .schedule = schedule,
+                 .start = copy_of(start, start_bytes), .ring_cell = loop->history_cells, .ring_depth = depth,
+                 .map = copy_of(pairs, map_bytes), .map_cells = map_bytes / (2 * sizeof(Cell)) * 2};
+    if ((start_bytes && !feed.start) || (map_bytes && !feed.map)) return free(feed.start), free(feed.map), system_failed(call);
+    feeds[loop->feed_count++] = feed;
+    loop->has_same_step_feeds |= feed.is_same_step;
     loop->history_cells += depth * cells;
+    return true;
+}
+
+/* To the last feed, before those that it has. */
+bool add_override(Call *call) {
+    Loop *loop = call->loop;
+    int64_t first_row, end_row, cell, size;
+    int adds;
+    const char *value;
+    if (!take(call, "nnniy", &first_row, &end_row, &cell, &adds, &value, &size) || !ready(call, ASSEMBLING)) return false;
+    Feed *feed = loop->feed_count ? loop->feeds + loop->feed_count - 1 : NULL;
+    size_t cells = size / sizeof(Cell);
+    if (!feed || !cells || !within(cell, cells, feed->cells) || first_row < 0 || (adds && !feed->converts))
+        return invalid(call, "an event does not fit its input");
+    Override *override = malloc(sizeof *override + size);
+    if (!override) return system_failed(call);
+    *override = (Override){feed->overrides, first_row, end_row, cell, cells, adds};
+    memcpy(override->value, value, size);
+    feed->overrides = override;
     return true;
 }
 

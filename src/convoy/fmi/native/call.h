@@ -42,7 +42,8 @@ bool ready(Call *, Phase);          /* refuses unless a command of that phase is
 Unit *unit_at(Call *, int64_t index); /* refuses if there is none */
 
 /* assemble.c */
-Command create, share_progress, add_unit, add_batch, add_range, add_feed, assign, set_up, configure, initialise;
+Command create, share_progress, add_unit, set_rhythm, add_batch, add_range, add_feed, add_override;
+Command assign, set_up, configure, initialise;
 void loop_free(Loop *);
 
 /* saver.c */

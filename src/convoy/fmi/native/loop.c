@@ -2,7 +2,7 @@
 #include <string.h>
 #include <time.h>
 
-#include "loop.h"
+#include "feed.h"
 
 double monotonic_s(void) {
     struct timespec now;
@@ -10,44 +10,33 @@ double monotonic_s(void) {
     return (double)now.tv_sec + 1e-9 * (double)now.tv_nsec;
 }
 
-static Cell *ring_slot(Loop *loop, const Feed *feed, int64_t row) {
-    return loop->history + feed->ring_cell + (size_t)(row / feed->sample_steps) % feed->ring_depth * feed->cells;
-}
-
-static Cell mapped(const Feed *feed, Cell cell) {
-    for (size_t i = 0; i < feed->map_cells; i += 2)
-        if (feed->map[i] == cell) return feed->map[i + 1];
-    return cell;
-}
-
-/* Gathers every unit's inputs for a step before any unit takes it. Step 0 is initialisation. */
+/* Gathers inputs before any unit takes the step, and so replaces the row before it. Step 0 is initialisation. */
 static void stage(Loop *loop, const char *input_row, int64_t step) {
     if (loop->applied) memcpy(loop->applied, loop->staged, loop->staged_cells * sizeof(Cell));
-    for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
-        const void *from;
-        if (feed->held) continue;
-        if (!feed->inside) from = input_row + feed->from_cell * sizeof(Cell);
-        else if (!feed->ring_depth || step == 0) from = loop->reading + feed->from_cell;
-        else from = ring_slot(loop, feed, step > feed->delay_steps ? step - feed->delay_steps : 0);
-        Cell *to = loop->staged + feed->to_cell;
-        if (feed->cells == 1) memcpy(to, from, sizeof(Cell)); /* one move, not a call */
-        else memcpy(to, from, feed->cells * sizeof(Cell));
-        if (feed->converts)
-            for (size_t i = 0; i < feed->cells; i++) to[i] = converted(&feed->conversion, to[i]);
-        if (feed->map_cells)
-            for (size_t i = 0; i < feed->cells; i++) to[i] = mapped(feed, to[i]);
-    }
-    for (const Nudge *nudge = loop->nudges; nudge < loop->nudges + loop->nudge_count; nudge++) {
-        double value;
-        memcpy(&value, loop->staged + nudge->cell, sizeof value), value += nudge->size;
-        if (nudge->size) memcpy(loop->staged + nudge->cell, &value, sizeof value);
+    for (const Feed *feed = loop->feeds, *end = feed + loop->feed_count; feed < end; feed++)
+        if (!feed->is_same_step || step == 0) stage_feed(loop, feed, input_row, step);
+}
+
+/* How far a step has come in the loop's feeds and nudges. */
+typedef struct {
+    size_t feed, nudge;
+} Turn;
+
+/* Completes a unit's inputs once those before it have stepped. */
+static void stage_in_turn(Loop *loop, const Unit *unit, bool is_due, Turn *turn) {
+    for (; loop->has_same_step_feeds && turn->feed < loop->feed_count && loop->feeds[turn->feed].unit <= unit->index; turn->feed++)
+        if (loop->feeds[turn->feed].is_same_step) stage_feed(loop, loop->feeds + turn->feed, NULL, loop->step + 1);
+    for (; turn->nudge < loop->nudge_count && loop->nudges[turn->nudge].unit <= unit->index; turn->nudge++) {
+        const Nudge *nudge = loop->nudges + turn->nudge;
+        Cell *cell = loop->staged + nudge->cell;
+        if (is_due && nudge->size) *cell = (FloatCell){.wide = (FloatCell){*cell}.wide + nudge->size}.bits;
     }
 }
 
 static void remember(Loop *loop) {
     if (!loop->history_cells) return;
     for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++)
-        if (feed->ring_depth && loop->step % feed->sample_steps == 0)
+        if (feed->ring_depth && loop->step % feed->schedule.sample == 0)
             memcpy(ring_slot(loop, feed, loop->step), loop->reading + feed->from_cell, feed->cells * sizeof(Cell));
 }
 
@@ -60,14 +49,27 @@ static bool set_inputs(Loop *loop, Unit *unit) {
     return true;
 }
 
-/* A discrete input is set only when it changes, and then in event mode if the unit uses that. */
+/* Whether it ticks at the start of the step that its unit is about to take. */
+static bool ticks(const Loop *loop, const Unit *unit, const Clock *clock) {
+    int64_t since = loop->step / unit->stride - clock->shift;
+    return since >= 0 && since % clock->interval == 0;
+}
+
+static bool set_inputs_in_event(Loop *loop, Unit *unit, double time) {
+    if (!unit_call(loop, unit, "EnterEventMode") || !set_inputs(loop, unit)) return false;
+    for (size_t i = 0; i < unit->clock_count; i++)
+        if (ticks(loop, unit, unit->clocks + i) && !unit_tick(loop, unit, unit->clocks + i)) return false;
+    return unit_settle_events(loop, unit, time, false);
+}
+
+/* A discrete input is set only when it changes or a clock ticks, and then in event mode if the unit uses that. */
 static bool set_inputs_for_step(Loop *loop, Unit *unit, double time) {
     if (!loop->applied) return set_inputs(loop, unit);
+    for (size_t i = 0; i < unit->clock_count; i++)
+        if (ticks(loop, unit, unit->clocks + i)) return set_inputs_in_event(loop, unit, time);
     for (Batch *batch = unit->inputs; batch; batch = batch->next) {
         if (!batch->discrete || (unit->events.has_inputs && !batch_differs(batch, loop->staged, loop->applied))) continue;
-        if (!unit->uses_events) return set_inputs(loop, unit);
-        return unit_call(loop, unit, "EnterEventMode") && set_inputs(loop, unit) &&
-               unit_settle_events(loop, unit, time, false);
+        return unit->uses_events ? set_inputs_in_event(loop, unit, time) : set_inputs(loop, unit);
     }
     for (Batch *batch = unit->inputs; batch; batch = batch->next)
         if (!batch->discrete && !batch_set(loop, unit, batch, loop->staged)) return false;
@@ -113,10 +115,14 @@ bool loop_start(Loop *loop) {
 bool loop_step(Loop *loop, const char *input_row, char *output_row) {
     loop->progress->step = loop->step + 1;
     stage(loop, input_row, loop->step + 1);
+    Turn turn = {0};
     for (size_t i = 0; i < loop->unit_count; i++) {
         Unit *unit = loop->units[i];
-        if (unit->ended) continue;
-        volatile double time = unit->start + (double)loop->step * unit->step; /* rounded here, not in its modes */
+        bool is_due = unit->stride == 1 || (loop->step + 1) % unit->stride == 0;
+        if (loop->has_same_step_feeds || loop->nudge_count) stage_in_turn(loop, unit, is_due, &turn);
+        if (unit->ended || !is_due) continue;
+        /* It is rounded here, and not in the unit's modes. */
+        volatile double time = unit->start + (double)(loop->step + 1 - unit->stride) * unit->row_step;
         unit_enter(loop, unit);
         bool ok = set_inputs_for_step(loop, unit, time) && (unit->ended || unit_step(loop, unit, time)) &&
                   get_outputs(loop, unit);

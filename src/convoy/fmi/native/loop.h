@@ -13,6 +13,7 @@
 #include "place.h"
 
 #include "../../wire/native/convert.h"
+#include "../../wire/native/schedule.h"
 
 typedef uint64_t Cell; /* see scenario/model/interface.py */
 
@@ -68,11 +69,20 @@ typedef struct {
     int64_t has_inputs; /* they have been set before, so a change can be seen */
 } Events;
 
+/* A periodic input clock, in its unit's own steps. */
+typedef struct {
+    int64_t reference, interval, shift;
+} Clock;
+
 /* A unit's times are in its model's own unit of time. */
 typedef struct {
     int index, version;
     bool uses_events, varies_steps;
     double step, internal_step; /* the second is 0 unless it is fixed */
+    int64_t stride;             /* the loop's steps in one of its own... */
+    double row_step;            /* ...and the length of each */
+    Clock *clocks;
+    size_t clock_count;
     double start, stop, tolerance; /* it is told no stop that is NaN, and no tolerance that is 0 */
     int64_t last_step;             /* it may ask to end after this one */
     ptrdiff_t ended_cell;          /* of the reading, if it may ask to end at any time; otherwise -1 */
@@ -91,12 +101,25 @@ typedef struct {
     char *outer_random_state;
 } Unit;
 
-/* Brings one connected input's cells into the staged row. */
+/* What an event does to one value of a feed, in the steps that start at these rows. */
+typedef struct Override {
+    struct Override *next;
+    int64_t first_row, end_row;
+    size_t cell, cells; /* of the feed's own */
+    bool adds;
+    Cell value[]; /* a double, if the feed converts */
+} Override;
+
+/* Brings one input's cells into the staged row. Feeds lie in the order of their units. */
 typedef struct {
+    int unit;
     size_t from_cell, to_cell, cells;
     bool inside, converts;
+    bool is_same_step; /* it is inside, and must wait until the earlier units have stepped */
     Conversion conversion;
-    int64_t delay_steps, sample_steps;
+    Schedule schedule; /* of one from outside, only the stride counts */
+    Cell *start;       /* stands in for a producer's cells, if the input has only events */
+    Override *overrides;
     size_t ring_cell, ring_depth; /* its sampled rows in `history`; none if it reads the row before */
     Cell *map;                    /* pairs of a value and its replacement */
     size_t map_cells;
@@ -116,8 +139,9 @@ typedef struct {
     char detail[2 * DETAIL_BYTES];
 } Failure;
 
-/* What a scout adds to a Float64 of the staged row. */
+/* What a scout adds to a Float64 of the staged row. Nudges lie in the order of their units. */
 typedef struct {
+    int unit;
     size_t cell;
     double size;
 } Nudge;
@@ -133,6 +157,7 @@ typedef struct {
     Unit **units;
     Feed *feeds;
     size_t unit_count, feed_count;
+    bool has_same_step_feeds;
     const Nudge *nudges;
     size_t nudge_count;
     volatile Progress *progress;
@@ -154,6 +179,7 @@ bool unit_set_up(Loop *, Unit *); /* FMI 2.0 only */
 bool unit_initialise(Loop *, Unit *);
 bool unit_start(Loop *, Unit *);
 bool unit_settle_events(Loop *, Unit *, double now, bool step_is_done); /* from event mode to step mode */
+bool unit_tick(Loop *, Unit *, const Clock *); /* in event mode */
 bool unit_step(Loop *, Unit *, double time);
 bool unit_serialize(Loop *, Unit *, char **bytes, size_t *size); /* the caller frees *bytes */
 bool unit_deserialize(Loop *, Unit *, const char *bytes, size_t size);

@@ -80,7 +80,7 @@ static void add_pin(Probe *probe, const Scout *scout, int unit, size_t staged_ce
     for (const Feed *feed = loop->feeds; feed < loop->feeds + loop->feed_count; feed++) {
         size_t element = staged_cell - feed->to_cell;
         if (staged_cell < feed->to_cell || element >= feed->cells) continue;
-        if (is_whole(type) && feed->map_cells) continue;
+        if (feed->start || (is_whole(type) && feed->map_cells)) continue;
         size_t number = feed->inside ? loop->input_cells + (feed - loop->feeds) : feed->from_cell + element;
         if (feed->inside ? element == 0 : is_among(scout->pins, scout->pin_count, number))
             probe->pins[probe->pin_count++] = (Pin){unit, number, staged_cell, feed, new_trace(type)};
@@ -229,7 +229,7 @@ static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
             const Pin *pin = probe->pins + i;
             probe->dice ^= probe->dice << 13, probe->dice ^= probe->dice >> 7, probe->dice ^= probe->dice << 17;
             double nudge = pin->nudge * (is_test ? FINER : 1) * ((probe->dice >> 11) * 0x1p-52 - 1);
-            probe->nudges[i] = (Nudge){pin->staged_cell, pin->trace.is_whole ? 0 : nudge};
+            probe->nudges[i] = (Nudge){pin->unit, pin->staged_cell, pin->trace.is_whole ? 0 : nudge};
             if (pin->trace.is_whole && nudge) probe->inputs[pin->number] += whole_nudge(&pin->trace, k, nudge);
         }
         scout->board->steps++;

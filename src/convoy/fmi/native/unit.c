@@ -197,6 +197,11 @@ bool unit_settle_events(Loop *loop, Unit *unit, double now, bool step_is_done) {
     return unit_fail(loop, unit, "error", "over %d of its time events were due at once", MOST_ROUNDS);
 }
 
+bool unit_tick(Loop *loop, Unit *unit, const Clock *clock) {
+    uint32_t reference = (uint32_t)clock->reference;
+    return CALL("SetClock", (void *, const uint32_t *, size_t, const bool *), &reference, 1, &(bool){true});
+}
+
 bool unit_start(Loop *loop, Unit *unit) {
     return unit_call(loop, unit, "ExitInitializationMode") &&
            (!unit->uses_events || unit_settle_events(loop, unit, unit->start, false));

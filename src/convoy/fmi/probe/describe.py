@@ -15,7 +15,8 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.sandbox import sharing
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model import measures
-from convoy.scenario.model.interface import BaseUnit, Timing, Variable
+from convoy.scenario.model.interface import BaseUnit, Clock, Timing, Variable
+from convoy.scenario.resolve.timing import clock_steps, clocks_step_s
 
 _PUBLIC = ("input", "output", "parameter", "structuralParameter")
 _SECOND = tuple(int(dimension == "s") for dimension in measures.DIMENSIONS)
@@ -46,7 +47,7 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
 def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
     description = Description(folder / "modelDescription.xml")
     root = description.root
-    has_clocks = _check_clocks(description)
+    has_clocks = any(source.type == "Clock" for source in description.variables)
     public = _public(description)
     _refuse_addresses(public)
     roles: dict[str, list[Variable]] = {"input": [], "output": [], "parameter": []}
@@ -73,6 +74,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         start_s=description.time("DefaultExperiment", "startTime") * unit_s,
         internal_step_s=max(description.time("CoSimulation", "fixedInternalStepSize"), 0.0) * unit_s,
         suggested_step_s=0.0 if varies_steps else default_step_s,
+        clocks=_input_clocks(description, unit_s),
     )
     uses_events = has_clocks and description.can("hasEventMode")
     in_python = is_python_model(folder / "resources")  # the tool that PythonFMU declares is the interpreter
@@ -89,7 +91,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         parameters=tuple(roles["parameter"]),
         references=references,
         structural=tuple(source.name for source in public if source.causality == "structuralParameter"),
-        default_step_s=max(default_step_s, timing.internal_step_s) or 0.01,
+        default_step_s=_probed_step_s(max(default_step_s, timing.internal_step_s) or 0.01, timing),
         timing=timing,
         time_unit_s=unit_s,
         varies_steps=varies_steps,
@@ -118,16 +120,38 @@ def _alias_groups(public: list[Declared]) -> dict[str, int]:
     return {name: number for number, group in enumerate(groups, 1) for name in group}
 
 
-def _check_clocks(description: Description) -> bool:
-    """Whether it has any."""
-    clocks = [source for source in description.variables if source.type == "Clock"]
-    for clock in clocks:
-        if clock.causality == "input" and clock.get("intervalVariability") != "triggered":
+def _input_clocks(description: Description, unit_s: float) -> tuple[Clock, ...]:
+    """Those that Convoy ticks. A triggered one could only be ticked by another model, and so never is."""
+    found = []
+    for clock in description.variables:
+        kind = clock.get("intervalVariability")
+        if (clock.type, clock.causality, clock.alias) != ("Clock", "input", None) or kind == "triggered":
+            continue
+        with clock.blamed():
+            interval, shift = float(clock.get("intervalDecimal", "0")), float(clock.get("shiftDecimal", "0"))
+            if resolution := float(clock.get("resolution", "0")):
+                interval = float(clock.get("intervalCounter", "0")) / resolution or interval
+                shift = float(clock.get("shiftCounter", "0")) / resolution or shift
+            found.append(Clock(interval * unit_s, shift * unit_s, clock.reference))
+        is_periodic = (
+            kind in ("constant", "fixed", "tunable") and 0 < interval < math.inf and 0 <= shift < math.inf
+        )
+        if not (is_periodic and description.can("hasEventMode")):
             raise ValueError(
-                f'its input clock "{clock.name}" must be ticked by the importer, which Convoy does not do; '
-                "export it with its clocks inside"
+                f'its input clock "{clock.name}" must be ticked by the importer, which Convoy does only in '
+                "event mode, and at an interval that the description states; export it so, or with its "
+                "clocks inside"
             )
-    return bool(clocks)
+    return tuple(found)
+
+
+def _probed_step_s(usual_s: float, timing: Timing) -> float:
+    """One at which its clocks can be ticked."""
+    try:
+        clock_steps(timing, usual_s)
+    except Refused:
+        return clocks_step_s(timing)
+    return usual_s
 
 
 def _refuse_addresses(public: list[Declared]) -> None:

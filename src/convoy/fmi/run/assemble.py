@@ -1,5 +1,6 @@
 """Builds a native loop from a group's spec. A spec that does not fit its models raises ValueError."""
 
+import math
 import os
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
@@ -17,8 +18,10 @@ from convoy.fmi.run.progress import noting_full_disk
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import quarters
 from convoy.scenario.model import sized_variables
-from convoy.scenario.model.interface import CELL_BYTES, Variable
-from convoy.scenario.model.plan import GroupSpec, UnitSpec
+from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Variable
+from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
+from convoy.scenario.model.widening import form_of
+from convoy.scenario.resolve.timing import clock_steps
 from convoy.scenario.semantics.initialisation import Care
 
 
@@ -42,13 +45,17 @@ def assemble(
     loop = Loop(
         Resident(), spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index
     )
-    for member in members:
-        _add_feeds(loop, member.unit, member.model, member.fed())
+    for index, member in enumerate(members):
+        for feed, placed in zip(member.unit.feeds, member.fed(), strict=True):
+            _add_feed(loop, index, member, feed, placed)
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
         pace = _pace(member, spec.step_s, care, index in care.told_stop)
         with noting_full_disk(progress_fd):
             _instantiate(loop, unit, model, work_dir, pace)
+        loop.set_rhythm(
+            index, unit.stride, model.own_time(spec.step_s), _clocks(model, unit.stride * spec.step_s)
+        )
         _set_parameters(loop, index, unit, model)
         _add_inputs(loop, index, model, member.inputs)
         for batch in _output_batches(model, member.kept, member.others):
@@ -62,15 +69,28 @@ def assemble(
 
 def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
     unit, model = member.unit, member.model
-    pace, start = model.pace(step_s), model.own_time(unit.start_s)
+    pace, start, row_step = (
+        model.pace(unit.stride * step_s),
+        model.own_time(unit.start_s),
+        model.own_time(step_s),
+    )
     # A model must refuse to pass its stop time, and the last step's sum may be rounded up.
-    stop = max(start + care.last_step * pace.step, start + (care.last_step - 1) * pace.step + pace.step)
+    stop = max(
+        start + care.last_step * row_step, start + (care.last_step - unit.stride) * row_step + pace.step
+    )
     return pace._replace(
         start=start,
         stop=stop if told_stop else pace.stop,
         tolerance=unit.tolerance or 0.0,
         last_step=care.last_step,
         ended_cell=next((cell for each, cell in member.kept if each is sized_variables.ENDED), -1),
+    )
+
+
+def _clocks(model: Model, step_s: float) -> bytes:
+    clocks = zip(model.timing.clocks, clock_steps(model.timing, step_s), strict=True)
+    return b"".join(
+        number.to_bytes(8, "little") for clock, steps in clocks for number in (clock.reference, *steps)
     )
 
 
@@ -134,15 +154,28 @@ def _output_batches(model: Model, kept: list[Placed], others: list[Placed]) -> l
     return cell_layout.batches(model, fetched) + cell_layout.batches(model, texts)
 
 
-def _add_feeds(loop: Loop, unit: UnitSpec, model: Model, inputs: list[Placed]) -> None:
-    for feed, (variable, cell) in zip(unit.feeds, inputs, strict=True):
-        kind = cell_layout.TYPES.index(cell_layout.call_type(model, variable))
-        factor, offset = feed.conversion or (1.0, 0.0)
-        pairs = b"".join((number % 2**64).to_bytes(8, "little") for pair in feed.map for number in pair)
-        loop.add_feed(
-            feed.inside, feed.cell, cell, variable.cells, feed.delay_steps, feed.sample_steps,
-            kind, bool(feed.conversion or feed.resolution), factor, offset, feed.resolution or 0.0, pairs,
-        )  # fmt: skip
+def _add_feed(loop: Loop, index: int, member: Member, feed: Feed, placed: Placed) -> None:
+    (variable, cell), model = placed, member.model
+    kind = cell_layout.TYPES.index(cell_layout.call_type(model, variable))
+    value_cells, is_float = variable.cells // max(math.prod(variable.shape), 1), variable.type in FLOATS
+    converts = (
+        feed.conversion or feed.resolution or feed.average or feed.cell_type or (is_float and feed.overrides)
+    )
+    factor, offset = feed.conversion or (1.0, 0.0)
+    pairs = b"".join((number % 2**64).to_bytes(8, "little") for pair in feed.map for number in pair)
+    start = (
+        cell_layout.encode(model, variable, variable.start, value_cells) if feed.cell == UNCONNECTED else b""
+    )
+    loop.add_feed(
+        index, feed.inside, 0 if start and not feed.inside else feed.cell, cell, variable.cells,
+        feed.delay_steps, feed.sample_steps, member.unit.stride, feed.average,
+        kind, bool(converts), form_of(feed.cell_type or variable.type),
+        bool(feed.conversion), factor, offset, feed.resolution or 0.0, pairs, start,
+    )  # fmt: skip
+    for each in reversed(feed.overrides):
+        scalar = replace(variable, shape=(), type="Float64" if is_float else variable.type)
+        value = cell_layout.encode(model, scalar, each.value, value_cells)
+        loop.add_override(each.first_row, each.end_row, each.element * value_cells, each.adds, value)
 
 
 def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace) -> None:

@@ -109,6 +109,10 @@ class Loop:
     ) -> None:
         self.ask("add_unit", folder, library, prefix, version, name, token, resources, uses_events, *pace)
 
+    def set_rhythm(self, unit: int, stride: int, row_step: float, clocks: bytes) -> None:
+        """It takes one step in `stride`, each `row_step` long. See native/loop.h for the clocks."""
+        self.ask("set_rhythm", unit, stride, row_step, clocks)
+
     def add_batch(self, unit: int, batch: Batch, gets: bool, guarded: bool, discrete: bool) -> None:
         self.ask("add_batch", unit, gets, guarded, discrete, *batch)
 
@@ -118,6 +122,10 @@ class Loop:
     def add_feed(self, *fields: _Value) -> None:
         """In the order in which native/assemble.c takes them."""
         self.ask("add_feed", *fields)
+
+    def add_override(self, first_row: int, end_row: int, cell: int, adds: bool, value: bytes) -> None:
+        """To the last feed. It applies before those that were added earlier."""
+        self.ask("add_override", first_row, end_row, cell, adds, value)
 
     def assign(self, unit: int, batch: Batch, row: bytes, repeats: bool) -> None:
         """A unit may refuse an assignment that `repeats` one which it has taken."""

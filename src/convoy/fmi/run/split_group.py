@@ -4,6 +4,8 @@ import math
 import struct
 import time
 from collections.abc import Sequence
+from functools import reduce
+from operator import add
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,10 +20,13 @@ from convoy.fmi.run.scouts import Answer
 from convoy.fmi.run.unit_process import Household, Remote
 from convoy.scenario.model import elements, sized_variables
 from convoy.scenario.model.interface import CELL_BYTES
-from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
+from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
+from convoy.scenario.model.schedule import Schedule
+from convoy.scenario.model.widening import form_of
 from convoy.scenario.semantics.initialisation import Care, Gaps
 
 _STEP = struct.Struct("<q")
+_FORMS = "<d", "<f4x", "<q"
 
 
 class _Tap(NamedTuple):
@@ -31,6 +36,8 @@ class _Tap(NamedTuple):
     first_byte: int
     end_byte: int
     own_cell: int
+    schedule: Schedule
+    cell_type: str
 
 
 class _Player(NamedTuple):
@@ -42,15 +49,22 @@ class _Player(NamedTuple):
 
 
 def _solo(unit: UnitSpec, model: Model, step_s: float) -> tuple[GroupSpec, list[_Tap]]:
-    """All its feeds come from outside, already delayed and sampled. It still converts them itself."""
+    """All its feeds come from outside, already delayed, sampled and averaged. It does the rest itself."""
     model = sized_variables.fitted(model, unit.parameters, unit.may_end)
     inputs, kept = {variable.name: variable for variable in sized_variables.inlets(model)}, set(unit.outputs)
     feeds, taps, input_cells = [], [], 0
     for feed in unit.feeds:
-        cells = elements.part(inputs[feed.variable], feed.index).variable.cells
-        feeds.append(replace(feed, cell=input_cells, inside=False, delay_steps=1, sample_steps=1))
-        if cells:
-            taps.append(_Tap(feed, feed.cell * CELL_BYTES, (feed.cell + cells) * CELL_BYTES, input_cells))
+        if feed.cell == UNCONNECTED:
+            feeds.append(feed)
+            continue
+        variable = elements.part(inputs[feed.variable], feed.index).variable
+        own = replace(feed, cell=input_cells, inside=False, delay_steps=1, sample_steps=1, average=False)
+        feeds.append(replace(own, cell_type="Float64") if feed.average else own)
+        if cells := variable.cells:
+            span = feed.cell * CELL_BYTES, (feed.cell + cells) * CELL_BYTES
+            taps.append(
+                _Tap(feed, *span, input_cells, feed.schedule(unit.stride), feed.cell_type or variable.type)
+            )
         input_cells += cells
     output_cells = sum(variable.cells for variable in model.outputs if variable.name in kept)
     return GroupSpec(step_s, (replace(unit, feeds=tuple(feeds)),), input_cells, output_cells), taps
@@ -85,8 +99,8 @@ class Ensemble:
             group = household.alone(solo, [model], work_dir, progress_fd, own, index)
             self._players.append(_Player(group, taps, cell))
             cell += solo.output_cells
-        inside = (feed for unit in spec.units for feed in unit.feeds if feed.inside)
-        self._depth = max((feed.delay_steps + feed.sample_steps - 1 for feed in inside), default=1)
+        inside = (tap.schedule for player in self._players for tap in player.taps if tap.feed.inside)
+        self._depth = max([1, *(schedule.history_steps - 1 for schedule in inside)])
         self._row_bytes = spec.output_cells * CELL_BYTES
         self._history = bytearray(self._row_bytes)  # a ring of the last rows, which grows to its depth
 
@@ -112,7 +126,9 @@ class Ensemble:
         lacking = {False: {*gaps.unread}, True: {*self.doubts()[0]}}
         for index, (group, taps, _) in enumerate(self._players):
             unread = tuple(tap.own_cell for tap in taps if tap.feed.cell in lacking[tap.feed.inside])
-            group.set(self._gather(taps, inputs, 0), Gaps((0,) * (index in gaps.asleep), unread))
+            group.set(
+                self._gather(taps, inputs, 0, [self._history]), Gaps((0,) * (index in gaps.asleep), unread)
+            )
 
     def start(self) -> bytes:
         return self._remember([player.group.start() for player in self._players])
@@ -121,9 +137,11 @@ class Ensemble:
         size, deadline_s = self._spec.input_cells * CELL_BYTES, time.monotonic() + budget_s
         rows: list[bytes] = []
         while len(rows) < count and not self.failure and (not rows or time.monotonic() < deadline_s):
-            given, outputs = inputs[len(rows) * size : (len(rows) + 1) * size], []
+            given, outputs = inputs[len(rows) * size : (len(rows) + 1) * size], list[bytes]()
             for group, taps, _ in self._players:
-                outputs.append(group.advance(self._gather(taps, given, self.step + 1), 1, math.inf)[1])
+                outputs.append(
+                    group.advance(self._gather(taps, given, self.step + 1, outputs), 1, math.inf)[1]
+                )
                 if group.failure:
                     self.failure = group.failure
                     break
@@ -176,13 +194,29 @@ class Ensemble:
         self._history[at : at + self._row_bytes] = row = b"".join(outputs)
         return row
 
-    def _gather(self, taps: list[_Tap], inputs: Rows, step: int) -> bytes:
+    def _gather(self, taps: list[_Tap], inputs: Rows, step: int, outputs: Sequence[Rows]) -> bytes:
+        """`outputs` is what the units have given of this step's row so far."""
         parts: list[Rows] = []
-        for feed, first, end, _ in taps:
-            if feed.inside:
-                row = max(step - feed.delay_steps, 0) // feed.sample_steps * feed.sample_steps
-                at = row % self._depth * self._row_bytes
-                parts.append(self._history[at + first : at + end])
-            else:
+        for feed, first, end, _, schedule, cell_type in taps:
+            if not feed.inside:
                 parts.append(inputs[first:end])
+            elif step % schedule.stride:
+                parts.append(bytes(end - first))  # its unit takes no step
+            else:
+                read = [
+                    b"".join(outputs)[first:end] if row == step else self._history[at + first : at + end]
+                    for row in schedule.rows(step)
+                    for at in [row % self._depth * self._row_bytes]
+                ]
+                parts.append(_mean(read, cell_type) if feed.average else read[0])
         return b"".join(parts)
+
+
+def _mean(rows: Sequence[Rows], cell_type: str) -> bytes:
+    """Of each cell, as a Float64. `sum` would make up for rounding, and so give other bits."""
+    values = (
+        [float(value) for (value,) in struct.iter_unpack(_FORMS[form_of(cell_type)], row)] for row in rows
+    )
+    return b"".join(
+        struct.pack("<d", reduce(add, column) / len(rows)) for column in zip(*values, strict=True)
+    )

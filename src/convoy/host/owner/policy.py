@@ -8,10 +8,10 @@ from collections.abc import Mapping, Sequence
 from convoy.errors import Refused
 from convoy.fmi.package.cell_layout import text_cells
 from convoy.host.owner.config import Rules, least
-from convoy.scenario.model import elements, limits, parameters, sized_variables, validation
-from convoy.scenario.model.interface import Interface, Value, Variable
+from convoy.scenario.model import elements, limits, parameters, sized_variables, validation, widening
+from convoy.scenario.model.interface import FLOATS, Interface, Value, Variable
 from convoy.scenario.model.limits import MAP_PAIRS
-from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
+from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
 from convoy.scenario.resolve.wiring import mixes_enumeration
 from convoy.text import quoted
 
@@ -61,8 +61,12 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
         for u, i in zip(spec.units, interfaces, strict=True)
     ]
     outputs: list[tuple[int, Variable]] = []  # each after its first cell
-    cells = 0
+    cells, first_cells = 0, {}
+    limits.require(sum(len(f.overrides) for unit in spec.units for f in unit.feeds), limits.EVENTS, "events")
     for unit, interface in zip(spec.units, interfaces, strict=True):
+        if not 1 <= unit.stride <= limits.STEPS:
+            raise Refused("a unit's own step is malformed")
+        first_cells[unit.name] = cells
         validation.check_unit_name(unit.name)
         validation.check_solver(unit.start_s, unit.tolerance)
         for variable in _find(unit, "output", unit.outputs, interface.outputs):
@@ -79,10 +83,11 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
             own = feeds[variable.name]
             if elements.clash([feed.index for feed in own]):
                 raise Refused(f"{unit.name}: {quoted(variable.name)} is named twice")
-            if not all(
-                _sound(feed, elements.part(variable, feed.index).variable, spec, outputs) for feed in own
-            ):
-                raise Refused(f"{unit.name}: the connection to {quoted(variable.name)} is malformed")
+            for feed in own:
+                fed = elements.part(variable, feed.index).variable
+                is_timely = _is_timely(feed, fed, unit.stride, first_cells[unit.name], spec)
+                if not (is_timely and _has_sound_events(feed, fed) and _sound(feed, fed, spec, outputs)):
+                    raise Refused(f"{unit.name}: the connection to {quoted(variable.name)} is malformed")
         for variable in _find(unit, "parameter", list(unit.parameters), sized_variables.settable(interface)):
             _require_open(unit, variable, policies[unit.model])
             try:
@@ -126,23 +131,47 @@ def _sound(feed: Feed, variable: Variable, spec: GroupSpec, outputs: list[tuple[
         len(feed.map) > MAP_PAIRS or variable.type in ("Float64", "Float32", "String", "Binary")
     ):
         return False
+    if (feed.average or feed.cell_type) and variable.type not in FLOATS:
+        return False
+    if feed.cell == UNCONNECTED:
+        return bool(feed.overrides) and feed == Feed(
+            feed.variable, UNCONNECTED, index=feed.index, overrides=feed.overrides
+        )
     if not feed.inside:
         return 0 <= feed.cell <= spec.input_cells - variable.cells
     if not 0 <= feed.cell <= spec.output_cells - variable.cells or not outputs:
         return False
     first, source = outputs[bisect_right(outputs, feed.cell, key=lambda placed: placed[0]) - 1]
-    return (
-        (not variable.cells or _is_within(feed.cell - first, variable, source))
-        and min(feed.delay_steps, feed.sample_steps) >= 1
-        and (feed.delay_steps + feed.sample_steps) * spec.output_cells <= limits.HISTORY_CELLS
+    return not variable.cells or _is_within(feed.cell - first, feed, variable, source)
+
+
+def _is_timely(feed: Feed, variable: Variable, stride: int, own_cell: int, spec: GroupSpec) -> bool:
+    """Whether the group holds the rows that it reads. Its unit's outputs begin at `own_cell`."""
+    if not feed.inside:
+        return not feed.average
+    if feed.delay_steps == 0 and variable.cells and feed.cell >= own_cell:
+        return False
+    held_cells = feed.schedule(stride).history_steps * spec.output_cells
+    return feed.delay_steps >= 0 and feed.sample_steps >= 1 and held_cells <= limits.HISTORY_CELLS
+
+
+def _has_sound_events(feed: Feed, variable: Variable) -> bool:
+    """Their values meet a connection's checks as they are set, for paths and for a parameter's range."""
+    return all(
+        0 <= each.first_row < each.end_row <= limits.STEPS
+        and 0 <= each.element < math.prod(variable.shape)
+        and (variable.type in FLOATS or not each.adds)
+        for each in feed.overrides
     )
 
 
-def _is_within(cell: int, variable: Variable, source: Variable) -> bool:
+def _is_within(cell: int, feed: Feed, variable: Variable, source: Variable) -> bool:
     """Whether the source has, from this cell of its own on, whole values of the kind that the input takes."""
     value_cells = variable.cells // math.prod(variable.shape)
+    is_read_right = variable.type not in FLOATS or (feed.cell_type or variable.type) == source.type
+    fits = is_read_right and widening.holds_all(variable.type, source.type)
     return (
-        (source.type == variable.type or mixes_enumeration(source, variable))
+        (fits or mixes_enumeration(source, variable))
         and source.cells == value_cells * math.prod(source.shape)
         and cell % value_cells == 0
         and cell + variable.cells <= source.cells

@@ -155,7 +155,7 @@ class Stepper:
             elif exchange.steps:
                 self._advance(Inputs(self._copy, self._turn, 1, 1, pack_rows(1, exchange.inputs), -1, False))
                 if not self._broke:
-                    self._send(Reading(self._copy, b"", False))
+                    self._send(Reading(self._copy, self._outputs.get(1, 1), False))
             else:
                 self.group.set(exchange.inputs, exchange.gaps)
                 self._send(Reading(self._copy, *self.group.read(), *self.group.doubts()))

@@ -6,7 +6,8 @@ from array import array
 from collections import deque
 from dataclasses import dataclass, field
 
-from convoy.scenario.model.plan import Group, Plan, last_fed_step
+from convoy.scenario.model.plan import Group, Plan
+from convoy.scenario.model.schedule import Schedule
 
 UNLIMITED = 1 << 60
 
@@ -38,8 +39,8 @@ class Marks:
     confirmed: int = UNLIMITED  # its rows after this come from a restored snapshot, which may be wrong
     repeated: int = -1  # two copies have given its rows up to here
     unchecked: deque[tuple[int, int, int]] = field(default_factory=deque)  # first step, count, digest
-    inner: list[tuple[Marks, int, int]] = field(default_factory=list)  # producer, delay, sample
-    outer: list[tuple[Stage, int, int]] = field(default_factory=list)
+    inner: list[tuple[Marks, Schedule]] = field(default_factory=list)  # how it reads its stage's producers
+    outer: list[tuple[Stage, Schedule]] = field(default_factory=list)
     outer_limit: int = UNLIMITED  # the last step whose inputs from earlier stages are exact
     readers: list[Marks] = field(default_factory=list)  # in its own stage
     signal_cells: bytes = b""  # as Int32s: those that they read, which are all that a scout's rows have
@@ -51,17 +52,17 @@ class Marks:
     def limit(self, unconfirmed_too: bool = False) -> int:
         """The last step whose inputs are all exact."""
         limit = self.outer_limit
-        for producer, delay_steps, sample_steps in self.inner:
+        for producer, schedule in self.inner:
             row = producer.proven
             if producer.confirmed < row and not unconfirmed_too:
                 row = max(producer.confirmed, self.stage.released)
-            fed = last_fed_step(row, delay_steps, sample_steps)
+            fed = schedule.last_fed_step(row)
             if fed < limit:
                 limit = fed
         return limit
 
     def update_outer_limit(self) -> None:
-        fed = (last_fed_step(stage.released, delay, sample) for stage, delay, sample in self.outer)
+        fed = (schedule.last_fed_step(stage.released) for stage, schedule in self.outer)
         self.outer_limit = min(fed, default=UNLIMITED)
 
 
@@ -73,16 +74,16 @@ def build(plan: Plan, step: int) -> tuple[list[Marks], list[Stage]]:
     ]
     for marks in groups:
         marks.stage.groups.append(marks)
-        reads = {(s.producer, s.delay_steps, s.sample_steps) for s in marks.group.sources}
-        for index, delay_steps, sample_steps in sorted(reads):
+        reads = {(s.producer, s.schedule) for s in marks.group.sources}
+        for index, schedule in sorted(reads):
             if index >= len(groups):
                 continue  # a table has all its rows from the start
             producer = groups[index]
             if producer.stage is marks.stage:
-                marks.inner.append((producer, delay_steps, sample_steps))
+                marks.inner.append((producer, schedule))
                 readers = producer.readers
             else:
-                marks.outer.append((producer.stage, delay_steps, sample_steps))
+                marks.outer.append((producer.stage, schedule))
                 readers = producer.stage.readers
             if marks not in readers[-1:]:
                 readers.append(marks)

@@ -2,14 +2,14 @@
 
 Past a group's proven step, the sheet holds its scout's latest signals: the cells that its loop reads.
 A scouted row is proven when all the inputs that led to it equal proven rows. Every step reads only
-earlier rows, so by induction over steps a proven row is the row that lockstep gives.
+earlier rows, and the same row of earlier groups. So by induction over steps, and within a step over
+groups, a proven row is the row that lockstep gives.
 """
 
 from typing import NamedTuple
 
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Sheet
-from convoy.scenario.model.plan import last_fed_step
 
 
 class Trial(NamedTuple):
@@ -78,9 +78,9 @@ class Proof:
             falling = False
             for marks, step in reach.items():
                 if step > marks.proven:
-                    for producer, delay_steps, sample_steps in marks.inner:
-                        if step > reach[producer] + delay_steps:
-                            fed = max(last_fed_step(reach[producer], delay_steps, sample_steps), marks.proven)
+                    for producer, schedule in marks.inner:
+                        if step > reach[producer] + schedule.delay_steps:
+                            fed = max(schedule.last_fed_step(reach[producer]), marks.proven)
                             if fed < step:
                                 reach[marks] = step = fed
                                 falling = True

@@ -204,6 +204,7 @@ class ExactRun:
         """The last step that the group must take before the run can end.
 
         The groups before one that failed must attempt its step too, or the nearest would get the blame.
+        They can, since within a step a group reads only those before it.
         """
         failure = self._failure() if self.saved_step >= self.end_step else None
         return self.end_step + (failure is not None and marks.index < failure.group)
@@ -224,9 +225,12 @@ class ExactRun:
 
     def overshoots(self, stage: Stage) -> bool:
         """Whether saving waits for a block that was fed past a failure, on rows that are gone."""
-        return bool(self._failures) and any(
-            first <= min(self.saved_step + 1, self.end_step)
-            and max(self.end_step, marks.limit()) < first + count - 1
+        if not self._failures:
+            return False
+        # A reader with no delay needs one more row, if it must attempt the step that failed.
+        last = self.end_step + any(m.outer_limit <= self.end_step < self.due_step(m) for m in stage.readers)
+        return any(
+            first <= min(self.saved_step + 1, last) and max(last, marks.limit()) < first + count - 1
             for marks in stage.groups
             for first, count, _ in marks.unchecked
         )

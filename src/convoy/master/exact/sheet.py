@@ -10,6 +10,8 @@ from msgspec import structs
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Group, Plan, Source
+from convoy.scenario.model.schedule import Schedule
+from convoy.scenario.model.widening import form_of
 from convoy.scenario.semantics.table_sampling import table_rows
 from convoy.wire._native import Rows, Wiring
 from convoy.wire.formats import blocks
@@ -17,6 +19,7 @@ from convoy.wire.formats.records import Kind
 
 _TABLE_STEPS, _TABLE_CELLS = 1024, 32_768  # table rows are made this far ahead of their use, at most
 _TABLE_PIECE_CELLS = 1 << 20
+_SAME_ROW = Schedule(delay_steps=0)
 _READ_BYTES = 256 * 1024
 _SLICE_BYTES = 16 << 20  # of a long history, between two heartbeats
 
@@ -26,13 +29,14 @@ _unpack = lru_cache(maxsize=32)(blocks.unpack)
 
 def history_steps(groups: Iterable[Group]) -> int:
     """How far back any step of theirs reads."""
-    reach = (source.delay_steps + source.sample_steps for group in groups for source in group.sources)
+    reach = (source.schedule.history_steps for group in groups for source in group.sources)
     return max(reach, default=1)
 
 
-def _tap(source: Source, producers: list[Rows]) -> tuple[Rows, int, int, int, float, float, float, bool]:
-    place = producers[source.producer], source.cell, source.delay_steps, source.sample_steps
-    return *place, source.resolution, source.factor, source.offset, source.narrow
+def _tap(source: Source, producers: list[Rows]) -> tuple[Rows, int, Schedule, int, float, float, float, bool]:
+    place = producers[source.producer], source.cell, source.schedule
+    form = form_of("Float32" if source.narrow else source.widened or "Float64")
+    return *place, form, source.resolution, source.factor, source.offset, source.narrow
 
 
 class Sheet:
@@ -45,7 +49,8 @@ class Sheet:
         self.wirings = [
             Wiring([_tap(source, producers) for source in group.sources]) for group in plan.groups
         ]
-        self._whole = Wiring([(rows, cell, 0, 1) for rows in self.rows for cell in range(rows.cells)])
+        self._whole = Wiring([(rows, cell, _SAME_ROW) for rows in self.rows for cell in range(rows.cells)])
+        self._has_slow_units = any(unit.stride > 1 for group in plan.groups for unit in group.spec.units)
 
     def _lay_out(self, plan: Plan, floor_step: int, history: int, widths: dict[int, int]) -> list[Rows]:
         """Gives every producer's rows. Only those in `widths`, which is in their order, hold any."""
@@ -86,7 +91,9 @@ class Sheet:
 
     def pack(self, first_step: int, count: int) -> bytes:
         """The data of a ROWS record."""
-        return blocks.pack(first_step, count, self._plan.row_cells, self.whole(first_step, count))
+        return blocks.pack(
+            first_step, count, self._plan.row_cells, self.whole(first_step, count), self._has_slow_units
+        )
 
     @property
     def is_far_behind(self) -> bool:

@@ -64,9 +64,10 @@ static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
     }
 }
 
-/* What reaches a pin. A sampled one is taken to lag by half its period. */
+/* What reaches a pin. A sample or a mean is taken to lag by half its period, and each pin by at least a step. */
 static inline double arriving(const Push *push, const Pin *pin, Size step) {
-    Size row = step - pin->delay - (pin->sample - 1) / 2;
+    const Schedule *schedule = &pin->schedule;
+    Size row = step - Py_MAX(schedule_lag(schedule), 1) - ((schedule->average ? schedule->stride : schedule->sample) - 1) / 2;
     if (row < 0 || !push->ways[pin->signal]) return 0;
     double factor = pin->tap && pin->tap->conversion.resolution ? pin->tap->conversion.factor : 1;
     return factor * push->rows[row * push->solver->signal_count + pin->signal];

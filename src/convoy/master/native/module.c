@@ -53,7 +53,7 @@ static void solver_free(Solver *solver) {
     for (int m = 0; m < solver->member_count; m++) Py_XDECREF(solver->members[m].wiring), Py_XDECREF(solver->members[m].rows);
     free_rings(solver);
     void *arrays[] = {solver->members, solver->signals, solver->pins, solver->current, solver->states, solver->moved,
-                      solver->offsets, solver->deviations};
+                      solver->offsets, solver->deviations, solver->in_order};
     for (size_t i = 0; i < sizeof arrays / sizeof *arrays; i++) PyMem_Free(arrays[i]);
     Py_TYPE(solver)->tp_free(solver);
 }
@@ -72,22 +72,45 @@ static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObje
         Size cell = PyLong_AsSsize_t(PyList_GET_ITEM(cells, *signal));
         if (cell < 0 || cell >= m.rows->cells) return solver->member_count++, refuse(NULL, "no such signal"), false;
         solver->signals[*signal] = (Signal){solver->member_count, cell, .proven_low = INFINITY, .proven_high = -INFINITY,
-                                             .oldest.block = INT32_MAX};
+                                             .oldest.block = INT32_MAX, .first_at_once = -1};
     }
     solver->member_count++;
     for (; *pin < m.first_pin + m.pins; ++*pin) {
         Pin *p = solver->pins + *pin;
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(pins, *pin), "iinn", &p->number, &p->signal, &p->delay, &p->sample))
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(pins, *pin), "ii" SCHEDULE_FORMAT, &p->number, &p->signal,
+                              SCHEDULE_FIELDS(p->schedule)))
             return false;
         bool crosses = *pin < m.first_pin + m.crossing_pins;
         if (p->number < 0 || (crosses && p->number >= m.wiring->cells) || p->signal < 0 ||
-            p->signal >= solver->signal_count || p->delay < 1 || p->sample < 1 || (p->delay | p->sample) >= MAX_STEP)
+            p->signal >= solver->signal_count || !schedule_is_sound(&p->schedule))
             return refuse(NULL, "no such pin"), false;
         p->tap = crosses ? m.wiring->taps + p->number : NULL;
         p->member = member - solver->members;
-        p->is_plain = crosses && p->sample == 1 && !p->tap->conversion.resolution;
-        while (!crosses && solver->lookback < p->delay + p->sample) solver->lookback *= 2;
+        p->is_plain = crosses && schedule_is_plain(&p->schedule) && !p->tap->computes;
+        p->is_widened = crosses && p->tap->conversion.form != DOUBLE_FORM && !p->tap->conversion.narrow;
+        while (!crosses && solver->lookback <= schedule_reach(&p->schedule)) solver->lookback *= 2;
     }
+    return true;
+}
+
+/* Members, and the units whose cells make up their rows, lie in the order in which they step. */
+static int by_turn(const void *one, const void *other) {
+    const Signal *a = *(Signal *const *)one, *b = *(Signal *const *)other;
+    return a->member != b->member ? a->member - b->member : (a->cell > b->cell) - (a->cell < b->cell);
+}
+
+static bool order_signals(Solver *solver) {
+    bool any = false;
+    for (int p = 0; p < solver->pin_count; p++) {
+        Pin *pin = solver->pins + p;
+        if (pin->schedule.delay) continue;
+        pin->next_at_once = solver->signals[pin->signal].first_at_once;
+        solver->signals[pin->signal].first_at_once = p, any = true;
+    }
+    if (!any) return true;
+    if (!(solver->in_order = PyMem_New(Signal *, solver->signal_count))) return PyErr_NoMemory(), false;
+    for (int s = 0; s < solver->signal_count; s++) solver->in_order[s] = solver->signals + s;
+    qsort(solver->in_order, solver->signal_count, sizeof *solver->in_order, by_turn);
     return true;
 }
 
@@ -113,7 +136,7 @@ static PyObject *solver_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     for (Size m = 0; ok && m < PyList_GET_SIZE(members); m++)
         ok = add_member(solver, PyList_GET_ITEM(members, m), cells, pins, &signal, &pin);
     if (ok && (signal != signals || pin != solver->pin_count)) ok = refuse(NULL, "a signal or a pin has no member");
-    ok = ok && make_room(solver, front);
+    ok = ok && order_signals(solver) && make_room(solver, front);
     for (const Pin *p = solver->pins; ok && p < solver->pins + solver->pin_count; p++)
         if (p->tap && !solver->signals[p->signal].guesses) ok = refuse(NULL, "a pin reads a signal that is not sent");
     if (!ok) Py_CLEAR(solver);
@@ -162,7 +185,7 @@ static PyObject *solver_solve(Solver *solver, PyObject *args) {
         front = Py_MIN(front, member->proven);
     }
     for (const Pin *pin = solver->pins; pin < solver->pins + solver->pin_count; pin++)
-        if (pin->tap && row_read(pin, front + 1) < pin->tap->rows->first) return refuse(NULL, "those rows are not held");
+        if (pin->tap && !still_holds(pin->tap, front + 1)) return refuse(NULL, "those rows are not held");
     if (front < solver->front || !is_range(0, reach) || wanted_end - front > MOST_WINDOW_CELLS) return refuse(NULL, "no such window");
     note_proven(solver, solver->front, front);
     solver->front = front, solver->end = Py_MAX(Py_MIN(solver->end, most_end), front);
@@ -286,8 +309,10 @@ static PyObject *solver_inputs(Solver *solver, PyObject *args) {
     const Solver fixed = *solver;
     for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
         const Pin pin = solver->pins[p];
-        for (Size step = Py_MAX(first, fixed.front + 1); step <= last; step++)
-            rows[(step - first) * cells + pin.number] = guessed_input(&fixed, &pin, step);
+        for (Size step = Py_MAX(first, fixed.front + 1); step <= last; step++) {
+            Number *to = rows + (step - first) * cells + pin.number;
+            *to = step == first || schedule_is_due(&pin.schedule, step) ? guessed_input(&fixed, &pin, step) : to[-cells];
+        }
     }
     return block;
 }

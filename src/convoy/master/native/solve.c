@@ -24,15 +24,13 @@ static inline Number corrected(const Signal *signal, Number answer, double chang
     return signal->is_float ? (Number){.value = sum} : (Number){(int64_t)fmin(fmax(sum, signal->low), signal->high)};
 }
 
-static inline double deviation_of(const Solver *solver, const Pin *pin, Size step) {
-    if (!pin->tap) {
-        Size row = row_read(pin, step);
-        return row > solver->front ? changes_at(solver, row)[pin->signal] : 0;
-    }
+static inline __attribute__((always_inline)) double deviation_of(const Solver *solver, const Pin *pin, Size step) {
+    if (!schedule_is_due(&pin->schedule, step)) return solver->deviations[pin - solver->pins];
+    if (!pin->tap) return SCHEDULE_MEAN(&pin->schedule, step, row, row > solver->front ? changes_at(solver, row)[pin->signal] : 0);
     const Signal *signal = solver->signals + pin->signal;
     Number input = guessed_input(solver, pin, step), *consumed = pin->consumed + slot_of(solver, step);
     if (step > solver->members[pin->member].answered) *consumed = input;
-    double deviation = value_of(signal, input) - value_of(signal, *consumed);
+    double deviation = pin->is_widened ? input.value - consumed->value : value_of(signal, input) - value_of(signal, *consumed);
     return isnan(deviation) && input.bits == consumed->bits ? 0 : deviation;
 }
 
@@ -60,7 +58,7 @@ static double change_at_limit(const Solver *solver, Signal *signal, Size step) {
 
 /* Where a group has no answer yet, one is made up that leaves the guess as it is, apart from `offsets`, which joins
  * it to the last true one. From then on, its model stands in for it there too. */
-static inline void guess_signal(const Solver *solver, int s, Size step, bool is_new) {
+static inline __attribute__((always_inline)) void guess_signal(const Solver *solver, int s, Size step, bool is_new) {
     const Model *model = solver->current[s];
     double change = 0;
     Signal *signal = solver->signals + s;
@@ -92,6 +90,15 @@ static inline void guess_signal(const Solver *solver, int s, Size step, bool is_
     }
 }
 
+/* A pin with no delay sees its signal's new guess within the step. */
+static void guess_in_order(const Solver *solver, Size step, bool is_new) {
+    for (Signal **signal = solver->in_order; signal < solver->in_order + solver->signal_count; signal++) {
+        guess_signal(solver, *signal - solver->signals, step, is_new);
+        for (int p = (*signal)->first_at_once; p >= 0; p = solver->pins[p].next_at_once)
+            solver->deviations[p] = deviation_of(solver, solver->pins + p, step);
+    }
+}
+
 /* A processor cannot foresee so many rings by itself. */
 static inline void prefetch(const Solver *solver, Size step) {
     Size slot = slot_of(solver, step);
@@ -106,7 +113,8 @@ static inline __attribute__((always_inline)) void solve_step(Solver *solver, Siz
     if (step % LINE_STEPS == 0) prefetch(solver, step + 2 * LINE_STEPS);
     const Solver fixed = *solver;
     for (int p = 0; p < fixed.pin_count; p++) fixed.deviations[p] = deviation_of(&fixed, fixed.pins + p, step);
-    for (int s = 0; s < fixed.signal_count; s++) guess_signal(&fixed, s, step, is_new);
+    if (fixed.in_order) guess_in_order(solver, step, is_new);
+    else for (int s = 0; s < fixed.signal_count; s++) guess_signal(&fixed, s, step, is_new);
 }
 
 static bool is_calm(Solver *solver) {
@@ -159,6 +167,7 @@ void solve(Solver *solver, Size wanted_end, Size reach) {
         solver->current[s] = &solver->signals[s].oldest;
         solver->states[s] = solver->signals[s].spare.state = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
     }
+    memset(solver->deviations, 0, solver->pin_count * sizeof *solver->deviations);
     use_models_of(solver, solver->front / BLOCK_STEPS);
     Size calm_end = -1;
     for (Size step = solver->front + 1; step <= solver->end; step++) {

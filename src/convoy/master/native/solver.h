@@ -43,6 +43,7 @@ typedef struct {
     Spare spare;
     Rest rest;
     Seen seen;
+    int first_at_once; /* a pin that reads it with no delay, or -1 */
 } Signal;
 
 /* An input that the loop gives. */
@@ -50,9 +51,11 @@ typedef struct {
     int signal;
     int32_t number; /* as in linear.h */
     const Tap *tap; /* NULL if it is fed from inside its group */
-    Size delay, sample;
+    Schedule schedule;
     int member;
-    bool is_plain;    /* it crosses, and is neither sampled nor rounded */
+    int next_at_once; /* another pin that reads the same signal with no delay, or -1 */
+    bool is_plain;    /* it crosses, and gets each row as it is */
+    bool is_widened;  /* its values are doubles, whatever its signal's are */
     Number *consumed; /* a ring of steps, if it crosses */
 } Pin;
 
@@ -74,6 +77,7 @@ typedef struct {
     Member *members;
     Signal *signals;
     Pin *pins;
+    Signal **in_order; /* in which their units step. NULL unless a pin has no delay. */
     Size front, end; /* the window is the steps after `front`, up to `end` */
     Size capacity;   /* of the rings, in steps; a power of 2 */
     Number *rings;   /* each signal and pin has its own, so that a group's answer touches no other group's memory */
@@ -98,17 +102,13 @@ static inline Model *models_at(const Solver *solver, Size block) {
     return solver->models + (block & (solver->capacity / BLOCK_STEPS - 1)) * solver->signal_count;
 }
 
-static inline Size row_read(const Pin *pin, Size step) {
-    return read_step(&(Tap){.delay = pin->delay, .sample = pin->sample}, step);
-}
-
 /* What a pin gets at this step, by the exact rows and then the guesses. */
 static inline Number guessed_input(const Solver *solver, const Pin *pin, Size step) {
     const Number *guesses = solver->signals[pin->signal].guesses;
-    if (pin->is_plain && step - pin->delay > solver->front) return guesses[slot_of(solver, step - pin->delay)];
-    Size row = row_read(pin, step);
-    if (row <= solver->front) return (Number){tapped(pin->tap, step)};
-    return (Number){delivered(pin->tap, guesses[slot_of(solver, row)].bits)};
+    Size delay = pin->schedule.delay;
+    if (pin->is_plain && step - delay > solver->front) return guesses[slot_of(solver, step - delay)];
+    return (Number){
+        DELIVERED(pin->tap, step, row, row <= solver->front ? cell_in(pin->tap, row) : guesses[slot_of(solver, row)].bits)};
 }
 
 /* One step of a model. */

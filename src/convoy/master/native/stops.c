@@ -24,8 +24,10 @@ static inline Number consumed_at(const Solver *solver, int p, Size step) {
 
 /* The first step from `step` on at which a pin's guess has, or has not, just changed. */
 static Size first_step(const Solver *solver, int p, Size step, Size last, bool changed) {
-    while (step <= last && (consumed_at(solver, p, step).bits != guessed_input(solver, solver->pins + p, step).bits) != changed)
-        step++;
+    const Pin *pin = solver->pins + p;
+    step = rounded_down(step + pin->schedule.stride - 1, pin->schedule.stride);
+    while (step <= last && (consumed_at(solver, p, step).bits != guessed_input(solver, pin, step).bits) != changed)
+        step += pin->schedule.stride;
     return step;
 }
 
@@ -52,6 +54,7 @@ void watch_noise(Solver *solver, Member *member, Size first, Size last, const Nu
     double given = 0;
     for (Size step = from; step <= end; step++) {
         for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
+            if (!schedule_is_due(&solver->pins[p].schedule, step)) continue;
             Number input = inputs[(step - first) * member->wiring->cells + solver->pins[p].number];
             double change = change_of(solver->signals + solver->pins[p].signal, consumed_at(solver, p, step), input);
             if (change > given) given = change;

@@ -115,7 +115,9 @@ class Host:
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[unit.model, unit.sha256] for unit in group.spec.units]
-        cores = PLACE_CORES + PLACE_STEPS_PER_S * sum(offered.step_cost_s for offered in offers)
+        cores = PLACE_CORES + PLACE_STEPS_PER_S * sum(
+            o.step_cost_s / u.stride for o, u in zip(offers, group.spec.units, strict=True)
+        )
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
 
     def could_hold(self, *groups: Group) -> bool:

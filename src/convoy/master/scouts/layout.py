@@ -6,7 +6,8 @@ from typing import NamedTuple
 from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
 from convoy.master.exact.sheet import Sheet
-from convoy.scenario.model.plan import Feed, last_fed_step
+from convoy.scenario.model.plan import Feed
+from convoy.scenario.model.schedule import Schedule
 
 # A round's work and the solver's memory grow with these, in part by their square, on the broker's one thread.
 _MOST_CELLS = 8192  # of a loop's signals and pins together
@@ -24,12 +25,12 @@ def _pins(marks: Marks, inside: set[int]) -> list[int]:
     return [cell for cell, source in enumerate(marks.group.sources) if source.producer in inside]
 
 
-def _inside_feeds(marks: Marks) -> list[tuple[int, Feed]]:
-    """With their numbers as pins."""
+def _inside_feeds(marks: Marks) -> list[tuple[int, Feed, int]]:
+    """Each after its number as a pin, and before its unit's stride."""
     spec = marks.group.spec
-    feeds = enumerate((feed for unit in spec.units for feed in unit.feeds), spec.input_cells)
+    feeds = enumerate(((feed, unit.stride) for unit in spec.units for feed in unit.feeds), spec.input_cells)
     # An empty array has the cell at which the next output would begin, which may be none.
-    return [(number, feed) for number, feed in feeds if feed.inside and feed.cell < spec.output_cells]
+    return [(number, f, stride) for number, (f, stride) in feeds if f.inside and f.cell < spec.output_cells]
 
 
 def too_wide(stage: Stage) -> str | None:
@@ -52,7 +53,7 @@ def signals_of(stage: Stage) -> list[tuple[Marks, int]]:
         (marks, cell)
         for marks in stage.groups
         for cell in dict.fromkeys(
-            [*array("i", marks.signal_cells), *(f.cell for _, f in _inside_feeds(marks))]
+            [*array("i", marks.signal_cells), *(f.cell for _, f, _ in _inside_feeds(marks))]
         )
     ]
 
@@ -61,12 +62,12 @@ def new_solver(stage: Stage, sheet: Sheet) -> Solver:
     signals, inside = signals_of(stage), {marks.index for marks in stage.groups}
     index_of = {(marks.index, cell): index for index, (marks, cell) in enumerate(signals)}
     suppliers = list(dict.fromkeys(marks.group.supplier for marks in stage.groups))
-    members, pins = [], list[tuple[int, int, int, int]]()
+    members, pins = [], list[tuple[int, int, Schedule]]()
     for marks in stage.groups:
         crossing = [(cell, marks.group.sources[cell]) for cell in _pins(marks, inside)]
-        pins += [(cell, index_of[s.producer, s.cell], s.delay_steps, s.sample_steps) for cell, s in crossing]
+        pins += [(cell, index_of[s.producer, s.cell], s.schedule) for cell, s in crossing]
         own = _inside_feeds(marks)
-        pins += [(number, index_of[marks.index, f.cell], f.delay_steps, f.sample_steps) for number, f in own]
+        pins += [(number, index_of[marks.index, f.cell], f.schedule(stride)) for number, f, stride in own]
         counts = len(array("i", marks.signal_cells)), sum(owner is marks for owner, _ in signals)
         members.append(
             (
@@ -89,11 +90,9 @@ def rounded_share(stage: Stage) -> float:
 
 
 def plain_steps(stage: Stage) -> float:
-    """The steps a round that the loop's delays and sampling give it without scouts."""
+    """The steps a round that the loop's schedules give it without scouts."""
     steps = dict.fromkeys(stage.groups, 0)
     rounds = max(min(_PLAIN_STEPS_WORK // max(sum(len(marks.inner) for marks in steps), 1), 64), 2)
     for _ in range(rounds):
-        steps = {
-            marks: min(last_fed_step(steps[p], *timing) for p, *timing in marks.inner) for marks in steps
-        }
-    return min(steps.values()) / rounds
+        steps = {marks: min(each.last_fed_step(steps[p]) for p, each in marks.inner) for marks in steps}
+    return max(min(steps.values()) / rounds, 1 / len(steps))  # at worst, the groups take a step in turn

@@ -63,7 +63,7 @@ class Dialogue:
 
     def take(self, reading: Reading) -> bool:
         """False if an earlier copy answered otherwise."""
-        if not self.is_stepping and len(reading.row) != self.spec.output_cells * CELL_BYTES:
+        if len(reading.row) != self.spec.output_cells * CELL_BYTES:
             raise ValueError(f"{reading.copy} sent a reading of {len(reading.row)} bytes")
         if not self.is_repeating:
             self.answers.append(fingerprint(reading.row))
@@ -87,7 +87,7 @@ class Attempt:
     """The exchange of initial values under one set of treatments."""
 
     def __init__(self, exact: ExactRun, treatments: Treatments) -> None:
-        self.has_stepped = False
+        self._stepping = 0  # so many groups, from the first, have been asked to take step 1
         plan = exact.plan
         self.dialogues = {at: Dialogue(g.spec, treatments.care(plan, at)) for at, g in enumerate(plan.groups)}
         self._exact = exact
@@ -95,16 +95,20 @@ class Attempt:
         self._rounds = Rounds(plan, treatments)
         treatments.unsound = []
 
+    @property
+    def has_stepped(self) -> bool:
+        return self._stepping > 0
+
     def go_on(self, takes_step: bool) -> bool:
         """Once all have given a reading, adds the next round's questions. False if none are left."""
         if self.has_stepped:
-            return False
+            return self._add_step()
         exact, readings = self._exact, [each.latest for each in self.dialogues.values() if each.latest]
         for marks, reading in zip(exact.groups, readings, strict=True):
             exact.take_first_row(marks, reading.row)
             self._treatments.unsound += [u for at, u in enumerate(marks.units) if at in reading.unsound]
         if self.dialogues[0].questions[-1:] == [LEAVE]:
-            return takes_step and self._add_step()
+            return takes_step and not ends_at_once(exact.plan, exact.sheet.whole(0, 1)) and self._add_step()
         more = self._rounds.go_on(any(reading.changed for reading in readings))
         unread = [set(reading.unread) for reading in readings]
         for at, dialogue in self.dialogues.items():
@@ -113,12 +117,22 @@ class Attempt:
         return True
 
     def _add_step(self) -> bool:
-        plan, sheet = self._exact.plan, self._exact.sheet
-        if not ends_at_once(plan, sheet.whole(0, 1)):
-            self.has_stepped = True
-            for at, dialogue in self.dialogues.items():
-                dialogue.questions.append((sheet.inputs(at, 1, 1), Gaps(), True))
-        return self.has_stepped
+        """Asks the next groups, up to one that reads row 1 of a group which has not given it yet."""
+        sheet, groups, done = self._exact.sheet, self._exact.plan.groups, self._stepping
+        for at in range(done):
+            reading = self.dialogues[at].latest
+            assert reading
+            sheet.rows[at].put(1, 1, reading.row)
+        for at in range(done, len(groups)):
+            if any(
+                done <= s.producer < len(groups) and s.schedule.rows(1) == [1] for s in groups[at].sources
+            ):
+                break
+            self.dialogues[at].questions.append((sheet.inputs(at, 1, 1), Gaps(), True))
+            self._stepping += 1
+        for rows in sheet.rows[:done]:  # those rows count only once the run takes them, with their digests
+            rows.keep(0, 1)
+        return self._stepping > done
 
     def record(self) -> ExchangeRecord:
         beginnings = []

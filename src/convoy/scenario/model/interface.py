@@ -82,12 +82,21 @@ class Variable(Struct, frozen=True, omit_defaults=True):
         return Variable("", unit=self.unit, base_unit=self.base_unit, relative=self.relative)
 
 
+class Clock(Struct, frozen=True, array_like=True):
+    """A periodic input clock. Its shift counts from the unit's start."""
+
+    interval_s: float
+    shift_s: float
+    reference: int
+
+
 class Timing(Struct, frozen=True, omit_defaults=True):
     """What a model declares about time."""
 
     start_s: float = 0.0  # of its default experiment
     internal_step_s: float = 0.0  # 0 unless it is fixed
     suggested_step_s: float = 0.0  # of its default experiment, if it can take only equal steps
+    clocks: tuple[Clock, ...] = ()
 
 
 class Interface(Struct, frozen=True, omit_defaults=True):

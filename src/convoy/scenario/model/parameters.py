@@ -6,14 +6,11 @@ import re
 from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.model.interface import Value, Variable
+from convoy.scenario.model.widening import INTEGER_RANGES
 from convoy.text import quoted, suggestion
 
 _FLOAT_LIMITS = {"Float64": 1.7976931348623157e308, "Float32": 3.4028235e38}
-_INTEGER_RANGES = {
-    **{f"Int{bits}": (-(1 << bits - 1), (1 << bits - 1) - 1) for bits in (8, 16, 32, 64)},
-    **{f"UInt{bits}": (0, (1 << bits) - 1) for bits in (8, 16, 32, 64)},
-    "Enumeration": (-(1 << 63), (1 << 63) - 1),
-}
+_INTEGER_RANGES = INTEGER_RANGES | {"Enumeration": INTEGER_RANGES["Int64"]}
 QUANTITY = re.compile(r"([+-]?\d+(?:\.\d+)?(?:[eE][+-]?\d+)?) (\S+)", re.ASCII)
 SPACED_QUANTITY = re.compile(QUANTITY.pattern.replace(r"\S+", ".+"), re.ASCII)  # as in "5 N m"
 

@@ -10,6 +10,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from convoy.scenario.model.interface import Value, Variable, VariableType
 from convoy.scenario.model.rules import Check, Rules
+from convoy.scenario.model.schedule import Schedule
 
 STEP_TOLERANCE = 1e-6  # of a step: a time typed as 0.3 means the row at 3 * 0.1
 
@@ -17,13 +18,27 @@ EDITION = 2
 """Of the rules by which plans are made. Releases up to 0.4 made edition 0, and 0.5 made edition 1."""
 
 
+UNCONNECTED = -1
+"""The cell of a feed that has only events. Outside those, it gives the input's start value."""
+
+
+class Override(Struct, frozen=True, array_like=True):
+    """What an event does to one value of a feed, in the steps that start at these rows."""
+
+    first_row: int
+    end_row: int
+    element: int  # of the feed's own, from 0
+    value: Value
+    adds: bool  # or else it replaces
+
+
 class Feed(Struct, frozen=True, omit_defaults=True):
     """Where a connected input finds its value.
 
     From outside the group, `cell` is its place in the group's input row, which the master has already
-    delayed and sampled. From inside, `cell` is its place in the group's own output row, and the group
-    applies the delay and the sampling. Either way the group converts: `factor * x + offset`, then
-    rounds to `resolution`. But a value from outside that has a resolution arrives finished: see `Source`.
+    delayed, sampled and averaged. From inside, `cell` is its place in the group's own output row, and the
+    group does all that. Either way the group converts (`factor * x + offset`), rounds to `resolution`, and
+    applies the overrides. But a value from outside that has a resolution arrives rounded: see `Source`.
     """
 
     variable: str
@@ -35,6 +50,13 @@ class Feed(Struct, frozen=True, omit_defaults=True):
     resolution: float | None = None  # only inside
     map: tuple[tuple[int, int], ...] = ()  # whole numbers to replace, and by what
     index: tuple[int, ...] = ()  # if it feeds only that part of an array; see `elements`
+    average: bool = False  # only inside
+    cell_type: VariableType | None = None  # if a floating-point input finds another type than its own there
+    overrides: tuple[Override, ...] = ()
+
+    def schedule(self, stride: int) -> Schedule:
+        """For a feed from inside, of a unit with this stride."""
+        return Schedule(self.delay_steps, self.sample_steps, stride, 1, self.average)
 
 
 class UnitSpec(Struct, frozen=True, omit_defaults=True):
@@ -52,6 +74,7 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     tolerance: float | None = None
     may_end: bool = False  # its outputs then end with `fitting.ENDED`
     text_cells: int = 0  # of each String or Binary value. 0: it has none, or an earlier release planned it
+    stride: int = 1  # its own step, in the scenario's
 
     @property
     def instance_name(self) -> str:
@@ -65,7 +88,10 @@ def plain_name(unit: str) -> str:
 
 
 class GroupSpec(Struct, frozen=True):
-    """All that a supplier learns of a run. The output row is its units' `outputs`, end to end."""
+    """All that a supplier learns of a run. The output row is its units' `outputs`, end to end.
+
+    The units step in their order, so each comes after those that it reads in the same step.
+    """
 
     step_s: float
     units: tuple[UnitSpec, ...]
@@ -74,7 +100,7 @@ class GroupSpec(Struct, frozen=True):
 
 
 class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
-    """One cell of a group's input row: for step k, row max(k - delay, 0) // sample * sample of a producer.
+    """One cell of a group's input row: what its `schedule` reads of a producer's cell.
 
     With a resolution, the master converts and rounds it, so that a guess which rounds alike is a match.
     """
@@ -83,15 +109,18 @@ class Source(Struct, frozen=True, array_like=True, omit_defaults=True):
     cell: int
     delay_steps: int
     sample_steps: int
-    resolution: float = 0.0  # 0 for none, and then the rest does not apply
+    resolution: float = 0.0  # 0 for none, and then the next three do not apply
     factor: float = 1.0
     offset: float = 0.0
-    narrow: bool = False  # it is a Float32
+    narrow: bool = False  # it is a Float32, and stays one
+    stride: int = 1
+    producer_stride: int = 1
+    average: bool = False
+    widened: VariableType | None = None  # the producer's type, if the master makes a Float64 of it
 
-
-def last_fed_step(row: int, delay_steps: int, sample_steps: int) -> int:
-    """The last step that reads nothing after this row of a producer."""
-    return row - row % sample_steps + sample_steps - 1 + delay_steps
+    @property
+    def schedule(self) -> Schedule:
+        return Schedule(self.delay_steps, self.sample_steps, self.stride, self.producer_stride, self.average)
 
 
 class Group(Struct, frozen=True):
@@ -145,6 +174,12 @@ class Connection(Struct, frozen=True, array_like=True, omit_defaults=True):
     conversion: tuple[float, float] | None = None  # factor, offset
     resolution: float | None = None
     map: tuple[tuple[int, int], ...] = ()
+    average: bool = False
+
+    @property
+    def units(self) -> tuple[str, str]:
+        """Its producer, which may be a table, and its consumer."""
+        return self.source.partition(".")[0], self.target.partition(".")[0]
 
 
 class Event(Struct, frozen=True, omit_defaults=True):
@@ -221,6 +256,8 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     keep: tuple[str, ...] | None = None
     mentions: dict[str, dict[str, tuple[Mention, ...]]] = {}  # by unit and parameter; only in edition 1
     connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
+    events: tuple[Event, ...] = ()
+    any_step: tuple[str, ...] = ()  # the units that say so
 
 
 class Plan(Struct, frozen=True):
@@ -230,7 +267,7 @@ class Plan(Struct, frozen=True):
     step_s: float
     steps: int
     units: tuple[str, ...]  # in the file's order
-    groups: tuple[Group, ...]  # in the order of their stages
+    groups: tuple[Group, ...]  # by stage, and each after those that it reads in the same step
     tables: tuple[Table, ...]
     columns: tuple[Column, ...]  # the kept outputs and then the kept columns of tables
     connections: tuple[Connection, ...]
@@ -248,3 +285,13 @@ class Plan(Struct, frozen=True):
         """Each unit's supplier and spec, in the file's order."""
         specs = {unit.name: (group.supplier, unit) for group in self.groups for unit in group.spec.units}
         return [specs[name] for name in self.units]
+
+    def schedules(self) -> dict[Connection, Schedule]:
+        strides = {unit.name: unit.stride for group in self.groups for unit in group.spec.units}
+        return {
+            each: Schedule(
+                each.delay_steps, each.sample_steps, strides[consumer], strides.get(producer, 1), each.average
+            )
+            for each in self.connections
+            for producer, consumer in [each.units]
+        }

@@ -5,14 +5,15 @@ The client makes them to refuse early, and the broker makes them again because i
 
 import math
 import re
-from collections.abc import Container
+from collections.abc import Container, Mapping
+from graphlib import CycleError, TopologicalSorter
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, raw_values
 from convoy.scenario.model.definition import Event, Scenario, Unit, Wire, at, placed
-from convoy.text import quoted
+from convoy.text import listed, quoted, suggestion
 
 # A dot would end the name in UNIT.VARIABLE. The rest keeps a column's name from being a formula or markup.
 _UNIT_NAME = re.compile(r"\w([\w -]*[\w-])?")
@@ -110,30 +111,29 @@ def check(scenario: Scenario) -> int:
         check_unit_name(name)
     if both := scenario.units.keys() & scenario.tables.keys():
         raise Refused(f"{quoted(min(both))} names both a unit and a table; rename one")
+    strides = {}
     for name, unit in scenario.units.items():
         try:
             check_solver(unit.start_s, unit.tolerance)
-            if steps % stride(unit, scenario.step_s):
+            strides[name] = stride(unit, scenario.step_s)
+            if steps % strides[name]:
                 raise Refused(f"step: {unit.step_s:.12g} s does not divide stop = {scenario.stop_s:.12g}")
         except Refused as error:
             raise placed(f"units.{name}", error) from None
+    same_step = []
     for number, wire in enumerate(scenario.connections, 1):
         try:
-            _check_wire(in_steps(wire, scenario.step_s))
+            _check_wire(wire := in_steps(wire, scenario.step_s), strides)
         except Refused as error:
             raise placed(f"connection {number}", error) from None
+        same_step += [wire] * (wire.delay_steps == 0)
+    _require_order(same_step)
     for pattern, resolution in scenario.resolutions.items():
         check_resolution(f"resolutions: {quoted(pattern)}", resolution)
     limits.require(len(scenario.events), limits.EVENTS, "events")
     for number, event in enumerate(scenario.events, 1):
         with at(f"event {number}"):
-            _check_event(event, scenario.step_s)
-    if (
-        scenario.events
-        or any(stride(unit, scenario.step_s) > 1 for unit in scenario.units.values())
-        or any(wire.average for wire in scenario.connections)
-    ):
-        raise Refused("events, averages and a unit's own step cannot be run yet")
+            _check_event(event, scenario.step_s, steps, strides)
     return steps
 
 
@@ -154,15 +154,22 @@ def check_solver(start_s: float, tolerance: float | None) -> None:
         raise Refused(f"tolerance: must lie between 0 and 1, not {tolerance}")
 
 
-def _check_wire(wire: Wire) -> None:
+def _check_wire(wire: Wire, strides: Mapping[str, int]) -> None:
     for key, end in (("from", wire.source), ("to", wire.target)):
         if "." not in end:
             raise Refused(f'{key}: must be "UNIT.VARIABLE", not {quoted(end)}')
-    for key, count in (("delay_steps", wire.delay_steps), ("sample_steps", wire.sample_steps)):
-        if not 1 <= count <= limits.HISTORY_CELLS:
+    for key, count, least in (("delay_steps", wire.delay_steps, 0), ("sample_steps", wire.sample_steps, 1)):
+        if not least <= count <= limits.HISTORY_CELLS:
             raise Refused(
-                f"{key}: must be at least 1 and at most {limits.HISTORY_CELLS:,}, not {quoted(count)}"
+                f"{key}: must be at least {least} and at most {limits.HISTORY_CELLS:,}, not {quoted(count)}"
             )
+    if wire.average and wire.sample_steps > 1:
+        raise Refused("gives both average = true and a period; keep one of them")
+    if wire.average and strides.get(consumer := wire.target.partition(".")[0]) == 1:
+        raise Refused(
+            f"average = true, but {consumer} takes every step, so there is only one row to average; "
+            f"remove it, or give units.{consumer} a longer step"
+        )
     if wire.resolution is not None:
         check_resolution("resolution", wire.resolution)
     for key, number in (("factor", wire.factor), ("offset", wire.offset)):
@@ -172,10 +179,32 @@ def _check_wire(wire: Wire) -> None:
             raise Refused(f"gives both convert = true and {key}; keep one of them")
 
 
-def _check_event(event: Event, step_s: float) -> None:
-    if "." not in event.input:
+def _require_order(same_step: list[Wire]) -> None:
+    order = TopologicalSorter[str]()
+    for wire in same_step:
+        order.add(wire.target.partition(".")[0], wire.source.partition(".")[0])
+    try:
+        order.prepare()
+    except CycleError as error:
+        raise Refused(
+            f"the cycle of connections through {listed(error.args[1][:-1])} has only delays of 0, so no unit "
+            "can step first; give one of them delay_steps = 1"
+        ) from None
+
+
+def _check_event(event: Event, step_s: float, steps: int, strides: Mapping[str, int]) -> None:
+    unit, dot, _ = event.input.partition(".")
+    if not dot:
         raise Refused(f'input: must be "UNIT.VARIABLE", not {quoted(event.input)}')
+    if unit not in strides:
+        raise Refused(f"input: unknown unit {quoted(unit)}{suggestion(unit, strides)}")
     if (event.set is None) == (event.add is None):
         raise Refused("needs either set or add, and not both")
-    raw_values.sendable(*(("add", event.add) if event.set is None else ("set", event.set)))
-    event_rows(event, step_s)
+    if not isinstance(event.set, bytes):  # only code can give those
+        raw_values.sendable(*(("add", event.add) if event.set is None else ("set", event.set)))
+    rows, own_steps = event_rows(event, step_s), strides[unit]
+    if rows.start + -rows.start % own_steps >= min(rows.stop, steps):
+        raise Refused(
+            f"holds for no step: those of {unit} start every {own_steps * step_s:.12g} s, from 0 to "
+            f"{(steps - own_steps) * step_s:.12g} s, and one must start at or after at, and before until"
+        )

@@ -1,17 +1,29 @@
 """Dividing checked units into groups, and giving every signal its cells."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from itertools import chain
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from convoy.scenario.model import limits, sized_variables
+from convoy.scenario.model import elements, limits, sized_variables
 from convoy.scenario.model.definition import Unit
-from convoy.scenario.model.interface import Interface, Value
-from convoy.scenario.model.plan import Column, Feed, Group, GroupSpec, Source, Table, UnitSpec, plain_name
+from convoy.scenario.model.interface import FLOATS, Interface, Value
+from convoy.scenario.model.plan import (
+    UNCONNECTED,
+    Column,
+    Feed,
+    Group,
+    GroupSpec,
+    Override,
+    Source,
+    Table,
+    UnitSpec,
+    plain_name,
+)
+from convoy.scenario.model.schedule import Schedule
 from convoy.scenario.resolve import grouping
+from convoy.scenario.resolve.events import Effect, Effects
 from convoy.scenario.resolve.wiring import Coupling, by_input
 
 
@@ -23,6 +35,21 @@ class Member(NamedTuple):
     parameters: dict[str, Value]
     stated: Unit
     text_cells: int
+    stride: int
+
+
+class _InputRow:
+    """What a group reads from outside. Inputs that get the same values share their cells."""
+
+    def __init__(self) -> None:
+        self.sources: list[Source] = []
+        self._cells: dict[tuple[str, Source], int] = {}
+
+    def place(self, signal: str, first: Source, cells: int) -> int:
+        if (signal, first) not in self._cells:
+            self._cells[signal, first] = len(self.sources)
+            self.sources.extend(replace(first, cell=first.cell + i) for i in range(cells))
+        return self._cells[signal, first]
 
 
 class Layout:
@@ -33,11 +60,14 @@ class Layout:
         step_s: float,
         members: Sequence[Member],
         couplings: dict[str, Coupling],
+        effects: Effects,
         tables: Sequence[Table],
         kept: set[str] | None,
         step_costs_s: Mapping[str, float],
     ) -> None:
         self._feeding = by_input(couplings)
+        self._effects = effects
+        self._strides = {member.name: member.stride for member in members}
         self._places: dict[str, tuple[int, int]] = {}  # signal: its producer, and its cell in that one's row
         self._outputs: dict[str, tuple[str, ...]] = {}
         self._namesakes = _namesakes(members)
@@ -67,7 +97,7 @@ class Layout:
             row_cells += cell
         for index, table in enumerate(tables, len(partition)):
             self._places.update({f"{table.name}.{c}": (index, cell) for cell, c in enumerate(table.columns)})
-        _check_size(couplings, row_cells + sum(len(table.columns) for table in tables))
+        self._check_size(couplings, row_cells + sum(len(table.columns) for table in tables))
         self.columns = tuple(column for of_unit in columns.values() for column in of_unit)
         self.groups = tuple(
             self._group(index, stage, group, step_s, widths[index])
@@ -77,41 +107,19 @@ class Layout:
     def _group(
         self, index: int, stage: int, members: list[Member], step_s: float, output_cells: int
     ) -> Group:
-        sources: list[Source] = []
-        input_cells: dict[tuple[str, Source], int] = {}
-        units = []
-        for name, interface, parameters, stated, text_cells in members:
-            feeds = []
-            inlets = (self._feeding.get((name, each.name), ()) for each in sized_variables.inlets(interface))
-            for coupling in chain.from_iterable(inlets):
-                whole, at, variable, _ = coupling.target
-                wire = coupling.wire
-                delay, sample = wire.delay_steps, wire.sample_steps
-                producer, cell = self._places[coupling.signal]
-                cell += coupling.source.cell
-                if producer == index:
-                    changes = coupling.arithmetic, wire.resolution, coupling.map
-                    feeds.append(Feed(whole.name, cell, True, delay, sample, *changes, at))
-                    continue
-                source, conversion = Source(producer, cell, delay, sample), coupling.arithmetic
-                if wire.resolution is not None:
-                    factor, offset = conversion or (1.0, 0.0)
-                    narrow = variable.type == "Float32"
-                    source = Source(producer, cell, delay, sample, wire.resolution, factor, offset, narrow)
-                    conversion = None
-                key = (wire.source, source)
-                if key not in input_cells:
-                    input_cells[key] = len(sources)
-                    sources.extend(replace(source, cell=cell + i) for i in range(variable.cells))
-                feeds.append(
-                    Feed(whole.name, input_cells[key], conversion=conversion, map=coupling.map, index=at)
-                )
-            pin = (interface.name, interface.sha256, interface.platform)
+        inputs, units = _InputRow(), []
+        for member in members:
+            name, interface, parameters, stated, text_cells, stride = member
+            pin, feeds = (
+                (interface.name, interface.sha256, interface.platform),
+                self._feeds(member, index, inputs),
+            )
             unit = UnitSpec(
                 name, *pin, parameters, tuple(feeds), self._outputs[name], self._namesakes[name],
-                stated.start_s, stated.tolerance, stated.may_end, text_cells,
+                stated.start_s, stated.tolerance, stated.may_end, text_cells, stride,
             )  # fmt: skip
             units.append(unit)
+        sources = inputs.sources
         # With other parameters than the probe's, a model may yet have scouts. So its run still tries.
         problems = {each.name: why for each in members if (why := each.interface.scouts_problem)}
         without_scouts = tuple(m.name for m in members if not m.interface.scouts and m.name not in problems)
@@ -126,6 +134,77 @@ class Layout:
             scouts_problems=tuple(problems.items()),
             loners=tuple(member.name for member in members if member.interface.own_process),
         )
+
+    def _feeds(self, member: Member, group: int, inputs: _InputRow) -> Iterator[Feed]:
+        for inlet in sized_variables.inlets(member.interface):
+            effects = self._effects.get((member.name, inlet.name), [])
+            for coupling in self._feeding.get((member.name, inlet.name), ()):
+                overrides, effects = _overrides(coupling.target, effects) if effects else ((), effects)
+                yield self._feed(coupling, overrides, group, inputs)
+            while effects:
+                part = elements.part(inlet, effects[0].at)
+                overrides, effects = _overrides(part, effects)
+                yield Feed(inlet.name, UNCONNECTED, index=part.at, overrides=overrides)
+
+    def _feed(
+        self, coupling: Coupling, overrides: tuple[Override, ...], group: int, inputs: _InputRow
+    ) -> Feed:
+        (whole, at, variable, _), wire = coupling.target, coupling.wire
+        producer, cell = self._places[coupling.signal]
+        cell += coupling.source.cell
+        conversion, found = coupling.arithmetic, coupling.output.type
+        widens = variable.type in FLOATS and found != variable.type
+        if producer == group:
+            return Feed(
+                whole.name, cell, True, wire.delay_steps, wire.sample_steps, conversion, wire.resolution,
+                coupling.map, at, wire.average, found if widens else None, overrides,
+            )  # fmt: skip
+        # A value that the master works on travels as a double if the host has more to do before narrowing it.
+        as_double = widens or wire.average or bool(wire.resolution and overrides)
+        rounding = 0.0, 1.0, 0.0, False
+        if wire.resolution is not None:
+            narrow = variable.type == "Float32" and not as_double
+            rounding, conversion = (wire.resolution, *(conversion or (1.0, 0.0)), narrow), None
+        delay, sample, stride, producer_stride, average = self._schedule(coupling)
+        widened = found if as_double and found != "Float64" else None
+        source = Source(producer, cell, delay, sample, *rounding, stride, producer_stride, average, widened)
+        return Feed(
+            whole.name,
+            inputs.place(wire.source, source, variable.cells),
+            conversion=conversion,
+            map=coupling.map,
+            index=at,
+            cell_type="Float64" if as_double and variable.type == "Float32" else None,
+            overrides=overrides,
+        )
+
+    def _schedule(self, coupling: Coupling) -> Schedule:
+        wire, strides = (
+            coupling.wire,
+            (self._strides[coupling.consumer], self._strides.get(coupling.producer, 1)),
+        )
+        return Schedule(wire.delay_steps, wire.sample_steps, *strides, wire.average)
+
+    def _check_size(self, couplings: dict[str, Coupling], row_cells: int) -> None:
+        limits.require(
+            sum(each.input.cells for each in couplings.values()), limits.ROW_CELLS, "connected values"
+        )
+        if reaches := [self._schedule(each).history_steps for each in couplings.values()]:
+            longest = max(reaches)
+            limits.require(
+                longest * row_cells,
+                limits.HISTORY_CELLS,
+                f"values held back for connection {reaches.index(longest) + 1} "
+                f"(its delay, period and units' steps reach over {longest:,} rows of {row_cells:,})",
+                "shorten those, or choose signals with keep",
+            )
+
+
+def _overrides(part: elements.Part, effects: list[Effect]) -> tuple[tuple[Override, ...], list[Effect]]:
+    """Those within a part of a variable, and the other effects."""
+    within = (each.override for each in effects if each.at[: len(part.at)] == part.at)
+    overrides = tuple(replace(each, element=each.element - part.elements.start) for each in within)
+    return overrides, [each for each in effects if each.at[: len(part.at)] != part.at]
 
 
 def _namesakes(members: Sequence[Member]) -> dict[str, int]:
@@ -143,26 +222,15 @@ def _partition(
     """Each group's stage and members. A delayed connection closes a loop like any other."""
     numbers = {member.name: number for number, member in enumerate(members)}
     producers: list[list[int]] = [[] for _ in members]
+    same_step: dict[int, set[int]] = {}
     for coupling in couplings.values():
         if coupling.producer in numbers and coupling.input.cells:  # an empty array carries nothing
             producers[numbers[coupling.consumer]].append(numbers[coupling.producer])
+            if coupling.wire.delay_steps == 0:
+                same_step.setdefault(numbers[coupling.consumer], set()).add(numbers[coupling.producer])
     suppliers = [member.interface.supplier for member in members]
-    costs_s = [step_costs_s.get(member.interface.model, 0.0) for member in members]
+    costs_s = [step_costs_s.get(member.interface.model, 0.0) / member.stride for member in members]
     loners = {number for number, member in enumerate(members) if member.interface.own_process}
     scouted = {number for number, member in enumerate(members) if member.interface.scouts}
-    groups = grouping.groups(producers, suppliers, costs_s, loners, scouted)
+    groups = grouping.groups(producers, suppliers, costs_s, loners, scouted, same_step)
     return [(stage, [members[number] for number in group]) for stage, group in groups]
-
-
-def _check_size(couplings: dict[str, Coupling], row_cells: int) -> None:
-    limits.require(sum(each.input.cells for each in couplings.values()), limits.ROW_CELLS, "connected values")
-    reaches = [each.wire.delay_steps + each.wire.sample_steps for each in couplings.values()]
-    if reaches:
-        longest = max(reaches)
-        limits.require(
-            longest * row_cells,
-            limits.HISTORY_CELLS,
-            f"values held back for connection {reaches.index(longest) + 1} "
-            f"(delay_steps + sample_steps = {longest:,} rows of {row_cells:,})",
-            "shorten the delay, or choose signals with keep",
-        )

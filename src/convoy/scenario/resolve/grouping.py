@@ -1,6 +1,6 @@
 """Which units share a group. No result depends on it."""
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 
 from convoy.scenario.resolve import graph
 
@@ -16,22 +16,57 @@ def groups(
     step_costs_s: Sequence[float],
     loners: Container[int] = (),
     scouted: Container[int] = (),
+    same_step: Mapping[int, Collection[int]] | None = None,
 ) -> Iterator[tuple[int, list[int]]]:
     """Each group's stage and units. All is by unit: `producers[n]` holds the units that n reads.
 
     `loners` need a process each. A host can give them that within a group, which then has no scouts. So they
     get a group each where scouts matter: in a loop of several suppliers, all of whose units are `scouted`.
+
+    `same_step` has the producers that must step before a unit. Groups and units come in such an order.
     """
     for stage, loop in enumerate(graph.stages(producers)):
         by_supplier: dict[str, list[int]] = {}
         for unit in loop:
             by_supplier.setdefault(suppliers[unit], []).append(unit)
         has_scouts = len(by_supplier) > 1 and all(unit in scouted for unit in loop)
+        of_loop = []
         for units in by_supplier.values():
             found = [[unit] for unit in units if has_scouts and unit in loners]
             if rest := [unit for unit in units if not (has_scouts and unit in loners)]:
                 found += _divided(rest, producers, step_costs_s)
-            yield from ((stage, group) for group in sorted(found))
+            of_loop += sorted(found)
+        if same_step:
+            of_loop = _in_stepping_order(of_loop, same_step)
+        yield from ((stage, group) for group in of_loop)
+
+
+def _in_stepping_order(groups: list[list[int]], same_step: Mapping[int, Collection[int]]) -> list[list[int]]:
+    """A group takes a step whole, so groups are split until none waits for another that waits for it."""
+    singles = [[unit] for unit in sorted(unit for group in groups for unit in group)]
+    ranks = {singles[index][0]: rank for rank, (index,) in enumerate(_knots(singles, same_step))}
+    groups = [sorted(group, key=ranks.__getitem__) for group in groups]
+    while len(knots := _knots(groups, same_step)) < len(groups):
+        for knot in (knot for knot in knots if len(knot) > 1):
+            # The knot's first unit waits for no other. It leaves, with all of its group that can follow it.
+            index = min(knot, key=lambda index: ranks[groups[index][0]])
+            waiting = {unit for each in knot for unit in groups[each]}
+            for unit in groups[index]:
+                if waiting.isdisjoint(same_step.get(unit, ())):
+                    waiting.remove(unit)
+            groups.append([unit for unit in groups[index] if unit in waiting])
+            groups[index] = [unit for unit in groups[index] if unit not in waiting]
+    return [groups[index] for (index,) in knots]
+
+
+def _knots(groups: list[list[int]], same_step: Mapping[int, Collection[int]]) -> list[list[int]]:
+    """The sets of groups that wait for each other within a step, each after those that it waits for."""
+    owners = {unit: index for index, group in enumerate(groups) for unit in group}
+    reads = (
+        {owners[other] for unit in group for other in same_step.get(unit, ()) if other in owners}
+        for group in groups
+    )
+    return graph.stages([sorted(each) for each in reads])
 
 
 def _divided(

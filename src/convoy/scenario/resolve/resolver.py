@@ -13,6 +13,7 @@ from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Plan
 from convoy.scenario.resolve import (
     checks,
     enumerations,
+    events,
     labels,
     renumbering,
     resolutions,
@@ -94,12 +95,17 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             entry = entries[name] = _fitted(
                 name, unit, entry.without_aliases() if scenario.earlier else entry
             )
-            timing.check(scenario.step_s, entry.interface)
+            stride = validation.stride(unit, scenario.step_s)
+            timing.check(
+                scenario.step_s, stride, entry.interface, unit.any_step or scenario.read_as is not None
+            )
             assigned[name] = assign(name, unit, entry, needs_units=scenario.read_as is None)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
         members.append(
-            Member(name, entry.interface, assigned[name].values, unit, catalogue.find(unit).text_cells)
+            Member(
+                name, entry.interface, assigned[name].values, unit, catalogue.find(unit).text_cells, stride
+            )
         )
     given = {
         name: [entries[name].variable(name, "parameter", key) for key in each.values]
@@ -115,7 +121,10 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)
     tables = _tables(scenario, entries, couplings, steps)
-    layout = Layout(scenario.step_s, members, couplings, tables, _kept(scenario, members), step_costs_s)
+    effects = events.effects(scenario, steps, entries, couplings, given)
+    layout = Layout(
+        scenario.step_s, members, couplings, effects, tables, _kept(scenario, members), step_costs_s
+    )
     connections = tuple(
         Connection(
             wire.source,
@@ -125,6 +134,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             coupling.conversion,
             wire.resolution,
             coupling.map,
+            wire.average,
         )
         for coupling in couplings.values()
         for wire in [coupling.wire]
@@ -185,6 +195,8 @@ def _stated(
         remarks=tuple(said for m in members for said in _remarks(scenario.step_s, m, given[m.name], fed)),
         stops=scenario.stops,
         labels=scenario.labels,
+        events=scenario.events,
+        any_step=tuple(name for name, unit in scenario.units.items() if unit.any_step),
     )
     if earlier := scenario.earlier:
         remark = "it is read as the earlier release read it; submit its file again to have today's checks"
@@ -217,7 +229,7 @@ def _stated(
 def _remarks(
     step_s: float, member: Member, given: list[Variable], fed: set[tuple[str, str | int]]
 ) -> Iterator[str]:
-    yield from timing.remarks(step_s, member.name, member.interface, member.stated.start_s)
+    yield from timing.remarks(step_s * member.stride, member.name, member.interface, member.stated.start_s)
     for signal in (f"{member.name}.{each.name}" for each in given if (member.name, each.identity) in fed):
         yield f"{signal} is connected, so the value in its unit's parameters is only a first guess"
 
@@ -237,11 +249,12 @@ def _tables(
             fed = replace(coupling.input, items=items)
             inputs[coupling.producer].setdefault(coupling.output.name, []).append(fed)
     tables, held = [], _compared_with_whole_numbers(scenario, entries, couplings)
+    read_at_once = {each.producer for each in couplings.values() if each.wire.delay_steps == 0}
     for name, series in scenario.tables.items():
         if scenario.read_as is None and series.interpolation == "linear":
             series = replace(series, held=tuple(each for each in series.columns if f"{name}.{each}" in held))
         with at(f"tables.{name}"):
-            tables.append(checked(name, series, inputs[name], scenario.step_s, steps))
+            tables.append(checked(name, series, inputs[name], scenario.step_s, steps, name in read_at_once))
     return tuple(tables)
 
 

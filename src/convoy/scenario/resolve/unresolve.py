@@ -25,6 +25,8 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             tolerance=unit.tolerance,
             may_end=unit.may_end,
             numbered_for=unit.sha256 if current_models and not plan.edition else None,
+            step_s=unit.stride * plan.step_s if unit.stride > 1 else None,
+            any_step=unit.name in stated.any_step,
         )
         for supplier, unit in plan.unit_specs()
     }
@@ -42,6 +44,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         labels=plan.stated.labels,
         earlier=plan.stated if repeats_earlier else None,
         read_as=None if current_models else plan.stated.column_units,
+        events=stated.events,
     )
 
 
@@ -95,4 +98,5 @@ def _wire(connection: Connection, convert: bool, stated: Stated) -> Wire:
         map=stated.maps.get(connection.target, connection.map),
         from_unit=from_unit,
         to_unit=to_unit,
+        average=connection.average,
     )

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import elements, limits, measures, parameters
+from convoy.scenario.model import elements, limits, measures, parameters, widening
 from convoy.scenario.model.definition import CONSTANTS, Scenario, Wire, at, placed
 from convoy.scenario.model.elements import Part
 from convoy.scenario.model.interface import FLOATS, Variable
@@ -164,6 +164,8 @@ def _couple(
         raise Refused(
             f"{wire.target} is {target.type}, and only a floating-point input can have a resolution"
         )
+    if wire.average and target.type not in FLOATS:
+        raise Refused(f"{wire.target} is {target.type}, and only a floating-point input can be averaged")
     if recorded is not None:
         arriving = [(name, pairs.get(code, code)) for name, code in recorded]
         why = enumerations.misnumbered(arriving, target, enumerations.named_states(wire.map, recorded))
@@ -215,10 +217,11 @@ def _check_types(wire: Wire, source: Variable, target: Variable, pairs: dict[int
                 f"{wire.source} is {source.type}, but {wire.target} is {target.type}; "
                 "if their numbers mean the same, add factor = 1"
             )
-    elif (source.type, source.shape) != (target.type, target.shape):
+    elif source.shape != target.shape or not widening.holds_all(target.type, source.type):
         raise Refused(
             f"{wire.source} is {_type_name(source)}, but {wire.target} is {_type_name(target)}; "
-            "connected variables need the same type and shape"
+            "connected variables need the same type and shape, but an output may feed a wider type that "
+            "holds all its values exactly"
         )
     if target.guarded and target.type == "Binary":
         raise Refused(f"{wire.target} is a Binary, and its owner has not listed it in `binaries`")

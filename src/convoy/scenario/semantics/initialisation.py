@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.plan import UNCONNECTED, Plan
 
 CURABLE = ("error", "discard", "nan", "crashed")
 """The kinds of failure that another treatment may avoid."""
@@ -74,7 +74,8 @@ class Treatments(Struct):
 
     def _delay(self, plan: Plan, unit: str) -> bool:
         if unit not in self.late:
-            if fed := any(each.feeds for g in plan.groups for each in g.spec.units if each.name == unit):
+            feeds = (feed for _, each in plan.unit_specs() if each.name == unit for feed in each.feeds)
+            if fed := any(feed.cell != UNCONNECTED for feed in feeds):
                 self.late[unit] = 0
             return fed
         stages = _stages(plan)

@@ -58,7 +58,14 @@ def all_rows(plan: Plan, first_step: int, count: int) -> NDArray[np.uint64]:
     return np.hstack([np.frombuffer(each, "<u8").reshape(count, -1) for each in rows])
 
 
-def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s: float, steps: int) -> Table:
+def checked(
+    name: str,
+    series: Series,
+    inputs: dict[str, list[Variable]],
+    step_s: float,
+    steps: int,
+    reads_last_row: bool,
+) -> Table:
     """The table of a plan. `inputs` holds what each column feeds."""
     width, lengths = len(series.columns), series.lengths
     fit = len(lengths) == width and min(lengths, default=0) > 0 and sum(lengths) * 8 == len(series.times_s)
@@ -79,7 +86,7 @@ def checked(name: str, series: Series, inputs: dict[str, list[Variable]], step_s
             if (times[1:] < times[:-1]).any():
                 raise Refused("its times go backwards")
             if not series.extend:
-                _check_cover(times, series.interpolation, step_s, steps)
+                _check_cover(times, series.interpolation, step_s, steps, reads_last_row)
     types: list[VariableType] = []
     for column, numbers in zip(series.columns, (each for _, part in parts for each in part.T), strict=True):
         with at(f"column {quoted(column)}"):
@@ -109,9 +116,13 @@ def _parts(table: Table | Series) -> list[tuple[_Floats, _Floats]]:
 
 
 def _check_cover(
-    times: NDArray[np.float64], interpolation: Literal["linear", "hold"], step_s: float, steps: int
+    times: NDArray[np.float64],
+    interpolation: Literal["linear", "hold"],
+    step_s: float,
+    steps: int,
+    reads_last_row: bool,
 ) -> None:
-    """The last step reads row `steps - 1`, so the table need not reach the stop time itself."""
+    """Only a connection with a delay of 0 reads the row at the stop time itself."""
     slack_s = step_s * _SAME_INSTANT_STEPS
     if times[0] > steps * step_s:  # as does a later part of a log that was split into files
         raise Refused(
@@ -122,7 +133,7 @@ def _check_cover(
         raise Refused(
             f"starts at {times[0]:g} s, after the run does; add extend = true to hold its first row"
         )
-    if interpolation == "linear" and times[-1] < (steps - 1) * step_s - slack_s:
+    if interpolation == "linear" and times[-1] < (steps - (not reads_last_row)) * step_s - slack_s:
         raise Refused(
             f"ends at {times[-1]:g} s, but the run stops at {steps * step_s:g} s; "
             "stop earlier, or add extend = true to hold its last row"

@@ -373,15 +373,17 @@ def _times(
     description: XmlNode, step_s: float | None, stop_s: float | None, draft: _Draft
 ) -> dict[str, float]:
     """SSP has no step size, but OMSimulator and libcosim put theirs in an annotation."""
+    stated = {
+        node.number(text)
+        for node in description.all(".//Annotation//*")
+        if (text := node.get("stepSize") or node.get("baseStepSize"))
+    }
     if step_s is None:
-        stated = {
-            node.number(text)
-            for node in description.all(".//Annotation//*")
-            if (text := node.get("stepSize") or node.get("baseStepSize"))
-        }
         if len(stated) != 1:
             raise Refused(f"{description.place}: states no single step size; give one with --step")
-        step_s = stated.pop()
+        step_s = next(iter(stated))
+    for other_s in sorted(stated - {step_s}) if len(stated) > 1 else ():
+        draft.note("steps of parts of the system are left out, so give their units a step", f"{other_s:g} s")
     experiment = description.first("DefaultExperiment")
     start_s = experiment.number(experiment.get("startTime", "0")) if experiment else 0.0
     if start_s:
@@ -402,6 +404,12 @@ def _own_step(component: XmlNode, times: dict[str, float]) -> dict[str, float]:
     hint = component.first("Annotations/Annotation/StepSizeHint")
     if not (hint and (own_s := hint.number(hint.need("value")))):
         return {}
-    if not math.isclose(own_s, times["step"]):
-        raise Refused(f"{hint}: gives a component a step of {own_s:.12g} s, which is not the system's")
+    try:
+        validation.whole_steps("step", own_s, times["step"])
+        validation.count_steps(own_s, times["stop"])
+    except Refused:
+        raise Refused(
+            f"{hint}: a component's own step, of {own_s:.12g} s, must be a whole multiple of the system's "
+            f"{times['step']:.12g} s, and divide its {times['stop']:.12g} s; give another --step or --stop"
+        ) from None
     return {"step": own_s}

@@ -127,7 +127,7 @@ class Exchange(ForCopy):
 
     inputs: bytes | None
     gaps: Gaps = Gaps()
-    steps: bool = False  # take step 1 with them instead. Its row comes first, as Outputs.
+    steps: bool = False  # take step 1 with them instead. Its row comes first as Outputs, too.
 
 
 class Resume(ForCopy):

@@ -1,24 +1,40 @@
-/* What a connection does to a floating-point value. A master and a host must get the same bits, so both use this. */
+/* What a connection does to a value for a floating-point input: it is widened, scaled, rounded and narrowed, in that
+ * order. A master and a host must get the same bits, so both use this. */
 #pragma once
 #include <math.h>
 #include <stdint.h>
 
+/* What a cell holds; see scenario/model/widening.py. */
+typedef enum { DOUBLE_FORM, SINGLE_FORM, INTEGER_FORM } Form;
+
 typedef struct {
+    int form;   /* of the cells that it takes */
+    int scales; /* 1 * x + 0 would turn -0 into 0, so it is not computed unless it was asked for */
     double factor, offset;
     double resolution; /* 0 for none */
-    int narrow;        /* the value is a Float32: it is widened first, and narrowed last */
+    int narrow;        /* it gives a Float32 */
 } Conversion;
 
+typedef union {
+    uint64_t bits;
+    double wide;
+    float narrow;
+} FloatCell;
+
+static inline double widened(const Conversion *conversion, uint64_t cell) {
+    if (conversion->form == DOUBLE_FORM) return (FloatCell){cell}.wide;
+    return conversion->form == SINGLE_FORM ? (double)(FloatCell){cell}.narrow : (double)(int64_t)cell;
+}
+
 /* The build forbids fusing a product and a sum. Adding 0 turns -0 into 0, so that equal inputs have equal bits. */
-static inline uint64_t converted(const Conversion *conversion, uint64_t cell) {
-    union {
-        uint64_t bits;
-        double wide;
-        float narrow;
-    } from = {cell}, to = {0};
-    double value = conversion->factor * (conversion->narrow ? from.narrow : from.wide) + conversion->offset;
-    if (conversion->resolution) value = rint(value / conversion->resolution) * conversion->resolution + 0.0;
-    if (conversion->narrow) to.narrow = (float)value;
-    else to.wide = value;
-    return to.bits;
+static inline double converted(const Conversion *conversion, double value) {
+    if (conversion->scales) value = conversion->factor * value + conversion->offset;
+    return conversion->resolution ? rint(value / conversion->resolution) * conversion->resolution + 0.0 : value;
+}
+
+static inline uint64_t narrowed(const Conversion *conversion, double value) {
+    FloatCell cell = {0};
+    if (conversion->narrow) cell.narrow = (float)value;
+    else cell.wide = value;
+    return cell.bits;
 }

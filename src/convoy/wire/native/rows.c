@@ -133,12 +133,15 @@ static PyObject *wiring_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     if (!wiring) return NULL;
     if (!(wiring->taps = PyMem_Calloc(cells + 1, sizeof(Tap)))) PyErr_NoMemory();
     for (Size i = 0; i < cells && !PyErr_Occurred(); i++) {
-        Tap tap = {.conversion.factor = 1};
+        Tap tap = {0};
         Conversion *change = &tap.conversion;
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(list, i), "O!nnn|dddp", &RowsType, &tap.rows, &tap.cell, &tap.delay,
-                              &tap.sample, &change->resolution, &change->factor, &change->offset, &change->narrow))
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(list, i), "O!n" SCHEDULE_FORMAT "|idddp", &RowsType, &tap.rows, &tap.cell,
+                              SCHEDULE_FIELDS(tap.schedule), &change->form, &change->resolution, &change->factor,
+                              &change->offset, &change->narrow))
             break;
-        if (tap.cell < 0 || tap.cell >= tap.rows->cells || !is_range(tap.delay, 0) || tap.sample < 1) {
+        change->scales = change->resolution != 0;
+        tap.computes = change->scales || change->form != DOUBLE_FORM || tap.schedule.average;
+        if (tap.cell < 0 || tap.cell >= tap.rows->cells || !schedule_is_sound(&tap.schedule)) {
             refuse(NULL, "no such tap");
             break;
         }
@@ -173,6 +176,7 @@ static PyObject *wiring_matching(Wiring *wiring, PyObject *args) {
         return refuse(&view, "those rows are not held");
     for (const char *given = view.buf; same < count; same++)
         for (const Tap *tap = wiring->taps; tap < wiring->taps + wiring->cells; tap++, given += sizeof(Cell)) {
+            if (!schedule_is_due(&tap->schedule, first + same)) continue;
             Cell wanted = tapped(tap, first + same);
             if (memcmp(given, &wanted, sizeof wanted)) goto differs;
         }

@@ -6,6 +6,7 @@
 #include <string.h>
 
 #include "convert.h"
+#include "schedule.h"
 
 typedef uint64_t Cell;
 typedef Py_ssize_t Size;
@@ -41,8 +42,10 @@ static inline Cell *row_at(const Rows *rows, Size step) { return rows->memory + 
 
 typedef struct {
     Rows *rows;
-    Size cell, delay, sample;
-    Conversion conversion; /* applies only if it has a resolution; any other is the host's work */
+    Size cell;
+    Schedule schedule;
+    bool computes; /* it widens, averages or rounds. Otherwise cells pass as they are, and any scaling is the host's work. */
+    Conversion conversion;
 } Tap;
 typedef struct {
     PyObject_HEAD
@@ -50,50 +53,51 @@ typedef struct {
     Size cells;
 } Wiring;
 
-/* The row that `step` reads. */
-static inline Size read_step(const Tap *tap, Size step) {
-    step = step > tap->delay ? step - tap->delay : 0;
-    return tap->sample > 1 ? step - step % tap->sample : step;
-}
+/* Past the producer's last row, that last row stands in. */
+static inline Cell cell_in(const Tap *tap, Size row) { return row_at(tap->rows, Py_MIN(row, tap->rows->end - 1))[tap->cell]; }
 
-/* The same, but past the producer's last row, that last row stands in. */
-static inline Size tapped_step(const Tap *tap, Size step) {
-    step = read_step(tap, step);
-    return step < tap->rows->end ? step : tap->rows->end - 1;
-}
+/* What the consumer gets at a step, where `cell` is the producer's as an expression of `row`. */
+#define DELIVERED(tap, step, row, cell)                                                                        \
+    ({                                                                                                         \
+        const Conversion *how_ = &(tap)->conversion;                                                           \
+        (tap)->computes                                                                                        \
+            ? narrowed(how_, converted(how_, SCHEDULE_MEAN(&(tap)->schedule, step, row, widened(how_, cell)))) \
+            : ({ Size row = schedule_row(&(tap)->schedule, step, 0); cell; });                                 \
+    })
 
-/* What the consumer gets for a producer's value. */
-static inline Cell delivered(const Tap *tap, Cell cell) {
-    return tap->conversion.resolution ? converted(&tap->conversion, cell) : cell;
-}
+static inline Cell tapped(const Tap *tap, Size step) { return DELIVERED(tap, step, row, cell_in(tap, row)); }
 
-static inline Cell tapped(const Tap *tap, Size step) {
-    return delivered(tap, row_at(tap->rows, tapped_step(tap, step))[tap->cell]);
+/* Whether none of the rows that this step reads has been forgotten. */
+static inline bool still_holds(const Tap *tap, Size step) {
+    Size oldest = schedule_row(&tap->schedule, step, schedule_count(&tap->schedule, step) - 1);
+    return Py_MIN(oldest, tap->rows->end - 1) >= tap->rows->first;
 }
 
 static inline int can_tap(const Wiring *wiring, Size first, Size count) {
     if (!is_range(first, count)) return 0;
     for (Size i = 0; i < wiring->cells; i++)
-        if (tapped_step(&wiring->taps[i], first) < wiring->taps[i].rows->first) return 0;
+        if (!still_holds(&wiring->taps[i], first)) return 0;
     return 1;
 }
 
 /* Most of a range of steps reads consecutive rows as they are. Gives the first such step, and sets the end. */
 static inline Size plain_steps(const Tap *tap, Size first, Size *end) {
-    Size from = Py_MIN(Py_MAX(first, tap->delay), *end);
-    int plain = tap->sample == 1 && !tap->conversion.resolution;
-    *end = plain ? Py_MAX(Py_MIN(*end, tap->rows->end + tap->delay), from) : from;
+    Size from = Py_MIN(Py_MAX(first, tap->schedule.delay), *end);
+    int plain = schedule_is_plain(&tap->schedule) && !tap->computes;
+    *end = plain ? Py_MAX(Py_MIN(*end, tap->rows->end + tap->schedule.delay), from) : from;
     return from;
 }
 
 /* Writes what one tap gives for these steps, `stride` cells apart. */
 static inline void gather_column(const Tap *tap, Size first, Size count, Cell *restrict to, Size stride) {
+#define TAPPED_OR_HELD (step == first || schedule_is_due(&tap->schedule, step) ? tapped(tap, step) : to[-stride])
     Size end = first + count, step = first, from = plain_steps(tap, first, &end), cells = tap->rows->cells;
-    for (; step < from; step++, to += stride) *to = tapped(tap, step);
+    for (; step < from; step++, to += stride) *to = TAPPED_OR_HELD;
     if (step < end)
-        for (const Cell *cell = row_at(tap->rows, step - tap->delay) + tap->cell; step < end; step++)
+        for (const Cell *cell = row_at(tap->rows, step - tap->schedule.delay) + tap->cell; step < end; step++)
             *to = *cell, to += stride, cell += cells;
-    for (; step < first + count; step++, to += stride) *to = tapped(tap, step);
+    for (; step < first + count; step++, to += stride) *to = TAPPED_OR_HELD;
+#undef TAPPED_OR_HELD
 }
 
 PyObject *pack_changes(PyObject *module, PyObject *args);

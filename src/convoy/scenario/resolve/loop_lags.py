@@ -1,0 +1,63 @@
+"""How long a change takes to come back around each feedback loop. A lag can make a stable loop diverge."""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.schedule import Schedule, steps_per_lap
+
+_Wires = frozenset[tuple[str, str, Schedule]]  # with producer and consumer
+_Readers = dict[str, dict[str, Schedule]]  # by producer and consumer: the quickest connection
+
+
+class LoopLag(NamedTuple):
+    """A cycle of units, each of which feeds the next."""
+
+    units: tuple[str, ...]
+    lag_s: float
+
+
+def loop_lags(plans: Iterable[Plan]) -> list[LoopLag]:
+    """The quickest cycle through each unit, as all cycles can be countless. The longest lag comes first."""
+    systems = dict.fromkeys((plan.step_s, plan.units, _wires(plan)) for plan in plans)
+    found = dict.fromkeys(lag for system in systems for lag in _lags(*system))
+    return sorted(found, key=lambda each: -each.lag_s)
+
+
+def _wires(plan: Plan) -> _Wires:
+    return frozenset((*each.units, schedule) for each, schedule in plan.schedules().items())
+
+
+def _lags(step_s: float, units: tuple[str, ...], wires: _Wires) -> Iterator[LoopLag]:
+    readers: _Readers = defaultdict(dict)
+    for producer, consumer, schedule in sorted(wires, key=lambda wire: (wire[2].longest_lag_steps, wire)):
+        if producer != consumer:
+            readers[producer].setdefault(consumer, schedule)
+    places, cycles = {unit: place for place, unit in enumerate(units)}, dict[tuple[str, ...], None]()
+    for unit in units:
+        if cycle := _quickest_cycle(unit, readers):
+            first = cycle.index(min(cycle, key=places.__getitem__))
+            cycles[(*cycle[first:], *cycle[:first])] = None
+    for names in cycles:
+        hops = [readers[a][b] for a, b in zip(names, (*names[1:], names[0]), strict=True)]
+        means_steps = sum((hop.stride - 1) / 2 for hop in hops if hop.average)
+        yield LoopLag(names, float(f"{(steps_per_lap(hops) + means_steps) * step_s:.6g}"))
+
+
+def _quickest_cycle(unit: str, readers: _Readers) -> list[str]:
+    """By Dijkstra's algorithm. Empty if the unit is in no loop."""
+    came_from: dict[str, str] = {}
+    pending = sorted((schedule.longest_lag_steps, reader, unit) for reader, schedule in readers[unit].items())
+    while pending and unit not in came_from:
+        steps, reached, before = heapq.heappop(pending)
+        if reached not in came_from:
+            came_from[reached] = before
+            for reader, schedule in readers[reached].items():
+                if reader not in came_from:
+                    heapq.heappush(pending, (steps + schedule.longest_lag_steps, reader, reached))
+    cycle = [unit] if unit in came_from else []
+    while cycle and came_from[cycle[-1]] != unit:
+        cycle.append(came_from[cycle[-1]])
+    return cycle[::-1]
