@@ -5,6 +5,7 @@ from itertools import cycle
 from random import Random
 
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 from support import toys
 from support.stepping import Worker, World
@@ -241,3 +242,19 @@ def test_a_model_that_has_no_control_is_waited_for_but_not_for_ever():
 @pytest.mark.xfail(strict=True, reason="bug 158: a long outage looks like a model that never starts")
 def test_it_outlasts_a_longer_outage():
     assert refused_without_a_control(660) == "finished"
+
+
+@pytest.mark.parametrize(("own_process", "patience_s"), [(False, 0), (True, 600)])
+def test_a_model_that_no_host_has_ever_loaded_fails_its_run_in_the_end(own_process, patience_s):
+    def on_message(worker, message):
+        if worker.supplier == "birch" and leaves(message):
+            refuse(worker, "load")
+
+    world = world_with(on_message)
+    for host in world.hosts.values():
+        host.interface = structs.replace(host.interface, own_process=own_process)
+        host.offers = [structs.replace(host.offers()[0], start="")].copy
+        host.agent.offer()
+    log = world.submit(toys.ring(SUPPLIERS, 20))
+    assert world.until(lambda: log.last(Kind.END), patience_s + 60) >= patience_s
+    assert "could not be loaded" in log.status().error

@@ -209,7 +209,7 @@ class ToyGroup:
         self.toys = [Toy(unit.parameters) for unit in spec.units]
         self.rows = {}  # the last few, by step
         self.reading = self.failure = None
-        self.step = 0
+        self.step, self.warned = 0, {}
 
     def _read(self):
         units = zip(self.toys, self.spec.units, strict=True)
@@ -239,6 +239,9 @@ class ToyGroup:
     def read(self):
         before, self.reading = self.reading, [toy.read() for toy in self.toys]
         return self.start(), before != self.reading
+
+    def warning_texts(self):
+        return []
 
     def doubts(self):
         return (), ()

@@ -69,10 +69,16 @@ def _summary(model: Interface, offered: Models) -> list[object]:
         duration(cost_s) if cost_s else None,
         "yes" if model.scouts else "impossible" if model.scouts_problem else "no",
         "snapshot" if model.exact_state else "replay",
-        textwrap.shorten(model.description, 60, placeholder=" …")
-        if model.repeatable
-        else "REFUSED: it does not repeat itself",
+        f"REFUSED: it {flaw}"
+        if (flaw := _flaw(model))
+        else textwrap.shorten(model.description, 60, placeholder=" …"),
     ]
+
+
+def _flaw(model: Interface) -> str | None:
+    if not model.loadable:
+        return "cannot be loaded on this platform"
+    return None if model.repeatable else "does not repeat itself"
 
 
 def _describe(model: Interface, offered: Models) -> None:
@@ -87,8 +93,8 @@ def _describe(model: Interface, offered: Models) -> None:
         f"  on {count(offered.hosts.get(model.model, 0), 'host')}, scouts {scouts}, "
         f"recovers {'from snapshots' if model.exact_state else 'by replay from step 0'}"
     )
-    if not model.repeatable:
-        say("  It does not repeat itself, so scenarios that use it are refused.", colour="red")
+    if flaw := _flaw(model):
+        say(f"  It {flaw}, so scenarios that use it are refused.", colour="red")
     if older := [f"{m.version} ({m.sha256[:12]})".strip() for m in offered.older if m.model == model.model]:
         say(f"  older builds that `version` can pin: {', '.join(older)}")
     for heading, variables in (

@@ -6,11 +6,15 @@ import os
 
 import pytest
 from support.lab import U, Y, var
-from support.library import offered, opened, put, settle
+from support.library import offered, opened, put, refresh_until, settle
 from support.supplier import host_config
 
+from convoy.errors import Refused
 from convoy.fleet.fleet import Fleet
+from convoy.host.models import recheck
 from convoy.host.owner.config import Policy
+from convoy.scenario.model.definition import Unit
+from convoy.scenario.resolve.catalogue import Catalogue
 from convoy.wire.messages import offers
 
 
@@ -80,3 +84,27 @@ def test_a_policy_with_too_many_wildcards_closes_only_its_model(tmp_path):
     library = asyncio.run(opened(config))
     assert offered(library) == [(*good, True)]
     assert "patterns with wildcards" in library.problems["wild"]
+
+
+def test_a_model_is_refused_only_until_some_host_has_its_library(lab, tmp_path, monkeypatch):
+    monkeypatch.setattr(recheck, "_RELOAD_S", 0.1)
+    solver = lab.compile("double solve(double t) { return 2 * t; }", "libsolver.so")
+    link = ["-L.", "-lsolver", f"-Wl,-rpath,{lab.folder}/system"]
+    fmu = lab.fmu("m", [Y], top="double solve(double);", step="R[2] = solve(t);", link=link)
+    monkeypatch.setenv("LD_LIBRARY_PATH", f"{lab.folder}/system")
+    (folder := tmp_path / "host").mkdir()
+    fmu.rename((config := host_config(folder)).models / fmu.name)
+
+    async def main():
+        library = await opened(config)
+        (lacking,) = (offer.interface for offer in library.offers())
+        assert "libsolver.so" in library.prepared("m", lacking.sha256).problem
+        with pytest.raises(Refused, match="cannot be loaded"):
+            Catalogue([lacking]).find(Unit(lacking.model))
+        lab.write("system/libsolver.so", solver)
+        await refresh_until(library, lambda: any(offer.interface.loadable for offer in library.offers()))
+        sound = library.offers()[0].interface
+        assert Catalogue([lacking, sound]).find(Unit(sound.model)).interface == sound
+        library.close()
+
+    asyncio.run(main())

@@ -209,10 +209,12 @@ bool assign(Call *call) {
         !ready(call, loop->phase == INITIALISING ? INITIALISING : ASSEMBLING) ||
         !(unit = unit_at(call, index)) || !(batch = take_batch(call, size / sizeof(Cell))))
         return false;
+    int text_count = unit->warnings.text_count;
     unit_enter(loop, unit);
     bool ok = batch_bind(loop, unit, batch, "Set") && batch_set(loop, unit, batch, row);
     unit_leave(loop, unit);
     batch_free(batch);
+    if (repeats) unit->warnings.text_count = text_count;
     if (repeats && !loop->failure.fatal) loop->failure.kind = NULL, ok = true;
     return ok;
 }

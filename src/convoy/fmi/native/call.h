@@ -46,6 +46,9 @@ Command create, share_progress, add_unit, set_rhythm, add_batch, add_range, add_
 Command assign, set_up, configure, initialise;
 void loop_free(Loop *);
 
+/* warnings.c */
+Command give_warned_steps, warning_texts;
+
 /* saver.c */
 Command serialize;
 

@@ -21,10 +21,9 @@ static bool failure(Call *call) {
     return !f->kind || give(call, "inss", f->unit_index, f->step, f->kind, f->detail);
 }
 
-static bool read_outputs(Call *call) {
-    Loop *loop = call->loop;
-    return ready(call, INITIALISING) && loop_read(loop) && give(call, "y", loop->reading, loop->reading_cells * sizeof(Cell));
-}
+static bool last_reading(Call *call) { return give(call, "y", call->loop->reading, call->loop->reading_cells * sizeof(Cell)); }
+
+static bool read_outputs(Call *call) { return ready(call, INITIALISING) && loop_read(call->loop) && last_reading(call); }
 
 static bool set_inputs(Call *call) {
     const char *row;
@@ -76,7 +75,9 @@ static bool advance(Call *call) {
     char *rows = give_room(call, count * output_bytes);
     if (!rows) return false;
     double deadline_s = monotonic_s() + budget_s;
-    while (done < count && !loop->failure.kind && (done == 0 || monotonic_s() < deadline_s))
+    warnings_begin_block(loop);
+    while (done < count && !loop->failure.kind && (done == 0 || monotonic_s() < deadline_s) &&
+           (!loop->first_warned_step || loop->step + 1 - loop->first_warned_step < MOST_WARNED_STEPS))
         done += loop_step(loop, inputs + done * input_bytes, rows + done * output_bytes);
     give_less(call, rows, done * output_bytes);
     return give(call, "n", done);
@@ -185,6 +186,8 @@ static const struct {
     {"failure", failure},
     {"fork_scout", fork_scout},
     {"has_ended", has_ended},
+    {"warning_texts", warning_texts},
+    {"last_reading", last_reading},
     {"create", create},
     {"share_progress", share_progress},
     {"add_unit", add_unit},

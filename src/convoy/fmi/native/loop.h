@@ -74,6 +74,19 @@ typedef struct {
     int64_t reference, interval, shift;
 } Clock;
 
+enum { MOST_WARNED_STEPS = 4096, MOST_WARNING_TEXTS = 8 }; /* a block ends so many steps after its first warning */
+
+/* No snapshot has these, as the run's master does the counting. */
+typedef struct {
+    bool has_steps;
+    uint8_t steps[MOST_WARNED_STEPS / 8]; /* a bit for each, from the loop's `first_warned_step` on */
+    int text_count, given_count;
+    struct {
+        int64_t step;
+        char text[512];
+    } texts[MOST_WARNING_TEXTS];
+} Warnings;
+
 /* A unit's times are in its model's own unit of time. */
 typedef struct {
     int index, version;
@@ -99,6 +112,7 @@ typedef struct {
     int error_number; /* its errno */
     char *random_state; /* the one in `own`, unless the model has given another to initstate */
     char *outer_random_state;
+    Warnings warnings;
 } Unit;
 
 /* What an event does to one value of a feed, in the steps that start at these rows. */
@@ -163,6 +177,7 @@ typedef struct {
     volatile Progress *progress;
     Progress unshared_progress;
     int first_index; /* under which its first unit shows there */
+    int64_t first_warned_step; /* of this block, or 0 */
     Failure failure;
 } Loop;
 
@@ -192,6 +207,10 @@ bool batch_bind(Loop *, Unit *, Batch *, const char *verb);
 bool batch_differs(const Batch *, const Cell *row, const Cell *other_row);
 bool batch_set(Loop *, Unit *, Batch *, const Cell *row);
 bool batch_get(Loop *, Unit *, Batch *, Cell *row, bool refuse_nan);
+
+/* warnings.c */
+void warnings_note(Loop *, Unit *, const char *call, const char *message);
+void warnings_begin_block(Loop *);
 
 /* range.c */
 bool range_check(Loop *, Unit *); /* of the staged row */

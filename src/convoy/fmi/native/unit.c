@@ -81,6 +81,7 @@ bool unit_fail(Loop *loop, Unit *unit, const char *kind, const char *format, ...
 }
 
 bool unit_check(Loop *loop, Unit *unit, Status status, const char *call) {
+    if (status == WARNING) warnings_note(loop, unit, call, gravest.text);
     if (status == OK || status == WARNING) return true;
     if (status == DISCARD) return unit_fail(loop, unit, "discard", "%s returned Discard", call);
     loop->failure.fatal |= status != ERROR;
@@ -141,7 +142,9 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library) {
     /* Seed 1 and 128 bytes are what a new process has. */
     unit->random_state = setstate(initstate(1, (char *)unit->own.random_state, sizeof unit->own.random_state));
     unit_enter(loop, unit);
-    bool ok = load(loop, unit, library) && instantiate(loop, unit);
+    bool ok = load(loop, unit, library);
+    if (!ok) loop->failure.kind = "library"; /* which no licence or parameter can change */
+    ok = ok && instantiate(loop, unit);
     unit_leave(loop, unit);
     return ok;
 }
@@ -271,7 +274,7 @@ static bool step3(Loop *loop, Unit *unit, double time) {
         double to = cuts ? next : end, reached = to;
         Status status = ((DoStep *)unit->do_step)(unit->instance, from, length, NO_EARLIER_STATE, &event, &ends,
                                                   &early, &reached);
-        if (ends && status <= DISCARD)
+        if (ends && (status == DISCARD || unit_check(loop, unit, status, "DoStep")))
             return asked_to_end(loop, unit, status != DISCARD && has_reached(unit, reached, end));
         if (!unit_check(loop, unit, status, "DoStep")) return false;
         if (!early && has_drifted(unit, reached, to))

@@ -37,6 +37,7 @@ class Probe(Struct, frozen=True):
     restore_problem: str | None = None
     scouts_problem: str | None = None  # why it can have none
     start: ProbedStart = ""
+    loadable: bool = True
     conduct: Conduct | None = None  # only what any probe on a like host would find
     misses_a_server: bool = False  # it called one that its own network lacks
 
@@ -126,6 +127,7 @@ def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Pr
     costs_s = [outcome.step_cost_s for outcome in (first, second) if outcome.step_cost_s]
     return Probe(
         repeatable=repeatable,
+        loadable=first.loadable,
         step_cost_s=min(costs_s, default=0.0),
         memory_bytes=first.memory_bytes,
         restores=repeatable and restore_problem is None,

@@ -21,7 +21,7 @@ from convoy.errors import ConvoyError
 from convoy.fmi.package import cell_layout, symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
-from convoy.fmi.run.group import Group
+from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
@@ -66,6 +66,7 @@ class Outcome(Struct):
 
     rows: dict[int, int] = {}  # each step's checksum
     problem: str | None = None
+    loadable: bool = True
     saved: dict[int, int] = {}  # each saved state's size in bytes, by step
     step_cost_s: float = 0.0
     memory_bytes: int = 0
@@ -91,6 +92,7 @@ def main() -> None:
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         outcome.problem = str(error)
+        outcome.loadable = not (isinstance(error, ModelError) and error.kind == "library")
     has_own_network = work_dir != folder and confinement.has_own_network(task.model)
     outcome.missed_a_server = has_own_network and network.has_missed_a_server()
     child_programs.end(family)  # its parent would too, but may be gone

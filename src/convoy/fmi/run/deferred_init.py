@@ -1,6 +1,7 @@
 """A group's side of an initialisation in which some units sleep; see `scenario.semantics.initialisation`."""
 
 import math
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,6 +27,13 @@ class Member(NamedTuple):
 
     def start(self, variable: Variable) -> Value:
         return self.unit.parameters.get(variable.name, variable.start)
+
+    def floats(self, reading: bytes) -> Iterator[tuple[str, Iterable[float]]]:
+        """The name and the values of each floating-point output."""
+        views = {"Float64": memoryview(reading).cast("d"), "Float32": memoryview(reading).cast("f")[::2]}
+        for variable, first in (*self.kept, *self.others):
+            if variable.type in views:
+                yield variable.name, views[variable.type][first : first + variable.cells]
 
     def fed(self) -> list[Placed]:
         """What each feed fills of the staged row. A part of an array has its own share of the start value."""
@@ -82,15 +90,10 @@ class Waking:
 
     def unsound(self, reading: bytes) -> list[int]:
         """The units with a NaN or an infinity in this reading."""
-        views = {"Float64": memoryview(reading).cast("d"), "Float32": memoryview(reading).cast("f")[::2]}
         return [
             index
             for index, member in enumerate(self._members)
-            if not all(
-                all(map(math.isfinite, views[variable.type][first : first + variable.cells]))
-                for variable, first in (*member.kept, *member.others)
-                if variable.type in views
-            )
+            if not all(all(map(math.isfinite, values)) for _, values in member.floats(reading))
         ]
 
     def _preset(self, member: Member, placed: Placed, is_output: bool) -> None:

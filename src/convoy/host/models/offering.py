@@ -28,6 +28,7 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
         scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
         exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
         repeatable=prepared.repeatable,
+        loadable=prepared.loadable,
         own_process=bool(model.own_process),
     )
     interface = narrowed(interface, rules.terms)

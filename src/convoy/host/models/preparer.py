@@ -53,7 +53,8 @@ def prepare(order: Order) -> Answer:
         lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
-            if prepared.model.access != order.access or not prepared.footing.holds(order.setting):
+            holds = prepared.loadable and prepared.footing.holds(order.setting)
+            if prepared.model.access != order.access or not holds:
                 try:  # the host's libraries may be others now
                     symbols.check(
                         Path(prepared.model.folder), Path(prepared.model.folder, prepared.model.binary.path)

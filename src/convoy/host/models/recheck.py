@@ -16,6 +16,8 @@ logger = logging.getLogger(__name__)
 
 _EVERY_S = 60
 _BYTES_S = 1e6  # on average, so a large shelf is read less often
+_RELOAD_S = 30  # until a binary that could not be loaded is tried again, as its library may have come
+_UNLOADABLE = "its binary could not be loaded"
 _DAMAGED = "its files on this host are damaged"
 
 
@@ -27,6 +29,7 @@ class Scrub:
         self._shelf = shelf
         self._prepared = prepared
         self._due_s = time.monotonic() + _EVERY_S
+        self._reload_s = time.monotonic() + _RELOAD_S
         self._spoilt: set[Key] = set()  # found to be beyond mending
 
     def start_if_due(self, tasks: Background) -> None:
@@ -52,6 +55,10 @@ class Scrub:
         flaws = await in_thread(
             lambda: {key: why for key, each in prepared.items() if (why := self._flaw(each))}
         )
+        unloadable = [key for key, each in prepared.items() if not each.loadable]
+        if not unloadable or time.monotonic() >= self._reload_s:
+            self._reload_s = time.monotonic() + _RELOAD_S
+            flaws |= dict.fromkeys(unloadable, _UNLOADABLE)
         spoilt, self._spoilt = self._spoilt & prepared.keys(), set()
         return flaws | dict.fromkeys(spoilt, _DAMAGED)
 

@@ -44,6 +44,7 @@ class Prepared(Struct):
     start: ProbedStart
     misses_a_server: bool = False
     fmu_checksum: int = 0
+    loadable: bool = True
 
 
 class Order(Struct):

@@ -29,6 +29,7 @@ class Dialogue:
     answers: list[bytes] = field(default_factory=list)  # their rows' fingerprints
     latest: Reading | None = None
     first_step: Outputs | None = None  # as its present copy gave it
+    warned: tuple[int, ...] = ()  # the units that did so while initialising
     asked: int = 0  # these two count for its present copy
     heard: int = 0
     failure: tuple[Mishap, Moment] | None = None
@@ -67,7 +68,7 @@ class Dialogue:
             raise ValueError(f"{reading.copy} sent a reading of {len(reading.row)} bytes")
         if not self.is_repeating:
             self.answers.append(fingerprint(reading.row))
-            self.latest = reading
+            self.latest, self.warned = reading, reading.warned or self.warned
         self.heard += 1
         return self.answers[self.heard - 1] == fingerprint(reading.row)
 
@@ -140,5 +141,5 @@ class Attempt:
             rounds = dialogue.questions[: dialogue.questions.index(LEAVE)]
             inputs = [inputs for inputs, _, _ in rounds if inputs is not None]
             gaps = [gaps for _, gaps, _ in rounds] if self._treatments.late else []
-            beginnings.append(Beginning(inputs, rows.get(0, 1), dialogue.care, gaps))
+            beginnings.append(Beginning(inputs, rows.get(0, 1), dialogue.care, gaps, dialogue.warned))
         return ExchangeRecord(beginnings, self._rounds.settled)

@@ -119,6 +119,12 @@ class Catalogue:
                     f"{unit.model} is not offered on the platform {quoted(unit.platform)}, "
                     f"only on {listed(platforms)}"
                 )
+        supplier, build = offered[0].supplier, offered[0].sha256
+        if not (offered := [each for each in offered if each.loadable and each.sha256 == build]):
+            raise Refused(
+                f"{unit.model} cannot be loaded: its binary is faulty, or its hosts lack a library; "
+                f"`convoy host check` tells {supplier} which"
+            )
         if not offered[0].repeatable:
             raise Refused(
                 f"{unit.model} does not repeat itself: its host got different results from the same inputs, "
