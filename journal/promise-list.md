@@ -92,6 +92,9 @@ Neither the independent checker nor the scripts are part of the project.
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M, N); scripts 9 and 231 (C) |
 | F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 652, 653 | their tests (N): a backup from an undone history writes off a live broker, or holds up its peers. No row was lost. Held in the records of F5, and scripts 8 and 74 (H) |
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
+| F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author |
+| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author |
+| F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites, by the code's author |
 
 ## What a run means
 

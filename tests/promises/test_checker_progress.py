@@ -228,3 +228,26 @@ def test_a_run_that_queues_again_earns_no_second_start(tmp_path):
         return {"saved_step": -1 if at_s < 75 else at_s, "state": "running" if at_s % 5 else "queued"}
 
     assert not keeps_the_rule(tmp_path, status_at)
+
+
+@pytest.mark.parametrize(
+    ("sites", "out", "have_moved", "excused"),
+    [
+        ("xxyz", "ab", True, False),
+        ("xxyz", "bc", True, True),
+        ("xxyy", "ab", True, True),
+        ("xxyz", "ab", False, True),
+    ],
+)
+def test_the_loss_of_one_of_three_sites_excuses_no_stall(tmp_path, sites, out, have_moved, excused):
+    (tmp_path / "scenarios").mkdir()
+    (tmp_path / "scenarios/s.toml").write_text(SCENARIO)
+    setup = Setup(tag="t", brokers=list("abcd"), hosts={"ash-1": "ash"}, replicas=3, all_faults_recorded=True)
+    setup.sites, setup.logs_follow_sites = dict(zip("abcd", sites, strict=True)), have_moved
+    events = [
+        Submit(asked_s=0, answered_s=0, key="k", scenarios={"run": "s.toml"}),
+        Fault(effect="outage", what="kill", nodes=list(out), began_s=0, held_s=0, lifted_s=99, ended_s=99),
+    ]
+    runs = [Run("run", "run", "b", "stalled", None, 100)]
+    events += [Status(asked_s=at_s, answered_s=at_s + 0.1, targets=[], runs=runs) for at_s in range(1, 30)]
+    assert bool(list(outages.others_go_on(Record(tmp_path, [setup, *events]), Counter()))) != excused
