@@ -117,6 +117,8 @@ Neither the independent checker nor the scripts are part of the project.
 | R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C, M, N); script 30 (B) |
 | R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A, K). An empty id passed for `last` at J, which is fixed (501) |
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | held in part | script 114 (H), and script 50 (A, B) |
+| R18 | Every export, manifest and comparison of a run that has not finished says so. | not checked yet | only its author's tests, in `tests/client` |
+| R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | not checked yet | only its author's `test_warning_count.py` and `test_unsound_models_fleet.py` |
 
 ## Scouts, snapshots and seats
 
@@ -149,6 +151,7 @@ Neither the independent checker nor the scripts are part of the project.
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
 | T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. | held | `tests/broker/directory/test_closings.py` and `sim.closings`, both by the change's author. No record yet |
+| T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | not checked yet | only its author's `test_access_log.py` |
 
 ## Upgrades
 
