@@ -239,7 +239,8 @@ def test_only_ended_runs_are_deleted_and_a_broker_that_was_down_follows():
     assert not any(machine.runs() for machine in cluster.machines.values())
 
 
-def test_retention_is_off_until_it_is_set_and_spares_batches_under_way():
+def test_retention_is_off_until_it_is_set_and_spares_batches_under_way(monkeypatch):
+    monkeypatch.setattr("convoy.broker.upkeep.retention._LONGEST_LAP_S", 20.0)
     cluster = Cluster()
     old, going = cluster.submit([ring(2)]), cluster.submit([ring(2), ring(100_000)])
     cluster.finish(old)
