@@ -153,3 +153,15 @@ def test_a_founder_that_dies_before_it_has_noted_its_merge_does_not_count_as_emp
     cluster.restart("a")
     cluster.clock.run(5)
     assert not any(cluster[name].losses for name in "abc")
+
+
+def test_an_acceptance_excuses_no_disk_that_is_emptied_again_before_the_merge_has_ended():
+    cluster = founded()
+    cluster.restart("ab", disk=Image())
+    assert_halted(cluster, "a and b came back")
+    cluster.kill("c")
+    cluster["a"].accept_losses()
+    cluster.clock.run(3)
+    cluster.restart("b", disk=Image())
+    cluster.start("c")
+    assert_halted(cluster, "a and b came back")

@@ -7,12 +7,8 @@ import sqlite3
 
 import pytest
 from msgspec import msgpack
-from msgspec.structs import replace
 from support.brokers import Cluster, until
 
-from convoy.client import profile
-from convoy.client.session import Session
-from convoy.errors import Refused, Unavailable
 from convoy.log.model import Ledger
 from convoy.wire.messages import requests as rq
 
@@ -237,8 +233,9 @@ def test_a_backup_with_an_undone_removal_shuts_no_broker_out(lab, replaced):  # 
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
     assert until(all_are_up, 60)
     cluster.finish()
-    assert until(lambda: ledger(cluster, "broker-1").settled, 60)
+    assert until(lambda: ledger(cluster, "broker-1").lineage.closed, 60)
     restore(cluster, ["broker-3"], "later")
+    assert until((cluster.data("broker-3") / "undone.sqlite").exists, 60)
     assert until(all_are_up, 60), cluster.broker_states()
     cluster.fleet.kill("broker-1")
     cluster.finish()
@@ -258,17 +255,10 @@ def test_moved_brokers_that_go_back_to_their_old_machines_find_each_other(lab): 
         assert until(lambda: cluster.states(run) == {run: "finished"}, 60), cluster.states(run)
 
 
-def test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss(lab):  # bug 640
-    def accept_at(name):
-        operator = profile.load(cluster.fleet.operator_profile)
-        session = Session(replace(operator, brokers={name: addresses[name]}), 3)
-        with contextlib.closing(session):
-            session.ask(rq.Override([], accept_loss=True), rq.Done)
-
+def test_an_override_names_the_stores_of_an_undone_time_before_it_gives_their_batches_up(lab):  # bug 640
     cluster = Cluster(lab)
     back_up(cluster, "data")
     added = cluster.fleet.add_broker()
-    addresses = {name: each.address for name, each in cluster.brokers().items()}
     cluster.ask(rq.RemoveBroker("broker-2"))
     assert until(lambda: "broker-2" not in cluster.brokers(), 60)
     cluster.finish()
@@ -279,12 +269,22 @@ def test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss(lab):  # bug 
     assert halts(cluster)
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
     cluster.finish()
-    assert until(lambda: ledger(cluster, "broker-2").settled, 60)
+    assert until(lambda: ledger(cluster, "broker-2").lineage.closed, 60)
     restore(cluster, later, "later")  # broker-2 runs on, and has never heard of the added one
+    assert until(lambda: all((cluster.data(name) / "undone.sqlite").exists() for name in later), 60)
     assert halts(cluster)
-    assert until(lambda: ledger(cluster, "broker-1").settled, 60)  # it has heard from broker-2
-    with pytest.raises(Unavailable, match="cannot ask what broker-2 holds"):
-        accept_at(added)
-    with pytest.raises(Refused, match=f"left only on broker-1, broker-3, {added},"):
-        accept_at("broker-1")
-    assert halts(cluster)
+    assert until(lambda: "left only on broker-1, broker-3," in cluster.operator("override").stdout, 60)
+
+
+def test_backups_from_before_an_accepted_loss_give_back_the_runs_that_only_they_hold(lab):
+    cluster = Cluster(lab, brokers="replicas = 1")
+    batch, runs = cluster.finish(6)
+    back_up(cluster, "data")
+    for names in BROKERS, BROKERS[1:]:
+        restore(cluster, names)
+        assert halts(cluster)
+        assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+        assert until(lambda: cluster.states(batch) == dict.fromkeys(runs, "finished"), 60)
+        assert until(lambda: ledger(cluster, "broker-1").lineage.closed, 60)
+    assert (cluster.data("broker-3") / "undone.sqlite").exists()
+    assert {cluster.rows(run) for run in runs} == {11}

@@ -15,9 +15,9 @@ _decode = msgpack.Decoder(Envelope).decode
 
 
 class SimBroker:
-    """`boot(broker)` gives the listener for each start; `broker.logs` is set as soon as it returns."""
+    """`listen(broker)` gives the listener for each start; `broker.logs` is set as soon as it returns."""
 
-    def __init__(self, name, network: Network, witness: bool, boot: Callable[["SimBroker"], Events]):
+    def __init__(self, name, network: Network, witness: bool, listen: Callable[["SimBroker"], Events]):
         self.name = name
         self.network = network
         self.random = Random(network.random.getrandbits(64))
@@ -29,20 +29,24 @@ class SimBroker:
         self.sent_messages = 0
         self.turn_s = 0.0  # how long other input is handled before the log's events fire
         self.lets_out: Callable[[str, Message], bool] | None = None  # a script's say over single messages
-        self._boot = boot
+        self._listen = listen
         self._woken = False
 
     def start(self, peers):
         self.process = Process(self.network.clock)
         self._woken = self.writing = False
-        events, seed = self._boot(self), self.random.getrandbits(64)
+        events, seed = self._listen(self), self.random.getrandbits(64)
         self.logs = Logs(self.name, self.disk.open(), self.disk, self._send, events, self._wake, seed)
+        self._peers = peers
         self.logs.set_peers(peers)
         self.network.receivers[self.name] = lambda *packet: self.process.call(self._receive, *packet)
         self.process.after(self.random.random() * TICK_S, self._tick)
 
     def kill(self):
         self.process.alive = False
+
+    def boot(self):
+        self.start(self._peers)
 
     def _receive(self, source, packet):
         self.logs.receive(source, _decode(packet))
@@ -55,6 +59,11 @@ class SimBroker:
         self.network.send(self.name, target, msgpack.encode(envelope))
 
     def _tick(self):
+        if self.logs.is_undone:
+            self.kill()
+            self.disk.set_aside()
+            self.boot()
+            return
         self.logs.set_full(self.disk.nearly_full)
         self.logs.tick(self.network.clock.now_s)
         self.process.after(TICK_S, self._tick)

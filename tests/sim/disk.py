@@ -20,6 +20,13 @@ class Image:
         records = {log: dict(rows) for log, rows in self.records.items()}
         return Image(records, dict(self.heads), self.ledger, self.stamps, self.commits)
 
+    def head(self, log):
+        return self.heads.get(log)
+
+    def record(self, log, index):
+        row = self.records.get(log, {}).get(index)
+        return row[0] if row and row[1] else None
+
     def apply(self, batch: Batch, stamp: int):
         for change in batch.changes:
             rows = self.records.setdefault(change.log, {})
@@ -43,6 +50,7 @@ class FakeDisk:
         self.nearly_full = False  # it still takes writes
         self.syncs = 0
         self.ever_synced: set[tuple[str, int, int]] = set()  # log, epoch, index
+        self.undone: list[Image] = []  # the stores that were set aside
         self._has_witness = witness
         self._witness = None
         self.swap(Image())
@@ -50,6 +58,10 @@ class FakeDisk:
     def swap(self, image: Image):
         """Puts in another disk. The witness, which is in the machine's memory, stays."""
         self.cache, self.platter, self._unsynced = image.copy(), image.copy(), []
+
+    def set_aside(self):
+        self.undone.append(self.cache)
+        self.swap(Image())
 
     def swap_with_memory(self, image: Image):
         """As when a virtual machine is restored whole: its witness vouches for the old disk."""
@@ -94,8 +106,7 @@ class FakeDisk:
         return [(log, i) for log, rows in self.cache.records.items() for i, r in rows.items() if not r[1]]
 
     def record(self, log, index):
-        row = self.cache.records.get(log, {}).get(index)
-        return row[0] if row and row[1] else None
+        return self.cache.record(log, index)
 
     def as_written(self, log, index):
         """For checkers, who may see through damage."""

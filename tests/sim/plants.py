@@ -152,3 +152,11 @@ def a_retention_outlives_an_override(patch):
 
 def the_date_alone_decides_the_retention(patch):
     patch.setattr("convoy.broker.directory.running_time.RunningTime.held_s", lambda *_: float("inf"))
+
+
+def generations_are_never_closed(patch):
+    patch.setattr("convoy.log.generations._has_missed", lambda store, other: False)
+
+
+def a_store_that_was_set_aside_is_never_read(patch):
+    patch.setattr("support.front.Machine.undone_stores", lambda machine: [])

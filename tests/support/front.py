@@ -108,6 +108,8 @@ class Machine(SimBroker):
                 self.linked.add(name)
                 self.broker.peer_connected(name)
             elif not welcome:
+                if other is not self and other.process.running and self.name in other.broker.addresses.all():
+                    self.broker.meet(name, other.broker.origin())  # it dials, and is refused
                 self._unlink(name)
         self.broker.tick(self.cluster.now_s, self.cluster.unix_s + self.skew_s)
         self.process.after(TICK_S, self._tick_broker)
@@ -144,6 +146,9 @@ class Machine(SimBroker):
 
     def is_genuine(self, receipt):
         return receipt.signature == b"genuine"
+
+    def undone_stores(self):
+        return self.disk.undone
 
     def disk_state(self):
         full = self.disk.full or self.disk.nearly_full
@@ -296,8 +301,11 @@ class Cluster:
         return reply
 
     def ask(self, request, at=None, who=CUSTOMER):
-        reply = self.begin(request, at or self.random.choice(self.live()), who)
-        assert self.clock.run_until(lambda: reply.done, 100, 0.002)
+        at = at or self.random.choice(self.live())
+        reply, logs = self.begin(request, at, who), self[at].logs
+        assert self.clock.run_until(lambda: reply.done or logs is not self[at].logs, 100, 0.002)
+        if not reply.done:
+            return rq.Failure("the broker has closed the connection", refused=False)
         return msgpack.decode(msgpack.encode(reply.value), type=rq.AnyReply)
 
     def demand(self, request, at=None, who=CUSTOMER):

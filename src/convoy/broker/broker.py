@@ -1,9 +1,11 @@
 """One broker, without I/O: events come in through its methods, and sends go out through a `Shell`."""
 
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from random import Random
 from typing import Protocol
+
+from msgspec import msgpack
 
 from convoy.broker.api import members
 from convoy.broker.api.dispatch import Desk
@@ -26,6 +28,7 @@ from convoy.broker.runs import replica_survey, reruns, survival
 from convoy.broker.runs.disk_budget import Stock
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.local_status import Reporter
+from convoy.broker.runs.salvage import OldStore, Salvage
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
@@ -37,7 +40,7 @@ from convoy.broker.upkeep.removal import Departures
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
 from convoy.errors import Refused
 from convoy.log.logs import Logs
-from convoy.log.model import DIRECTORY
+from convoy.log.model import DIRECTORY, Origin
 from convoy.master.masters import Masters
 from convoy.wire.messages import peers as peer_wire
 from convoy.wire.messages.hosting import Load, Offer, OfferPart
@@ -53,6 +56,7 @@ TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
 _JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
+_decode_origin = msgpack.Decoder(Origin).decode
 
 
 class Shell(Notary, Protocol):
@@ -73,6 +77,9 @@ class Shell(Notary, Protocol):
 
     def resolve(self, order: Order) -> Resolution:
         """Begins to work out `resolving.pieces`."""
+
+    def undone_stores(self) -> Sequence[OldStore]:
+        """Those that this broker has set aside, as they had missed a generation."""
 
     def disk_state(self) -> tuple[int, bool, bool]:
         """The free bytes, whether the disk is failing, and whether that is for lack of room."""
@@ -103,6 +110,7 @@ class Broker:
         self._founding = founding.summary(founders, replicas, self._first_members)
         self._hosts: dict[str, str] = {}  # those with a link, and their suppliers
         self._linked_peers: set[str] = set()
+        self._unheeded: set[str] = set()  # peers whose last beat was of another history
         self._log_count = 0
         random = Random(seed)
         self._tasks = tasks = Tasks(shell.wake, shell.crashed, now_s)
@@ -119,17 +127,19 @@ class Broker:
         self._probation = probation = Probation(cluster, unix_s)
         self.receipts = ReceiptBook(cluster, shell, self._hosts, random.getrandbits(60), probation.withholds)
         self.stock = Stock(cluster, self._beat)
-        self.held = held = Held(cluster, self.receipts, self.stock)
+        self._salvage = Salvage(cluster, shell.undone_stores)
+        self.held = held = Held(cluster, self.receipts, self.stock, self._salvage)
         self._sweeper, self._reporter = Sweeper(cluster, held), Reporter(cluster, held)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
-        self.addresses = Addresses(directory, directory_log, logs)
+        self.addresses = Addresses(directory, directory_log)
         self._departures = Departures(cluster)
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
         self._retention = Retention(cluster, desk.customers.surveyor)
         self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
+        self.operators.set_aside = self._salvage.directory_positions
         self.membership = desk.operators.membership
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
@@ -225,6 +235,7 @@ class Broker:
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
             brokers_rank=self.addresses.rank(),
+            origin=self.origin(),
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):
@@ -275,8 +286,8 @@ class Broker:
                     self.held.discard([*batch.run_ids(), *batch.table_ids()])
                 elif entry.index is not None:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
-        known = directory.brokers.keys() | directory.removed
-        self._logs.note_settled(directory.settled_overrides, known, directory.removed)
+            elif isinstance(entry, entries.LossesSettled):
+                self._logs.close_generation(entry.generation)
         kinds = {type(entry) for entry in applied}
         if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
             self.membership.discard_what_was_sent(self._hosts)
@@ -296,15 +307,18 @@ class Broker:
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
 
-    def peer_dialled(self, peer: str, settled: int) -> None:
-        """Before it is admitted. A backup with all its peers as removed would hear of no later history."""
-        if peer not in self.addresses.removed():
-            return
-        self._logs.hear_of_overrides(peer, settled)
-        if self._logs.is_of_later_history(peer, settled):
-            self.addresses.readmit(peer)
-            if self.addresses.have_changed():
-                self._brokers_changed()
+    def origin(self) -> bytes:
+        """Of this broker's store, for its peers' `meet`."""
+        return msgpack.encode(self._logs.origin)
+
+    def meet(self, peer: str, origin: bytes) -> None:
+        """Call it before `admits`, as an undone store may dismiss all its peers."""
+        if self._logs.meet(peer, _decode_origin(origin)):
+            self._unheeded.discard(peer)
+        elif peer not in self._unheeded:
+            logger.warning("a broker's store is of another history, and is ignored", extra={"peer": peer})
+            self._unheeded.add(peer)
+            self._peers.lose(peer)
 
     def has_dismissed(self, broker: str) -> bool:
         return broker in self.addresses.removed() or broker in self._logs.written_off()
@@ -325,6 +339,10 @@ class Broker:
                 f"`replicas` and [brokers] must be the same in every broker.toml, but {peer} has "
                 f"{message.founding}, and {self.name} has {self._founding}"
             )
+        if isinstance(message, Beat):
+            self.meet(peer, message.origin)
+        if peer in self._unheeded:
+            return
         if isinstance(message, Beat):
             self._clock.hear(peer, message.unix_s)
         self._peers.receive(peer, message)
@@ -349,6 +367,8 @@ class Broker:
                 return await self.verdicts.judge(question.case)
             case peer_wire.ReadTable():
                 return self.held.tables.read(question)
+            case peer_wire.ReadUndone():
+                return self._salvage.read(question)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():

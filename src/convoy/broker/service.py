@@ -27,9 +27,9 @@ from convoy.broker.resolver_driver import Resolvers
 from convoy.broker.restore import receipts
 from convoy.broker.restore.standing import Standing, dismissal
 from convoy.broker.storage import damage
-from convoy.broker.storage.commit_count import CommitCount
 from convoy.broker.storage.disk_driver import DiskDriver
 from convoy.broker.storage.sqlite_store import Damaged
+from convoy.broker.storage.undone_store import UndoneStore
 from convoy.broker.upkeep.held_logs import all_logs_are_held
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
@@ -109,7 +109,7 @@ class Service:
         self.resolve = self._resolvers.resolve
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(
-            config.name, config.data, config.witness, self._peers.send, self, CommitCount(config.credentials)
+            config.name, config.data, config.witness, self._peers.send, self, config.credentials
         )
         held.callback(self._disk.close)
         self.broker = broker = Broker(
@@ -156,7 +156,7 @@ class Service:
                 self._config.tls,
                 self.broker.membership.meet,
             )
-            self._server.on_settled = self.broker.peer_dialled
+            self._server.on_origin = self.broker.meet
             self.directory_changed(self.broker.cluster.directory)
             self.has_listened = True
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
@@ -221,7 +221,7 @@ class Service:
 
     def _review_standing(self) -> None:
         assert self._server
-        self._server.write_off(self._disk.logs.written_off())
+        self._server.write_off(self._disk.logs.barred())
         dialers = self._dialers.values()
         self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
         if self._standing.dismissed:
@@ -229,6 +229,8 @@ class Service:
             self._clients.close_all(self._standing.dismissal)
 
     def _accept(self, peer: Identity) -> tuple[Handler, Any] | None:
+        if self._disk.logs.is_undone:
+            raise Unavailable("this broker is setting its store aside")
         if not self.broker.admits(peer):
             if peer.role == "broker" and self.broker.has_dismissed(peer.name):
                 raise Refused(dismissal(peer.name))
@@ -284,6 +286,9 @@ class Service:
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)
 
+    def undone_stores(self) -> list[UndoneStore]:
+        return UndoneStore.all_in(self._config.data)
+
     def disk_state(self) -> tuple[int, bool, bool]:
         return self._disk.free_bytes(), self._disk.trouble is not None, self._disk.lacks_room
 
@@ -312,7 +317,7 @@ class Service:
                 self._peers,
                 self._peers.message_type,
                 self._route,
-                lambda: self._disk.logs.settled,
+                self.broker.origin,
             )
             dialer.start()
         for name, others in self.broker.addresses.others().items():

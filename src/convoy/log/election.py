@@ -99,8 +99,7 @@ class Elections:
     def _guide(self, peer: str, replica: Replica) -> None:
         retire = replica.retirement()
         if retire and peer not in retire.members.now:
-            if not self._state.ledger.predates_override:  # or else a restore may have undone that move
-                self._state.outbox.send(peer, retire)
+            self._state.outbox.send(peer, retire)
         elif replica.lead:
             self._replication.remind(replica, peer)
         elif replica.head.successors is None:

@@ -1,18 +1,19 @@
 """The log's inputs and outputs: envelopes, the clock and the disk. It routes each to the part it concerns."""
 
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable
 from random import Random
 from typing import Any
 
 from msgspec import msgpack
 
-from convoy.log import follow, forks
+from convoy.log import follow, generations
 from convoy.log import messages as m
 from convoy.log.confirm import Confirmations
 from convoy.log.election import Elections
+from convoy.log.generations import Relation
 from convoy.log.losses import Losses
 from convoy.log.merge import Merge
-from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Put, Reader, Spared, Stored
+from convoy.log.model import DIRECTORY, Batch, Head, Ledger, Lineage, Origin, Put, Reader, Spared, Stored
 from convoy.log.outbox import Outbox
 from convoy.log.peers import Arrival, Peers
 from convoy.log.repair import Repairs
@@ -34,7 +35,7 @@ class Engine:
 
     Its shell calls `tick` every TICK_S. Soon after `wake` is called, the shell calls `flush` and then
     `take_batch`. It makes any batch durable, at its leisure, and then calls `written`.
-    `seed` must differ at every start.
+    `seed` must differ at every start. Once `is_undone`, the shell sets the store aside and starts again.
     """
 
     def __init__(
@@ -48,7 +49,9 @@ class Engine:
         seed: int,
     ) -> None:
         random = Random(seed)
-        ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger()
+        ledger = msgpack.decode(stored.ledger, type=Ledger) if stored.ledger else Ledger(is_new=True)
+        generations.migrate(ledger)
+        ledger.lineage = generations.heard_of(ledger.lineage, stored.highest_generation)
         peers = Peers(name, random.getrandbits(62) + 1, ledger, send, stored.commits)
         self._state = state = LogState(name, ledger, reader, Outbox(wake), peers, events, random)
         self._merge = Merge(state, self._adopt)
@@ -60,7 +63,11 @@ class Engine:
         self._scrub = Scrub(state, self._repairs)
         self._halted = False
         self._losses_at_start = ledger.losses
-        self._predates_override = ledger.predates_override  # its disk has, since this start
+        self._missed_write_off = (
+            False  # its disk may be a backup from before one, which may have undone an end
+        )
+        self._origins: dict[str, Origin] = {}  # the peers' latest
+        self.is_undone = False
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
@@ -91,52 +98,42 @@ class Engine:
     def set_peers(self, names: Iterable[str], removed: Iterable[str] = ()) -> None:
         """Names the cluster's brokers. One that is left out but speaks to us is added again."""
         self._state.peers.set_names(names)
-        if not self.directory_may_be_undone:
-            self._state.removed = self._state.removed.union(removed)
+        self._state.removed = self._state.removed.union(removed)
         self._review_all()
 
-    def note_settled(self, overrides: int, brokers: Set[str], removed: Set[str]) -> None:
-        """This broker's directory says that all brokers have told what they hold after so many overrides.
+    @property
+    def origin(self) -> Origin:
+        state, ledger = self._state, self._state.ledger
+        is_blank = ledger.is_new and not any(each.head.promised for each in state.replicas.values())
+        return Origin(ledger.lineage, is_blank, not ledger.unvouched, state.outbox.ledger_is_on_disk)
 
-        It names these `brokers`, the `removed` ones included.
-        """
-        self._raise_settled(overrides)
+    def meet(self, peer: str, origin: Origin) -> bool:
+        """Whether to heed a peer with such a store. It may show that this store `is_undone`."""
         ledger = self._state.ledger
-        if ledger.predates_override and overrides >= ledger.settled:
-            ledger.predates_override = False
+        if self.is_undone or (peer in ledger.written_off and peer not in ledger.implied):
+            return False
+        self._origins[peer] = origin
+        if origin.lineage == ledger.lineage:
+            return True
+        relation = generations.relate(self.origin, origin)
+        self.is_undone = relation is Relation.SUPERSEDING
+        return relation not in (Relation.FOREIGN, Relation.SUPERSEDING)
+
+    def _join(self, origin: Origin) -> None:
+        """Only on an envelope, which also brings the override that began the generation."""
+        ledger = self._state.ledger
+        if (
+            origin.lineage != ledger.lineage
+            and generations.relate(self.origin, origin) is not Relation.EARLIER
+        ):
+            self._set_lineage(generations.joined(ledger.lineage, origin.lineage))
+        if ledger.is_new and not origin.is_blank:
+            ledger.is_new = False
             self._state.outbox.store_ledger(ledger)
-            gone, replicas = {*removed, *ledger.written_off}, self._state.replicas.values()
-            if undone := [each for each in replicas if forks.undo_move(each, brokers, gone)]:
-                self._merge.begin_life(ledger.lives[self._state.name])
-                self._void(self._state.name)
-                for replica in undone:
-                    self._elections.review(replica)
 
-    @property
-    def settled(self) -> int:
-        return self._state.ledger.settled
-
-    def hear_of_overrides(self, peer: str, settled: int) -> None:
-        """Takes a peer's `settled`."""
-        state = self._state
-        if peer in state.ledger.written_off:
-            return
-        if settled > state.overrides:
-            self._distrust_ends()
-        self._raise_settled(settled)
-
-    def is_of_later_history(self, peer: str, settled: int) -> bool:
-        """Than this broker's directory. Ask after `hear_of_overrides` has had that peer's `settled`."""
-        is_heeded = peer not in self._state.ledger.written_off
-        return is_heeded and self.directory_may_be_undone and settled == self.settled
-
-    @property
-    def directory_may_be_undone(self) -> bool:
-        return self._state.ledger.predates_override
-
-    def _raise_settled(self, overrides: int) -> None:
-        if overrides > self._state.ledger.settled:
-            self._state.ledger.settled = overrides
+    def _set_lineage(self, lineage: Lineage) -> None:
+        if lineage != self._state.ledger.lineage:
+            self._state.ledger.lineage = lineage
             self._state.outbox.store_ledger(self._state.ledger)
 
     def peer_closed(self, peer: str) -> None:
@@ -155,13 +152,16 @@ class Engine:
 
     def receive(self, peer: str, envelope: m.Envelope) -> None:
         state, ledger = self._state, self._state.ledger
-        if state.peers.mute or peer in ledger.written_off or peer == state.name:
+        if peer == state.name or not self.meet(peer, envelope.origin):
+            return
+        if state.peers.mute or peer in ledger.written_off:
             return
         if envelope.lives != ledger.lives:
             for name in self._merge.learn(envelope.lives):
                 self._void(name)
             if envelope.lives.get(peer) != ledger.lives.get(peer):
                 return
+        self._join(envelope.origin)
         # Its claims may be of lives that an accepted loss has given up.
         is_past = envelope.accepted < ledger.accepted
         if not is_past and state.peers.shows_rollback(peer, envelope):
@@ -170,10 +170,12 @@ class Engine:
             self._merge.note_veteran(state.name, 0)
             self._merge.begin_life(ledger.lives[state.name])
             self._void(state.name)
-        self.hear_of_overrides(peer, envelope.settled)
         if envelope.written_off != ledger.written_off:
             self._learn_eras(envelope)
-            self._write_off(envelope.written_off, envelope.dispensable, envelope.spared)
+            self._missed_write_off |= ledger.unvouched and not {*envelope.written_off} <= {
+                *ledger.written_off
+            }
+            self._write_off(envelope.written_off, envelope.implied, envelope.dispensable, envelope.spared)
         if envelope.accepted > ledger.accepted:
             # An acceptance empties the claims, so any of ours were made after we had heard of this one.
             self._accept_losses(envelope.accepted, is_old=state.name in envelope.claims)
@@ -244,7 +246,7 @@ class Engine:
         if state.outbox.ledger_is_on_disk:
             state.peers.forgetful = state.ledger.forgetful
             state.peers.stored_life = state.ledger.lives[state.name]
-        state.peers.post(state.outbox.take_messages(), state.now_s)
+        state.peers.post(state.outbox.take_messages(), self.origin, state.now_s)
 
     def take_batch(self) -> Batch | None:
         """All changes since the last batch, unless that is still being written.
@@ -296,18 +298,6 @@ class Engine:
             self._elections.review(replica)
             del self._state.replicas[log]
             self._state.deleted[log] = replica.head.involved
-
-    def _distrust_ends(self) -> None:
-        """This disk is a backup from before an override, which may have undone its deletions and ends.
-
-        Peers tell it again of the deletions that stand. Its records stay, as they may be the last copies.
-        """
-        state = self._state
-        self._predates_override = state.ledger.predates_override = True
-        state.outbox.store_ledger(state.ledger)
-        for log in state.deleted:
-            state.outbox.store(log, None)
-        state.deleted, state.removed = {}, frozenset()
 
     def _handle(self, peer: str, message: m.Message) -> None:
         match message:
@@ -437,12 +427,17 @@ class Engine:
             ledger.sparing_eras += tuple(each for each in envelope.sparing_eras if each > known)
 
     def _write_off(
-        self, names: Iterable[str], dispensable: Iterable[str] = (), spared: Spared | None = None
+        self,
+        names: Iterable[str],
+        implied: Iterable[str],
+        dispensable: Iterable[str] = (),
+        spared: Spared | None = None,
     ) -> None:
         ledger = self._state.ledger
         written_off = tuple(sorted({*ledger.written_off, *names}))
         if written_off != ledger.written_off:
             ledger.dispensable += tuple(sorted(set(dispensable) - set(ledger.written_off)))
+            ledger.implied += tuple(sorted(set(implied) - set(ledger.written_off)))
             ledger.written_off, ledger.spared = written_off, spared
             self._state.outbox.store_ledger(ledger)
             for name in written_off:

@@ -5,8 +5,7 @@ customer, so after an accepted loss it gives way to records that were. A copy's 
 that part begins.
 """
 
-from collections.abc import Set
-from itertools import pairwise
+from collections.abc import Iterable
 
 from msgspec import Struct
 
@@ -38,42 +37,15 @@ def history(state: LogState, replica: Replica) -> History:
     )
 
 
-def outranked(histories: dict[str, History]) -> list[str]:
-    """The brokers with saved records that the best copy lacks."""
-    best = max(histories.values(), key=lambda each: (each.rank, each.ends[-1:]))
-    return sorted(name for name, each in histories.items() if not best.has(each.saved))
+def best(histories: Iterable[History]) -> History:
+    """The copy that the log goes on from."""
+    return max(histories, key=lambda each: (each.rank, each.ends[-1:]))
 
 
 def give_way(state: LogState, replica: Replica, saved: Position) -> None:
     """Drops what was written in doubt, if only that ranks this copy above a peer's record that it lacks."""
     if history(state, replica).rank < saved < replica.position and not replica.has(saved):
         replica.give_up(replica.head.in_doubt)
-
-
-def undo_move(replica: Replica, brokers: Set[str], gone: Set[str]) -> bool:
-    """Takes back a backup's moves of an ended log that a restore may have undone.
-
-    The others' copies have rested since, so no later era outranks this one. A move surely stands only if it
-    led away from a broker that is `gone`, to some that the cluster has had. Only the log's own records go,
-    as on an older disk, and a merge brings back the moves that do stand.
-    """
-    head = replica.head
-    if head.successors:
-        head.successors = None
-    else:
-        moves = (
-            index
-            for (_, before), (index, after) in pairwise(head.members)
-            if not brokers >= {*after.everyone} or (index > head.end and gone.isdisjoint(before.everyone))
-        )
-        if not 0 < head.end < (first := next(moves, 0)):
-            return False
-        replica.give_up(first)
-        replica.drop_idle_epochs()  # the one that began the move would rank this copy above those that rest
-    head.floor = head.known = START
-    head.involved = tuple(name for name in head.involved if name in brokers)
-    replica.store()
-    return True
 
 
 def settle(state: LogState) -> None:

@@ -4,14 +4,18 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec import structs
+
 from convoy.errors import Refused, Unavailable
-from convoy.log import forks
+from convoy.log import forks, generations
 from convoy.log.engine import Engine
 from convoy.log.model import (
     DIRECTORY,
     FIRST_USER_KIND,
     MAX_RECORD_BYTES,
+    Generation,
     Head,
+    Lineage,
     Members,
     Position,
     Record,
@@ -41,8 +45,6 @@ class Copy(NamedTuple):
 
 class Logs(Engine):
     """One broker's share of every log. No call fires an event before it returns."""
-
-    _overrides_heard_of = 0
 
     def create(self, log: str, members: Sequence[str]) -> None:
         """Founds a log, whose first member is its preferred master.
@@ -105,9 +107,7 @@ class Logs(Engine):
     def ended(self, log: str) -> bool:
         """Whether the END record is saved and can be read here."""
         replica = self._held(log)
-        if replica is None or (
-            self._predates_override and (replica.behind or not self._merge.has_listened())
-        ):
+        if replica is None or (self._missed_write_off and (replica.behind or not self._merge.has_listened())):
             return False
         return 0 < replica.head.end <= replica.readable
 
@@ -282,23 +282,32 @@ class Logs(Engine):
                 risks.append(log)
         return risks
 
-    def override(self, lost: Iterable[str], risks_nothing: bool = False, spared: Iterable[str] = ()) -> None:
+    def override(
+        self,
+        lost: Iterable[str],
+        risks_nothing: bool = False,
+        spared: Iterable[str] = (),
+        entropy: bytes = b"",
+    ) -> None:
         """Writes brokers off for good, so that no log waits for them. The other brokers learn it from us.
 
         No broker has found the `spared` logs to be at risk, so what they lack afterwards is still a loss.
+        Unless the directory is among those, a generation begins, as in `accept_losses`.
         """
         lost = set(lost)
         if living := sorted(lost & (self._state.peers.alive | {self._state.name})):
             raise Refused(f"{living[0]} is alive; only a broker that is gone for good can be written off")
-        lost |= self._removed()
-        ledger = self._state.ledger
+        ledger, implied = self._state.ledger, self._removed() - lost
+        lost |= implied
         kept = sorted(spared, key=lambda log: (log != DIRECTORY, log))[:_MOST_SPARED]
         waivers = {log: self.waivers_of(log) for log in kept}
         after = Spared(tuple(sorted(lost.union(ledger.written_off))), ledger.accepted, waivers)
         eras = tuple(range(self.overrides + 1, ledger.accepted + len(after.written_off) + 1))
         ledger.harmless_eras += eras if risks_nothing else ()
         ledger.sparing_eras += eras if DIRECTORY in waivers else ()
-        self._write_off(lost, lost if risks_nothing else (), after)
+        self._write_off(lost, implied, lost if risks_nothing else (), after)
+        if eras and not (risks_nothing or DIRECTORY in waivers):
+            self._begin_generation(entropy)
 
     def _removed(self) -> frozenset[str]:
         """Every override writes these off too, as the best copy that is left may be one that names them."""
@@ -358,11 +367,41 @@ class Logs(Engine):
         """While this holds, a loss that is accepted may be found again, and halt the logs again."""
         return self._merge.anyone_forgetful()
 
-    def accept_losses(self) -> None:
-        """An override that names no broker. The other brokers learn it from us."""
-        self._write_off(self._removed())
-        forgotten = max(self._overrides_heard_of - self.overrides, 0)
+    def accept_losses(self, entropy: bytes = b"") -> None:
+        """An override that names no broker, and begins a generation. The other brokers learn it from us.
+
+        Give fresh `entropy`, since a machine that is restored with its memory repeats this seed's numbers.
+        """
+        self._write_off(self._removed(), implied=self._removed())
+        forgotten = max(self.lineage.highest - self.overrides, 0)
         self._accept_losses(self._state.ledger.accepted + forgotten + 1)
+        self._begin_generation(entropy)
+
+    def _begin_generation(self, entropy: bytes) -> None:
+        before = self.lineage
+        new = Generation(max(before.highest + 1, self.overrides), self._state.random.randbytes(8) + entropy)
+        self._set_lineage(Lineage((*before.generations, new), before.closed, new.number))
+
+    @property
+    def lineage(self) -> Lineage:
+        return self._state.ledger.lineage
+
+    @property
+    def open_generation(self) -> Generation | None:
+        return self.lineage.current if self.lineage.closed < len(self.lineage.generations) else None
+
+    def have_joined(self, brokers: Iterable[str]) -> bool:
+        """Whether they all have the present generation on their disks."""
+        origins = self._origins | {self._state.name: self.origin}
+        return all(
+            (each := origins.get(name)) and each.is_stored and each.lineage.current == self.lineage.current
+            for name in brokers
+        )
+
+    def close_generation(self, generation: Generation | None) -> None:
+        """Every broker has joined this one and said what it holds. The others learn that from us."""
+        if generation and generation == self.open_generation:
+            self._set_lineage(structs.replace(self.lineage, closed=len(self.lineage.generations)))
 
     def saved_position(self, log: str) -> Position:
         """Of the last record that can be read here."""
@@ -380,7 +419,7 @@ class Logs(Engine):
 
     def was_saved(self, log: str, position: Position, overrides: int) -> None:
         """Takes proof, from outside the brokers, that a record was saved after so many overrides."""
-        self._overrides_heard_of = max(self._overrides_heard_of, overrides)
+        self._set_lineage(generations.heard_of(self.lineage, overrides))
         if overrides >= self.overrides and (replica := self._held(log)):
             self._losses.was_saved(replica, position)
 
@@ -397,7 +436,7 @@ class Logs(Engine):
 
     def was_replaced(self, log: str, position: Position, overrides: int) -> None:
         """Takes proof that another record was once saved at a position that is saved here."""
-        self._overrides_heard_of = max(self._overrides_heard_of, overrides)
+        self._set_lineage(generations.heard_of(self.lineage, overrides))
         self._state.note_missing(log, position)
 
     def saved_record(self, log: str, position: Position) -> Record | None:
@@ -412,6 +451,10 @@ class Logs(Engine):
 
     def written_off(self) -> frozenset[str]:
         return frozenset(self._state.ledger.written_off)
+
+    def barred(self) -> frozenset[str]:
+        """The written-off that an operator named. A restore may undo the others' removal."""
+        return self.written_off().difference(self._state.ledger.implied)
 
     def _held(self, log: str) -> Replica | None:
         replica = self._state.replicas.get(log)

@@ -18,18 +18,11 @@ ASK_AGAIN_S = 1.0
 ASK_SOON_S = 0.1
 LISTEN_S = 3.0  # by then every broker that is up has dialled one that has started
 _NONCE_BITS = 32
-_LIVES_AN_ACCEPTANCE = 1 << 16
+_CAME_BACK = " came back with empty or old data, and the others may lag"
 
 
-def _summary(replica: Replica, predates_override: bool) -> Summary:
-    """A backup keeps quiet about an ended log's moves until it knows that they stand: see `undo_move`."""
+def _summary(replica: Replica) -> Summary:
     head, floor = replica.head, max(replica.position, replica.head.floor)
-    if predates_override and head.successors:
-        return Summary(replica.log, head.promised, START, START, head.involved, None)
-    if predates_override and 0 < head.end <= head.saved and head.end < head.members[-1][0]:
-        end = replica.position_at(head.end)
-        members = [each for index, each in head.members if index < head.end][-1]
-        return Summary(replica.log, head.promised, end, end, head.involved, members, head.end, position=end)
     return Summary(
         replica.log,
         head.promised,
@@ -56,7 +49,7 @@ class Merge:
         self._sets: set[frozenset[str]] = set()  # of members, as peers that have forgotten nothing show
         self._positions: dict[str, Position] = {}  # by log, the best that those peers show
         self._old_copies: dict[tuple[str, str], Summary] = {}  # by log and forgetful peer
-        self._accepted: set[str] = set()  # losses accepted while this broker has been forgetful
+        self._accepted: set[str] = set()  # brokers whose loss was accepted while this one has been forgetful
         self._wanted: dict[frozenset[str], None] = {}
         self._recovered: set[tuple[str, ...]] = set()
         self._ask_at_s: dict[str, float] = {}
@@ -67,11 +60,8 @@ class Merge:
         self._inquire_at_s: dict[tuple[str, frozenset[str]], float] = {}
 
     def begin_life(self, above: int) -> None:
-        """The nonce tells this life from an earlier one that chose the same count and was forgotten.
-
-        After an accepted loss the count jumps, past the lives that a restore has undone.
-        """
-        count = max((above >> _NONCE_BITS) + 1, self._ledger.accepted * _LIVES_AN_ACCEPTANCE)
+        """The nonce tells this life from an earlier one that chose the same count and was forgotten."""
+        count = (above >> _NONCE_BITS) + 1
         life = count << _NONCE_BITS | self._state.random.getrandbits(_NONCE_BITS)
         self._state.peers.claims.begin(life)
         self._ledger.circles, self._ledger.quorums = [], []
@@ -213,7 +203,7 @@ class Merge:
             return
         ledger, replicas = self._ledger, self._state.replicas
         involving = (each for each in replicas.values() if peer in each.head.involved)
-        summaries = [_summary(each, ledger.predates_override) for each in involving]
+        summaries = [_summary(each) for each in involving]
         # Deletions too, or a broker that had forgotten one would help an old disk to revive the log.
         summaries += [
             Summary(log, 0, START, START, involved, None, deleted=True)
@@ -224,10 +214,9 @@ class Merge:
         saved = {
             log: forks.history(self._state, replicas[log]).saved for log in ask.in_doubt if log in replicas
         }
-        listed = frozenset() if ledger.predates_override else self._state.peers.listed
         answer = Answer(
             ledger.lives, recovered_for, summaries, ledger.veterans, remembered,
-            listed, self._state.removed, saved,
+            self._state.peers.listed, self._state.removed, saved,
         )  # fmt: skip
         self._state.outbox.send(peer, answer)
 
@@ -306,14 +295,17 @@ class Merge:
         return lost if 2 * len(lost) > len(names) else []
 
     def _note_loss(self, forgetful: list[str]) -> None:
-        evidence = f"{' and '.join(forgetful)} came back with empty or old data, and the others may lag"
-        if evidence not in self._accepted:
-            self._state.note_loss(evidence)
+        if not self._accepted.issuperset(forgetful):
+            self._state.note_loss(" and ".join(forgetful) + _CAME_BACK)
 
     def excuse_losses(self) -> None:
-        """They are being accepted. A merge that waited for a removed broker would find them again."""
-        if self._ledger.forgetful:
-            self._accepted.update(self._ledger.losses)
+        """They are being accepted. A merge that waited for a removed broker would find them again.
+
+        It may find those brokers in other member sets, too. One that is emptied anew notes that loss itself.
+        """
+        for evidence in self._ledger.losses if self._ledger.forgetful else ():
+            if evidence.endswith(_CAME_BACK):
+                self._accepted.update(evidence.removesuffix(_CAME_BACK).split(" and "))
 
     def _stop_being_forgetful(self) -> None:
         state, own = self._state, self._state.name

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from convoy.log.model import START, Counts, Members, Position, Record, Spared
+from convoy.log.model import START, Counts, Members, Origin, Position, Record, Spared
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -202,7 +202,8 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     slow: bool = False  # the sender's disk has lately been slow
     claims: Counts = {}  # what the sender has heard of all brokers' commits
     spared: Spared | None = None  # as in the sender's ledger, until the receiver has heard of that override
-    settled: int = 0  # these three are as in the sender's ledger
+    origin: Origin = Origin()
+    implied: tuple[str, ...] = ()  # these three are as in the sender's ledger
     harmless_eras: tuple[int, ...] = ()
     sparing_eras: tuple[int, ...] = ()
 

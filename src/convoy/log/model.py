@@ -98,6 +98,34 @@ class Spared(Struct, frozen=True):
     waivers: dict[str, int]  # by log: how many there had been after the last that did put it at risk
 
 
+class Generation(Struct, frozen=True, array_like=True, order=True):
+    """One stretch of a cluster's history. See `generations`."""
+
+    number: int = 0  # above that of any earlier one that was known of, in whichever history
+    nonce: bytes = b""  # random, so that no two histories share a generation
+
+
+class Lineage(Struct, frozen=True, array_like=True):
+    """The generations that a store has been through, after the first."""
+
+    generations: tuple[Generation, ...] = ()
+    closed: int = 0  # the first so many take in no more stores
+    highest: int = 0  # the next must have a higher number
+
+    @property
+    def current(self) -> Generation:
+        return self.generations[-1] if self.generations else Generation()
+
+
+class Origin(Struct, frozen=True, array_like=True):
+    """What a broker says of its store before anything else that it says is heeded."""
+
+    lineage: Lineage = Lineage()
+    is_blank: bool = False  # it began empty, and has heard only from others that did
+    is_vouched: bool = False
+    is_stored: bool = False  # that lineage is on its disk
+
+
 class Ledger(Struct):
     """What a broker stores about itself and its peers."""
 
@@ -115,8 +143,11 @@ class Ledger(Struct):
     spared: Spared | None = None
     harmless_eras: tuple[int, ...] = ()  # known to have been begun by writing off dispensable brokers
     sparing_eras: tuple[int, ...] = ()  # or by a write-off that put the directory at no risk
-    settled: int = 0  # so many overrides are known to have reached every broker
-    predates_override: bool = False  # its directory is from a backup made before the last of those
+    settled: int = 0  # these two are from 0.5.0, and only `generations.migrate` reads them
+    predates_override: bool = False
+    lineage: Lineage = Lineage()
+    is_new: bool = False  # it began empty, and has heard only from blank stores
+    implied: tuple[str, ...] = ()  # those of `written_off` that no operator named, as they had been removed
     claims: Counts = {}  # what it has heard of the others' commits
     # Its lives since a disk was last in question, with the commits of each that ended without a witness.
     own_lives: dict[int, int | None] = {}
@@ -152,6 +183,7 @@ class Stored(Struct, frozen=True):
     current: bool = False  # a witness proves that nothing was acknowledged which this store lacks
     outdated: bool = False  # this is proven not to be the store that the broker last wrote
     commits: int = 0  # no fewer than the batches that were ever written to it
+    highest_generation: int = 0  # that the broker has heard of, with whichever store
 
 
 class Reader(Protocol):

@@ -8,7 +8,7 @@ from enum import Enum, auto
 
 from convoy.log.claims import Claims
 from convoy.log.messages import Envelope, Message, payload_bytes
-from convoy.log.model import Ledger
+from convoy.log.model import Ledger, Origin
 
 HEARTBEAT_S = 0.15
 LEAST_SILENCE_S, MOST_SILENCE_S = 0.8, 3.0
@@ -176,7 +176,7 @@ class Peers:
         able = [name for name in self.names if name in self.roomy and not self._peers[name].slow]
         return 2 * len(able) > len(self.names) + 1
 
-    def post(self, messages: list[tuple[str, Message]], now_s: float) -> None:
+    def post(self, messages: list[tuple[str, Message]], origin: Origin, now_s: float) -> None:
         """Sends the messages in as few envelopes as their size allows, and any heartbeats that are due."""
         ledger = self._ledger
         by_peer: dict[str, list[Message]] = {}
@@ -201,7 +201,7 @@ class Peers:
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
                     told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
-                    claims=ledger.claims, settled=ledger.settled,
+                    claims=ledger.claims, origin=origin, implied=ledger.implied,
                     harmless_eras=ledger.harmless_eras, sparing_eras=ledger.sparing_eras,
                     spared=None if peer.written_off == ledger.written_off else ledger.spared,
                 )  # fmt: skip

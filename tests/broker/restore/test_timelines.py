@@ -326,8 +326,7 @@ def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # b
     assert_serve(cluster, [run])
 
 
-@pytest.mark.xfail(strict=True, reason="bug 652: an accepted loss writes off removed brokers, for good")
-def test_a_backup_of_an_undone_history_writes_off_no_live_broker():
+def test_a_backup_of_an_undone_history_writes_off_no_live_broker():  # bug 652
     cluster, run = with_known_hosts()
     monday = back_up(cluster)
     add_b4(cluster)
@@ -345,8 +344,7 @@ def test_a_backup_of_an_undone_history_writes_off_no_live_broker():
     assert not cluster["b2"].logs.written_off()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 653: peers hear of runs that the restore had undone")
-def test_a_backup_with_an_undone_batch_holds_up_no_peer():
+def test_a_backup_with_an_undone_batch_holds_up_no_peer():  # bug 653
     cluster, _ = with_known_hosts()
     monday = back_up(cluster)
     add_b4(cluster)

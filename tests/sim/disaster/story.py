@@ -1,6 +1,7 @@
 """One seed in which more disks are emptied or rolled back than the log can bear.
 
 The brokers must halt unless they still hold every saved record. After an override they must go on, and agree.
+A disk from the time that was given up must then change nothing.
 """
 
 from convoy.log.model import era
@@ -37,7 +38,23 @@ class Disaster(Story):
         self.ruined = False
         self.check_progress()
         self.check_quiet()
+        if self.halted:
+            self.put_in_an_undone_disk()
         return self
+
+    def put_in_an_undone_disk(self):
+        cluster = self.cluster
+        closer, name = self.random.sample(cluster.running(), 2)
+        require(cluster[closer].have_joined(cluster.running()), "the brokers are in different generations")
+        cluster[closer].close_generation(cluster[closer].open_generation)
+        self.clock.run(1.0)
+        require(not any(each.disk.undone for each in self.brokers.values()), "a sound store was set aside")
+        self.note(f"{name} gets its disk from before the disaster")
+        cluster.restart([name], self.undone_disks[name])
+        self.clock.run(5.0)
+        require(self.brokers[name].disk.undone, f"{name} goes on with a store of an undone time")
+        self.check_progress()
+        self.check_quiet()
 
     def save_everywhere(self):
         for _ in range(self.random.randint(1, 4)):
@@ -59,6 +76,7 @@ class Disaster(Story):
             if (holders := [name for name in cluster.running() if cluster[name].holds(log)])
         ]
         receipts = [each for each in receipts if era(each[1][0]) == each[2]]  # an override voids the rest
+        self.undone_disks = {name: cluster.copy_disk(name) for name in names}
         self.ruined = True
         cluster.checker.suspend()
         victims = random.sample(names, random.randint(2, len(names)))

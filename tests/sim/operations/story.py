@@ -4,6 +4,7 @@ Each act begins on a sound cluster, and must leave one. A finished run is lost o
 """
 
 from random import Random
+from typing import NamedTuple
 from unittest.mock import patch
 
 from support import toys
@@ -19,6 +20,12 @@ PATIENCE_S = 90.0
 LOST_S = 20.0  # in place of the five minutes after which a dead broker's logs are copied
 DAY_S = 86_400
 STEPS, LONG_STEPS = 3, 600
+
+
+class Backup(NamedTuple):
+    disks: dict[str, Image]
+    finished: list[str]
+    deleted: list[str]
 
 
 class Operations:
@@ -39,7 +46,7 @@ class Operations:
         ]  # fmt: skip
         self.acts = random.choices(acts, k=random.randint(2, 4))
         # Drawn apart, so that a seed that once failed keeps its other acts.
-        self.acts += Random(f"{seed}").choice([[], [], [], [], [self.expire_under_any_clocks]])
+        self.acts += Random(f"{seed}").choice([[], [], [], [self.undo_time], [self.expire_under_any_clocks]])
         self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
 
     def run(self):
@@ -335,6 +342,74 @@ class Operations:
         self.check_losses(whole, lost)
         self.add(max(self.replicas - len(self.names), 0))
 
+    def undo_time(self):
+        """All go back to backups, maybe twice. Stores from all those times turn up later."""
+        cluster, random = self.cluster, self.random
+        self.check_long_run()
+        self.have_two()
+        times = [self.back_up()]
+        for _ in range(random.randint(1, 2)):
+            random.choice([self.remove_several, lambda: self.add(1), self.work])()
+            self.check_sound()
+            self.work()
+            times.append(self.back_up())
+        if len(times) > 2:
+            self.go_back(times[1])
+            times.append(self.back_up())
+        self.go_back(times[0])
+        written_off = cluster[self.up()].logs.written_off()
+        if strays := sorted({name for time in times for name in time.disks}.difference(self.names)):
+            name = random.choice(strays)
+            self.note(f"{name} is added again, on the disk that it had")
+            self.insist(rq.AddBroker(name, f"{name}:443", name))
+            cluster[name].boot()
+            self.names.append(name)
+            self.check_sound()
+        for _ in range(random.randint(1, 2)):
+            self.put_in(random.choice(times).disks)
+        for name in self.names:
+            require(cluster[name].logs.written_off() == written_off, f"{name} has an undone write-off")
+
+    def back_up(self):
+        disks = {name: self.cluster[name].disk.platter.copy() for name in self.names}
+        return Backup(disks, list(self.finished), list(self.deleted))
+
+    def go_back(self, backup):
+        self.cut_power(self.names)
+        self.names, self.finished, self.deleted = map(list, backup)
+        self.note(f"{self.names} are restored")
+        for name, image in backup.disks.items():
+            self.cluster[name].disk.swap(image)
+            self.cluster[name].boot()
+        self.wait(self.is_halted, "the halt")
+        self.cluster.run(8.0)
+        self.insist(rq.Override([], True))
+        self.cluster.run(3.0)
+        self.check_closed()
+        self.work()
+
+    def put_in(self, disks):
+        """More than a minority of a log's members may halt the brokers, but no disk's run is lost."""
+        cluster, names = self.cluster, [name for name in self.names if name in disks]
+        victims = self.some(names, min(len(names), 1), self.random.choice([1, len(self.names) - 1]))
+        self.note(f"{victims} get stores of an earlier generation")
+        self.cut_power(victims)
+        for name in victims:
+            cluster[name].disk.swap(disks[name])
+            cluster[name].disk.undone = []
+        whole, _ = self.what_is_left(directories=[name for name in self.names if name not in victims])
+        for name in victims:
+            cluster[name].boot()
+        cluster.run(15.0)
+        if len(victims) > self.replicas // 2 and self.is_halted():
+            self.insist(rq.Override([], True))
+            cluster.run(10.0)
+        self.check_losses(whole, [])
+        self.check_closed()
+        self.cut_power([rebooted := self.up()])
+        cluster[rebooted].boot()
+        self.check_sound()
+
     def skew_clock(self):
         """One broker's is wrong by more than the retention, while runs end and brokers come and go."""
         if self.replicas == 1:
@@ -440,6 +515,10 @@ class Operations:
         if run := self.long_run:
             self.wait(lambda: self.states([run]) == {run: "finished"}, f"the end of {run}")
             require(self.cluster.rows(run, self.up()) == toys.lockstep(ring(LONG_STEPS)), "other rows")
+
+    def check_closed(self):
+        self.check_sound()
+        self.wait(lambda: not any(self.cluster[name].logs.open_generation for name in self.names), "closing")
 
     def check_sound(self):
         cluster = self.cluster

@@ -29,6 +29,8 @@ def test_one_override_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 56
         (plants.a_merge_waits_for_every_set_that_there_ever_was, "refill_in_turn", "halted in vain"),
         (plants.lost_runs_are_not_ended, "write_off", "the end of"),
         (plants.the_date_alone_decides_the_retention, "expire_under_any_clocks", "deleted by the retention"),
+        (plants.generations_are_never_closed, "undo_time", "Violation"),
+        (plants.a_store_that_was_set_aside_is_never_read, "undo_time", "were whole"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, act, words, monkeypatch):

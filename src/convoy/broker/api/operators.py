@@ -16,7 +16,7 @@ from convoy.broker.directory import entries
 from convoy.broker.restore.probation import Probation
 from convoy.errors import Refused, Unavailable
 from convoy.log import forks
-from convoy.log.model import DIRECTORY
+from convoy.log.model import DIRECTORY, Position
 from convoy.text import listed
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import AtRisk, Doomed, FindDoomed, GetHistory, Risks
@@ -35,6 +35,7 @@ _HOW_TO_PROVE = (
     "its user, the command finds it."
 )
 _WITH_CODE = rq.Override, rq.Revoke
+_ENTROPY_BYTES = 16
 _STORING_S = 5.0
 _POLL_S = 0.02
 
@@ -44,6 +45,7 @@ class _Holding(Struct, array_like=True):
 
     history: forks.History
     heard: list[str]
+    set_aside: list[Position]  # the directory's last saved record in each store that it has set aside
 
 
 class OperatorRequests:
@@ -57,7 +59,8 @@ class OperatorRequests:
         self.membership = Membership(cluster)
         self.code = secrets.token_hex(override_code.CODE_BYTES)
         self.code_folder = ""  # where the shell has put it
-        self._told_outranked: list[str] = []  # as this broker's last statement of a loss named them
+        self.set_aside: Callable[[], list[Position]] = list  # as in `_Holding`
+        self._told_stores: tuple[list[str], list[str]] = [], []  # as its last statement of a loss named them
 
     def brokers(self, current: bool) -> rq.BrokerList:
         rows = []
@@ -148,7 +151,9 @@ class OperatorRequests:
         return Risks(logs.at_risk(question.lost), heard, self._directory.version, logs.unended())
 
     def holding(self) -> _Holding:
-        return _Holding(self._cluster.logs.history(DIRECTORY), list(self._cluster.peers.beats))
+        return _Holding(
+            self._cluster.logs.history(DIRECTORY), list(self._cluster.peers.beats), self.set_aside()
+        )
 
     async def _override(self, request: rq.Override) -> Callable[[], str]:
         """Gives the action. Until that is called, nothing is given up and no doubt ends."""
@@ -192,7 +197,8 @@ class OperatorRequests:
 
         def write_off() -> str:
             risks_nothing = not (at_risk or doomed.runs or doomed.batches)
-            cluster.logs.override(lost, risks_nothing, spared=unended.difference(at_risk, doomed.runs))
+            spared = unended.difference(at_risk, doomed.runs)
+            cluster.logs.override(lost, risks_nothing, spared, secrets.token_bytes(_ENTROPY_BYTES))
             log.warning("brokers written off", extra={"lost": lost, "logs_at_risk": len(at_risk)})
             return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
 
@@ -207,9 +213,9 @@ class OperatorRequests:
                 raise Unavailable("its disk has not taken the override yet")
             await tasks.sleep(_POLL_S)
 
-    async def _outranked(self) -> list[str]:
+    async def _holdings(self) -> dict[str, _Holding]:
         """An acceptance spreads to every broker that any hears, so the best copy may be on any of those."""
-        cluster, histories = self._cluster, {}
+        cluster, holdings = self._cluster, {}
         asked = {
             peer: cluster.tasks.spawn(cluster.peers.ask(peer, GetHistory(), _Holding, 5.0))
             for peer in sorted({*cluster.peers.beats, cluster.name})
@@ -219,17 +225,25 @@ class OperatorRequests:
                 raise Unavailable(f"{peer} did not say what its directory holds")
             if unasked := sorted(set(holding.heard).difference(asked)):
                 raise Unavailable(f"it cannot ask what {listed(unasked)} holds, whom {peer} hears")
-            histories[peer] = holding.history
-        return forks.outranked(histories)
+            holdings[peer] = holding
+        return holdings
 
     async def _accept_losses(self, accept: bool) -> Callable[[], str]:
         logs = self._cluster.logs
-        outranked = await self._outranked() if logs.losses else []
+        holdings = await self._holdings() if logs.losses else {}
         if not logs.losses:
             return await self._vouch(accept)
-        lines = [halt.statement(logs, outranked), *self._also_down([], "no log goes on"), _SUSPENDS]
+        best = forks.best(each.history for each in holdings.values())
+        outranked = [name for name, each in holdings.items() if not best.has(each.history.saved)]
+        set_aside = [name for name, each in holdings.items() if not all(map(best.has, each.set_aside))]
+        lines = [
+            halt.statement(logs, outranked, set_aside),
+            *self._also_down([], "no log goes on"),
+            _SUSPENDS,
+        ]
         statement = "\n".join(lines)
-        is_news, self._told_outranked = bool(outranked) and outranked != self._told_outranked, outranked
+        stores = outranked, set_aside
+        is_news, self._told_stores = any(stores) and stores != self._told_stores, stores
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
         if is_news:
@@ -237,7 +251,7 @@ class OperatorRequests:
 
         def go_on() -> str:
             log.warning("the loss of saved data was accepted", extra={"losses": logs.losses})
-            logs.accept_losses()
+            logs.accept_losses(secrets.token_bytes(_ENTROPY_BYTES))
             self._probation.end()
             return f"{statement}\nDone."
 

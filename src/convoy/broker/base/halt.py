@@ -16,12 +16,17 @@ def explanation(logs: Logs) -> str:
     )
 
 
-def statement(logs: Logs, outranked: list[str]) -> str:
+def statement(logs: Logs, outranked: list[str], with_undone_stores: list[str]) -> str:
     """For the operator who is about to accept the loss."""
     erasure = (
         f"Going on erases saved entries of the directory that are left only on {listed(outranked)}, with "
         "their batches, since other brokers have gone on without them. To keep those entries instead, and "
         "give up what came in their place, first restore the other brokers from their backups again."
+    )
+    set_aside = (
+        f"Going on gives up any batches and settings that are left only on {listed(with_undone_stores)}, in "
+        "stores that were set aside as older than an accepted loss. To keep those instead, restore every "
+        "broker from that time. The files stay, and runs that no other store has are copied from them."
     )
     return "\n".join(
         [
@@ -31,6 +36,7 @@ def statement(logs: Logs, outranked: list[str]) -> str:
             "Runs may lose saved steps, which are computed again. Newer batches may be gone, and "
             "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",
             "Every open invitation becomes void.",
+            *([set_aside] if with_undone_stores else []),
             *([erasure] if outranked else []),
         ]
     )

@@ -16,13 +16,14 @@ from convoy.wire.messages.peers import (
     ReadJob,
     ReadRows,
     ReadTable,
+    ReadUndone,
     Store,
 )
 
 # The log judges who is alive. A broker whose disk has failed passes for dead there, but still beats.
 # These count this broker's own ticks, so that a pause here is not held against others.
 _SILENT_TICKS, _FAILED_SILENT_TICKS = 10, 30
-_BULKY = (Store, ReadJob, ReadRows, ReadTable)
+_BULKY = (Store, ReadJob, ReadRows, ReadTable, ReadUndone)
 
 
 class Peers:

@@ -8,7 +8,6 @@ from operator import itemgetter
 
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.state import Directory
-from convoy.log.logs import Logs
 
 Rank = tuple[int, int, int]
 """Of a list of brokers: its directory's settled overrides, and the position of its last change."""
@@ -17,12 +16,10 @@ Rank = tuple[int, int, int]
 class Addresses:
     """The brokers in this one's directory and in its peers', each at its address in the newest of those."""
 
-    def __init__(self, directory: Directory, directory_log: DirectoryLog, logs: Logs) -> None:
+    def __init__(self, directory: Directory, directory_log: DirectoryLog) -> None:
         self._directory = directory
         self._directory_log = directory_log
-        self._logs = logs
         self._heard: dict[str, tuple[Rank, dict[str, str]]] = {}  # by the peer that lists them
-        self._readmitted: set[str] = set()
         self._last: object = None
         self._last_sources: object = None  # what `_last` was worked out from; None after news from a peer
 
@@ -54,16 +51,7 @@ class Addresses:
         }
 
     def removed(self) -> set[str]:
-        """A restore may have undone a removal that this broker's backup has. Then its peers list that one."""
-        if self._logs.directory_may_be_undone:
-            listed = (listed for _, listed in self._peers_lists())
-            return self._directory.removed.difference(self._readmitted, *listed)
         return self._directory.removed
-
-    def readmit(self, peer: str) -> None:
-        """For as long as the directory that has it as removed may be undone."""
-        self._readmitted.add(peer)
-        self._last_sources = None
 
     def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> None:
         if self._heard.get(peer) != (rank, listed):
@@ -72,9 +60,9 @@ class Addresses:
     def have_changed(self) -> bool:
         """Since the last call. Every heartbeat asks, so the lists are merged only if one of them is new."""
         directory = self._directory
-        sources = self.rank(), {**directory.brokers}, {*directory.removed}, self._logs.directory_may_be_undone
+        sources = self.rank(), {**directory.brokers}, {*directory.removed}
         if sources == self._last_sources:
             return False
         before, self._last_sources = self._last, sources
-        self._last = self.all(), self.others(), {*self.removed()}, self._logs.directory_may_be_undone
+        self._last = self.all(), self.others(), {*self.removed()}
         return self._last != before

@@ -11,6 +11,7 @@ from msgspec import Struct, field
 from convoy.broker.base.topology import Topology
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
+from convoy.log.model import Generation
 from convoy.wire.messages.access_policy import Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.trust.identity import Identity, InvitedRole
@@ -66,6 +67,7 @@ class LossesSettled(Entry, frozen=True):
     """Every run that so many overrides have left without a log has been given one again, to end it."""
 
     overrides: int
+    generation: Generation | None = None  # that this closes
 
 
 class ModelKnown(Entry, frozen=True):

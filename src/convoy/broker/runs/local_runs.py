@@ -15,6 +15,7 @@ from convoy.broker.runs.disk_budget import Stock
 from convoy.broker.runs.memory_budget import Claim, Rest, Room
 from convoy.broker.runs.reading import Reader
 from convoy.broker.runs.run_log import OneLog
+from convoy.broker.runs.salvage import Salvage
 from convoy.broker.runs.status import outline
 from convoy.broker.runs.table_store import Missing, TableStore
 from convoy.errors import Refused, Unavailable
@@ -38,7 +39,7 @@ _decode_job = msgspec.msgpack.Decoder(Job).decode
 class Held:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(self, cluster: Cluster, receipts: ReceiptBook, stock: Stock) -> None:
+    def __init__(self, cluster: Cluster, receipts: ReceiptBook, stock: Stock, salvage: Salvage) -> None:
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
         self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
@@ -48,6 +49,7 @@ class Held:
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
         self._stock = stock
+        self._salvage = salvage
         self._receipts = receipts
         self._cluster = cluster
         self._name = cluster.name
@@ -61,7 +63,7 @@ class Held:
             str, tuple[bytes, set[str]]
         ] = {}  # a job to save, and what its Store still lacks
         self._appended: set[str] = set()  # logs given a first record in this epoch
-        self._ending: set[str] = set()  # logs without a run to lead, given their end in this epoch
+        self._ending: set[str] = set()  # logs without a run to lead, being refilled or ended in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
         self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
@@ -162,8 +164,6 @@ class Held:
         self._look_at([run for run in waiting if self._directory.cancellation(run)])
 
     def discard(self, runs: Iterable[str]) -> None:
-        if self._logs.directory_may_be_undone:
-            return  # `sweep` frees them later, if they stay deleted
         for run in runs:
             if self._logs.holds(run):
                 self.deposed(run)
@@ -216,20 +216,30 @@ class Held:
     async def _end_lost(self, run: str, epoch: int) -> None:
         """Its log is empty. An override excuses that only until the losses that it accepted are settled."""
         logs, directory = self._logs, self._directory
-        while self.epochs.get(run) == epoch and logs.leads(run) and logs.was_overridden(run):
+
+        def is_ours() -> bool:
+            return self.epochs.get(run) == epoch and logs.leads(run) and directory.fate(run) == "committed"
+
+        while is_ours() and logs.was_overridden(run):
             try:
                 await self._directory_log.catch_up()
                 break
             except Unavailable:
                 await self._tasks.sleep(_RETRY_S)
-        if self.epochs.get(run) != epoch or not logs.leads(run) or directory.fate(run) != "committed":
+        if not is_ours():
             return
-        if logs.was_overridden(run) and directory.settled_overrides < logs.overrides:
+        if not (logs.was_overridden(run) and directory.settled_overrides < logs.overrides):
+            logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
+            return
+        self._ending.add(run)
+        was_found = await self._salvage.refill(run, is_ours)
+        if is_ours() and was_found:
+            self._ending.discard(run)
+            self._look_at([run])
+        elif is_ours():
             end = outline(directory, run, lost=True)
             end.ended_at = self._unix_s()
-            logs.append(run, Kind.END, 0, msgspec.msgpack.encode(end))
-        else:
-            logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
+            self._end(run, msgspec.msgpack.encode(end))
 
     def _begin(self, run: str, first_record: bytes) -> None:
         term = (run, self.epochs[run])

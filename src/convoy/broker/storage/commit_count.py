@@ -11,11 +11,11 @@ class CommitCount:
     """A file beside the credentials, which outlives a reboot and a restore of `data`.
 
     It is written after each commit and never synced. So it may lag behind the store, but cannot be ahead of
-    it unless the store has lost commits.
+    it unless the store has lost commits. The highest generation heard of is kept likewise.
     """
 
-    def __init__(self, credentials: Path) -> None:
-        self._path = credentials / "commits"
+    def __init__(self, credentials: Path, name: str = "commits") -> None:
+        self._path = credentials / name
         self._failing = False
 
     def read(self) -> int:

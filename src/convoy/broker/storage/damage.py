@@ -36,9 +36,9 @@ def _read_whole(path: Path) -> int:
     return reads
 
 
-def set_aside(store: Path) -> Path:
+def set_aside(store: Path, why: str) -> Path:
     """Gives the store a name that no earlier one has."""
-    names = (f"damaged-{number}.sqlite" if number > 1 else "damaged.sqlite" for number in itertools.count(1))
+    names = (f"{why}-{number}.sqlite" if number > 1 else f"{why}.sqlite" for number in itertools.count(1))
     aside = next(path for path in map(store.with_name, names) if not path.exists())
     for suffix in ("-shm", "-wal", ""):
         with suppress(FileNotFoundError):

@@ -6,12 +6,14 @@ import secrets
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
+
+from msgspec import structs
 
 from convoy.broker.storage.commit_count import CommitCount
 from convoy.broker.storage.disk_reserve import NO_ROOM, Reserve
-from convoy.broker.storage.sqlite_store import Disk
+from convoy.broker.storage.sqlite_store import Damaged, Disk
 from convoy.broker.storage.witness import Witness
 from convoy.log.engine import TICK_S
 from convoy.log.logs import Events, Logs
@@ -33,14 +35,18 @@ class DiskDriver:
         witness: Path | None,
         send: Callable[[str, Envelope], None],
         events: Events,
-        count: CommitCount | None = None,
+        credentials: Path | None = None,
     ) -> None:
+        """What must outlive a restore of `data` is kept in the folder `credentials`."""
+        count = CommitCount(credentials) if credentials else None
+        self._generation_file = CommitCount(credentials, "generation") if credentials else None
+        self._highest_generation = self._generation_file.read() if self._generation_file else 0
         self._name = name
         self._error: OSError | None = None  # why the disk takes no writes just now
         self._said_full = False
         self._disk = Disk(name, data, Witness(witness, name) if witness else None, count)
         try:
-            stored = self._disk.open()
+            stored = structs.replace(self._disk.open(), highest_generation=self._highest_generation)
             self._reserve = Reserve(data)
         except BaseException:
             self._disk.close()
@@ -51,7 +57,7 @@ class DiskDriver:
         self.logs = Logs(name, stored, self._disk, send, events, self._woken.set, secrets.randbits(128))
 
     async def run(self) -> None:
-        """Runs until it is cancelled, or raises `Damaged`."""
+        """Runs until it is cancelled, or raises `Damaged`: the store must be closed and opened again."""
         tasks = [
             asyncio.create_task(job()) for job in (self._tick, self._flush, self._write, self._keep_reserve)
         ]
@@ -65,7 +71,13 @@ class DiskDriver:
         """Call it once `run` has been cancelled."""
         self._thread.shutdown()
         self._reserve.close()
-        self._disk.close()
+        with closing(self._disk):
+            if self.logs.is_undone:
+                logger.error(
+                    "this broker's store is from before an accepted loss. It is set aside as %s, and the "
+                    "peers fill a new one. Remove that file once `convoy broker list` shows every broker up",
+                    self._disk.set_aside_as_undone(),
+                )
 
     @property
     def trouble(self) -> str | None:
@@ -108,6 +120,11 @@ class DiskDriver:
 
     async def _tick(self) -> None:
         while self._disk.damage is None:
+            if self.logs.is_undone:
+                raise Damaged("the store has missed a generation")
+            if self._generation_file and self.logs.lineage.highest > self._highest_generation:
+                self._highest_generation = self.logs.lineage.highest
+                self._generation_file.write(self._highest_generation)
             self._review_room()
             self.logs.tick(time.monotonic())
             await asyncio.sleep(TICK_S)

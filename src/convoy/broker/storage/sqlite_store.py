@@ -12,7 +12,7 @@ import sqlite3
 import stat
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
@@ -26,6 +26,7 @@ from convoy.log.model import Batch, Put, Record, Stored
 
 FORMAT_VERSION = 1
 STAMP_BYTES = 16
+UNDONE = "undone"  # how the name begins of a store that had missed a generation
 SWEEP_BYTES = 4 << 20  # wiping writes as much again
 _SWEEP_ROWS = 512
 _SWEEP_LOGS = 8
@@ -105,7 +106,7 @@ class Disk:
             if flaw := lasting_flaw(self._path, self._flaw):
                 logger.error(
                     "%s is damaged (%s); it is set aside as %s, and will be filled again from the peers",
-                    self._path, flaw, set_aside(self._path).name,
+                    self._path, flaw, set_aside(self._path, "damaged").name,
                 )  # fmt: skip
         except OSError as error:
             raise Damaged(
@@ -146,6 +147,13 @@ class Disk:
         if self._store_fd is not None:  # last, since closing it drops SQLite's locks too
             os.close(self._store_fd)
             self._store_fd = None
+
+    def set_aside_as_undone(self) -> Path:
+        """Only `close` may follow."""
+        self._disconnect()
+        aside = set_aside(self._path, UNDONE)
+        os.fsync(self._folder_fd)
+        return aside
 
     def close(self) -> None:
         was_open = self._store_fd is not None
@@ -198,13 +206,9 @@ class Disk:
         return int(unused[0][0]) if unused else 0
 
     def record(self, log: str, index: int) -> Record | None:
-        sql = "SELECT crc, epoch, kind, mark, CAST(data AS BLOB) FROM records WHERE log = ? AND idx = ?"
-        with suppress(OSError, TypeError, struct.error):  # damage can change a column's type
-            for crc, *fields in self._query(sql, log, index):
-                record = Record(index, *fields)
-                if crc == _record_crc(log, record):
-                    self._put_since_failing.pop((log, index), None)
-                    return record
+        if record := read_record(self._query, log, index):
+            self._put_since_failing.pop((log, index), None)
+            return record
         if self._put_since_failing.setdefault((log, index), False):
             raise self._note_damage(f"record {index} of {log} cannot be read even after its repair")
         return None
@@ -368,6 +372,22 @@ class Disk:
             self._damage_note.write_text(f"{error}\n")
         self.damage = Damaged(f"{self._path} is damaged, or its disk fails ({error})")
         return self.damage
+
+
+def read_record(query: Callable[..., list[Any]], log: str, index: int) -> Record | None:
+    """None if it is missing or damaged. `query` takes a statement and its parameters."""
+    sql = "SELECT crc, epoch, kind, mark, CAST(data AS BLOB) FROM records WHERE log = ? AND idx = ?"
+    with suppress(OSError, TypeError, struct.error):  # damage can change a column's type
+        for crc, *fields in query(sql, log, index):
+            record = Record(index, *fields)
+            if crc == _record_crc(log, record):
+                return record
+    return None
+
+
+def read_head(query: Callable[..., list[Any]], log: str) -> bytes | None:
+    rows = query("SELECT crc, CAST(data AS BLOB) FROM heads WHERE name = ?", log)
+    return next((data for crc, data in rows if data and crc == _crc(log.encode(), data)), None)
 
 
 def _make_private(folder: Path) -> None:

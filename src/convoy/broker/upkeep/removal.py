@@ -33,7 +33,7 @@ class Departures:
             return
         for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
             await cluster.directory_log.propose(BrokerLeaving(name))
-        if directory.settled_overrides < cluster.logs.overrides:
+        if directory.settled_overrides < cluster.logs.overrides or cluster.logs.open_generation:
             await self._end_lost_runs()
         elif self._checked_lives != cluster.logs.lives:
             await self._look_for_losses()
@@ -47,7 +47,10 @@ class Departures:
         """A log that begins again empty is ended by its master, as that of a lost run."""
         cluster, directory, overrides = self._cluster, self._cluster.directory, self._cluster.logs.overrides
         brokers, settled = directory.brokers.keys() - cluster.logs.written_off(), True
-        if not brokers <= cluster.peers.beats.keys():
+        generation = cluster.logs.open_generation
+        if not brokers <= cluster.peers.beats.keys() or (
+            generation and not cluster.logs.have_joined(brokers)
+        ):
             return
         async for name, copies in replica_survey.take(
             cluster, list(directory.batches), brokers, directory.version
@@ -64,7 +67,7 @@ class Departures:
                 if not any(copy.members and brokers.issuperset(copy.members) for copy in copies.values()):
                     cluster.logs.revive(name)
         if settled:
-            await cluster.directory_log.propose(LossesSettled(overrides))
+            await cluster.directory_log.propose(LossesSettled(overrides, generation))
         else:
             await cluster.tasks.sleep(_COUNT_AGAIN_S)
 

@@ -192,7 +192,7 @@ async def dial(
     handler: Handler,
     message_type: Any,
     route: Route = _DEFAULT_ROUTE,
-    settled: Callable[[], int] = int,
+    origin: Callable[[], bytes] = bytes,
 ) -> Link:
     """Makes one connection to the broker `name` (None: any), and returns after `handler.connected`.
 
@@ -200,7 +200,7 @@ async def dial(
     """
 
     def prove(statement: bytes) -> Proof:
-        return Proof(credentials.certificate.der, credentials.sign(statement), settled())
+        return Proof(credentials.certificate.der, credentials.sign(statement), origin())
 
     def renew(der: bytes) -> None:
         try:
@@ -229,9 +229,9 @@ class Dialer:
         handler: Handler,
         message_type: Any,
         route: Route = _DEFAULT_ROUTE,
-        settled: Callable[[], int] = int,
+        origin: Callable[[], bytes] = bytes,
     ) -> None:
-        """A broker gives `settled` for its Proof."""
+        """A broker gives `origin` for its Proof."""
         self.name = name
         self.address = address
         self.link: Link | None = None  # set just after `handler.connected`
@@ -239,7 +239,7 @@ class Dialer:
         self.other_ways: list[tuple[str, Route]] = []  # to try in turn while its address does not answer
         self._route = route
         self._dial = partial(
-            dial, name, credentials=credentials, handler=handler, message_type=message_type, settled=settled
+            dial, name, credentials=credentials, handler=handler, message_type=message_type, origin=origin
         )
         self._backoff_s = _FIRST_BACKOFF_S
         self._task: asyncio.Task[None] | None = None

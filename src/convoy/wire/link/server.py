@@ -113,7 +113,7 @@ class Server:
         self.credentials = credentials
         self.address = ""  # with the real port, if 0 was asked for
         self._accept = accept
-        self.on_settled: Callable[[str, int], None] = lambda broker, overrides: None  # as in its Proof
+        self.on_origin: Callable[[str, bytes], None] = lambda broker, origin: None  # as in its Proof
         self._authority = authority
         self._redeem = redeem
         self._meet = meet
@@ -183,15 +183,15 @@ class Server:
             raise Denied("no broker in good standing has signed that notice")
         write_offs.add([notice])
 
-    def admit(self, link: Link, certificate: Certificate, settled: int) -> None:
+    def admit(self, link: Link, certificate: Certificate, origin: bytes) -> None:
         """Gives a proven peer's link to its handler."""
         peer = certificate.identity
         if self.is_revoked(certificate):
             raise Barred(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
         if self._written_off:  # before any refusal, so that one of them hears it too
             link.send_write_offs(self._written_off.values())
-        if peer.role == "broker":
-            self.on_settled(peer.name, settled)
+        if peer.role == "broker" and origin:
+            self.on_origin(peer.name, origin)
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")
@@ -302,7 +302,7 @@ class _Doorman:
                 return
             certificate = Certificate(message.certificate, self._credentials.ca)
             certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))
-            self._server.admit(link, certificate, message.settled)
+            self._server.admit(link, certificate, message.origin)
             self._visitor.proven = True
         except ConvoyError as error:
             self._refuse(link, error)

@@ -39,6 +39,7 @@ class Beat(Part):
     brokers: dict[str, str] = {}  # the addresses of those in its directory
     lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
     spare_memory_bytes: int = 0  # of its budget for runs under way
+    origin: bytes = b""  # of its store: an encoded `log.model.Origin`
     code_digest: bytes = b""  # of its override code, which any broker takes
     code_folder: str = ""  # where it keeps that
     brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
@@ -186,8 +187,16 @@ class Stopwatch(Struct, array_like=True):
     running_s: float
 
 
+class ReadUndone(Part):
+    """Answer: a `salvage.Page` of this log, from the stores that the broker has set aside."""
+
+    log: str
+    first_index: int
+
+
 Question = (
     Vouch
+    | ReadUndone
     | ReadStopwatch
     | Store
     | Propose

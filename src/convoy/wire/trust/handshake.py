@@ -37,7 +37,7 @@ class Proof(_Step):
 
     certificate: bytes
     signature: bytes
-    settled: int = 0  # of a broker: the overrides that it knows to have reached every broker
+    origin: bytes = b""  # of a broker's store: an encoded `log.model.Origin`
 
 
 class Enrol(_Step):

@@ -1,0 +1,158 @@
+"""A store that has missed a generation is set aside, and no other is."""
+
+from random import Random
+
+import pytest
+from msgspec import msgpack
+from support.front import OPERATOR, ring
+from support.restores import back_up, cut, reboot, with_known_hosts
+
+from convoy.log.generations import Relation, relate
+from convoy.log.model import Generation, Lineage, Origin
+from convoy.wire.messages import requests as rq
+
+
+def restore_and_accept(cluster, backups):
+    reboot(cluster, list(backups), backups)
+    cluster.run(6)
+    cluster["b1"].logs.note_loss("the count of commits shows it")
+    cluster.demand(rq.Override([]), "b1", OPERATOR)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.run(12)
+
+
+def set_aside(cluster):
+    return [name for name, machine in cluster.machines.items() if machine.disk.undone]
+
+
+def test_of_any_two_stores_at_most_one_yields_and_none_is_heard_that_missed_a_closing():
+    def origin():
+        numbers = sorted(random.sample(range(1, 5), random.randint(0, 3)))
+        line = tuple(Generation(number, random.choice([b"a", b"b"])) for number in numbers)
+        return Origin(Lineage(line, random.randint(0, len(line))), is_vouched=random.random() < 0.5)
+
+    random, seen = Random(0), set()
+    for one, other in ((origin(), origin()) for _ in range(3000)):
+        seen.add(frozenset([relate(one, other), relate(other, one)]))
+        if relate(one, other) is Relation.EARLIER and one.lineage.closed:
+            assert one.lineage.generations[one.lineage.closed - 1] in other.lineage.generations
+    pairs = {" ".join(sorted(each.name for each in pair)) for pair in seen}
+    assert pairs == {"SAME", "EARLIER LATER", "FOREIGN SUPERSEDING", "FOREIGN"}
+
+
+def test_a_broker_that_was_down_for_the_override_and_a_backup_made_since_keep_their_stores():
+    cluster, run = with_known_hosts(brokers=5)
+    backups = back_up(cluster)
+    cluster["b5"].kill()
+    del backups["b5"]
+    restore_and_accept(cluster, backups)
+    cluster.run(30)
+    cluster["b5"].boot()
+    cluster.run(15)
+    assert cluster["b5"].logs.lineage.closed
+    since = back_up(cluster)
+    cluster.finish(cluster.submit([ring(2)]))
+    reboot(cluster, ["b2"], since)
+    cluster.run(10)
+    assert not set_aside(cluster) and cluster.status([run], "b2")[0].state == "finished"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_two_restores_of_the_same_backups_that_know_nothing_of_each_other_are_told_apart(seed):
+    cluster, run = with_known_hosts(seed)
+    cut(cluster, cluster.hosts)
+    monday = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    cluster.demand(rq.Delete(run))
+    cluster.run(2)
+    undone, first = back_up(cluster), cluster["b1"].logs.lineage.current
+    restore_and_accept(cluster, monday)
+    second = cluster["b1"].logs.lineage.current
+    assert first != second and first.number == second.number
+    reboot(cluster, ["b3"], undone)
+    cluster.run(10)
+    assert set_aside(cluster) == ["b3"] and cluster.status([run], "b3")[0].state == "finished"
+
+
+def test_a_machine_that_is_restored_with_its_memory_does_not_repeat_a_generation():
+    def generation():
+        cluster, _ = with_known_hosts()
+        restore_and_accept(cluster, back_up(cluster))
+        return cluster["b1"].logs.lineage.current
+
+    assert generation() != generation()
+
+
+def test_a_write_off_begins_a_generation_only_if_it_puts_the_directory_at_risk():
+    cluster, _ = with_known_hosts(brokers=5)
+    for lost, generations in (["b5"], 0), (["b2", "b3"], 1):
+        for name in lost:
+            cluster[name].kill()
+        cluster.run(5)
+        cluster.demand(rq.Override(lost, True), "b1", OPERATOR)
+        cluster.run(15)
+        assert cluster["b4"].logs.lineage.closed == generations
+    assert not set_aside(cluster)
+
+
+def test_no_lasting_notice_bars_a_broker_that_was_only_removed():  # bug 652
+    cluster, _ = with_known_hosts(brokers=4)
+    cluster.demand(rq.RemoveBroker("b4"), "b1", OPERATOR)
+    cluster.run(15)
+    cluster["b4"].kill()
+    restore_and_accept(cluster, {name: image for name, image in back_up(cluster).items() if name != "b4"})
+    assert (cluster["b2"].logs.written_off(), cluster["b2"].logs.barred()) == ({"b4"}, set())
+
+
+def test_the_last_copies_come_back_from_a_store_that_was_set_aside_but_no_undone_cancellation(monkeypatch):
+    monkeypatch.setattr("convoy.broker.runs.salvage._PAGE_RECORDS", 2)
+    cluster, _ = with_known_hosts(replicas=1)
+    cluster.finish(finished := cluster.submit([ring(30)] * 6))
+    rows = [cluster.rows(run) for run in finished]
+    going = cluster.submit([ring(60)] * 6)
+    cluster.run(1)
+    monday = back_up(cluster)
+    cluster.demand(rq.Cancel(going[0].rpartition("-")[0]))
+    cluster.run(2)
+    tuesday = back_up(cluster)
+    assert cluster["b3"].runs() & {*finished} and cluster["b3"].runs() & {*going}
+    restore_and_accept(cluster, monday)
+    cluster.finish(going)
+    cut(cluster, cluster.hosts)  # so that nothing can be computed again
+    restore_and_accept(cluster, {"b3": tuesday["b3"]})
+    assert set_aside(cluster) == ["b3"] and [cluster.rows(run) for run in finished] == rows
+    cut(cluster, cluster.hosts, False)
+    assert {status.state for status in cluster.finish(finished + going)} == {"finished"}
+
+
+def test_stores_of_release_0_5_get_generations_from_their_accepted_losses():
+    def as_stored_then(image, settled):
+        ledger = msgpack.decode(image.ledger)
+        for key in "lineage", "is_new", "implied":
+            del ledger[key]
+        image.ledger = msgpack.encode(ledger | {"settled": settled})
+        return image
+
+    cluster, run = with_known_hosts()
+    monday = back_up(cluster)
+    cluster.demand(rq.Delete(run))
+    cluster.run(2)
+    undone = {"b3": as_stored_then(back_up(cluster)["b3"], 0)}
+    restore_and_accept(cluster, monday)
+    reboot(
+        cluster, list(monday), {name: as_stored_then(image, 1) for name, image in back_up(cluster).items()}
+    )
+    cluster.run(10)
+    assert not set_aside(cluster)
+    reboot(cluster, ["b3"], undone)
+    cluster.run(10)
+    assert set_aside(cluster) == ["b3"] and cluster.status([run], "b3")[0].state == "finished"
+
+
+def test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss():  # bug 640
+    cluster, _ = with_known_hosts(brokers=4)
+    cluster.network.cut(["b2"], ["b4"])
+    cluster["b1"].logs.note_loss("a loss")
+    cluster.run(5)
+    assert "cannot ask what b2 holds" in cluster.ask(rq.Override([], True), "b4", OPERATOR).text
+    assert all(machine.logs.losses for machine in cluster.machines.values())
