@@ -17,6 +17,7 @@ _DEEDS = {
     "drifted": "lost track of the time, so it needs the run's step to be its own fixed one,",
     "library": "could not be loaded, as its binary is faulty or needs a library that its host lacks,",
     "load": "could not be loaded or instantiated",
+    "unbound": "has a name or a library that cannot be told from its host's, as was found",
     "path": "was given a text that could name a file, which its owner does not allow",
     "range": "was given, by a connection, a parameter value outside the range that its model declares",
     "crashed": "crashed, and did so again when rebuilt,",

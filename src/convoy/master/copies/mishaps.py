@@ -62,7 +62,7 @@ def _of_loss(copy: Copy, lost: Lost) -> Event:
         return Event.TROUBLE
     if lost.cause == "killed" and lost.step > copy.slot.marks.real:
         return Event.CRASHED  # perhaps for want of memory
-    if lost.cause not in ("crashed", "hung"):
+    if lost.cause not in ("crashed", "hung", "unbound"):
         return Event.LOST
     if copy.from_snapshot:
         return Event.SUSPECT

@@ -174,6 +174,9 @@ class Starter:
         slot, now_s = copy.slot, self._clock.now_s
         mishap = mishaps.before_row_0(message, repeating=not dialogue or dialogue.is_repeating)
         slot.history.last_reference = mishap.reference
+        if mishap.kind == "unbound":  # no treatment helps, and no licence is awaited
+            self.outcome = failure.describe(slot.marks, mishap)
+            return
         if dialogue and dialogue.is_stepping and _dies_in_step_1(slot, message, mishap):
             if mishap.unit < 0 or mishap.kind in (
                 "hung",
