@@ -29,7 +29,7 @@ def reference(scenarios, folder):
     return [{name: table[name].to_numpy() for name in table.column_names} for table in tables]
 
 
-@pytest.mark.parametrize("name", EXAMPLES)
+@pytest.mark.parametrize("name", sorted(EXAMPLES.keys() - {"exported"}))  # see test_exported.py
 def test_every_example_is_accepted_and_runs(name, tmp_path):
     for result in reference(write(name, tmp_path, runs=2, steps=50), tmp_path):
         assert len(result["time"]) == 51

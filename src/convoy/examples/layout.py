@@ -29,6 +29,9 @@ class Connection:
     target: str
     delay_steps: int | None = None
     sample_steps: int | None = None
+    period: float | None = None
+    resolution: float | None = None
+    convert: bool = False
 
 
 @dataclass
@@ -40,6 +43,8 @@ class Scenario:
     connections: list[Connection]
     tables: list[str] = field(default_factory=list)  # of the example
     keep: list[str] = field(default_factory=list)
+    label: str = ""  # it ends the file's name
+    sections: dict[str, Any] = field(default_factory=dict)  # further ones, such as checks
 
     def text(self, steps: int) -> str:
         # tomli_w would put these short tables inline, which is not how the docs show a scenario.
@@ -52,9 +57,10 @@ class Scenario:
             parameters = f"parameters = {{ {values} }}\n" if values else ""
             parts.append(f'[units.{name}]\nmodel = "{unit.supplier}/{unit.model}"\n{parameters}')
         for c in self.connections:
-            timing = {"delay_steps": c.delay_steps, "sample_steps": c.sample_steps}
-            extras = "".join(f"{key} = {value}\n" for key, value in timing.items() if value)
+            extras = tomli_w.dumps({k: v for k, v in vars(c).items() if v and k not in ("source", "target")})
             parts.append(f'[[connections]]\nfrom = "{c.source}"\nto = "{c.target}"\n{extras}')
+        if self.sections:
+            parts.append(tomli_w.dumps(self.sections))
         return "\n".join(parts)
 
 
@@ -80,6 +86,7 @@ class Example:
     outputs_a_model: int = 0  # at least
     tables: dict[str, Callable[[int], str]] = field(default_factory=dict)  # the CSV text for so many steps
     unconfined: tuple[str, ...] = ()  # the models that use files, but only in their own folders
+    is_modelica: bool = False  # its models are those of modelica/, and not the catalogue's
 
     def models(self) -> set[tuple[str, str]]:
         """The suppliers and models that the scenarios use."""

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.examples import exact, hard, lags, night, production
+from convoy.examples import exact, exported, hard, lags, night, openmodelica, production
 from convoy.examples.build import build
 from convoy.examples.layout import Example
 from convoy.scenario.model import limits
@@ -28,6 +28,9 @@ EXAMPLES = {
     "hard": Entry(hard.hard, hard.HARD_RUNS, "a night of long control cycles, stops, buses and integers"),
     "costly": Entry(hard.costly, hard.COSTLY_RUNS, "hard vehicles with packs of 50 µs to 1 ms a step"),
     "production": Entry(production.production, hard.HARD_RUNS, "hard vehicles of wide, logging, slow models"),
+    "exported": Entry(
+        exported.exported, night.NIGHT_RUNS, "vehicles of 16 Modelica models; it needs OpenModelica"
+    ),
     "driver": Entry(partial(night.standard, "driver"), 1, "one vehicle with its driver in the loop"),
     "thermal": Entry(partial(night.standard, "thermal"), 1, "one vehicle that follows a speed trace"),
     "delayed": Entry(night.delayed, 1, "loops with hose delays and bus periods"),
@@ -62,12 +65,13 @@ def save(example: Example, folder: Path) -> list[Path]:
     Nothing is ever overwritten or left over: the folder may hold other things, or this very example,
     but no other fleet.toml, models or scenarios.
     """
-    scenarios = {
-        folder / "scenarios" / f"{example.name}-{run:04}.toml": scenario.text(example.steps).encode()
-        for run, scenario in enumerate(example.scenarios)
-    }
+    scenarios = {}
+    for run, scenario in enumerate(example.scenarios):
+        name = f"{example.name}-{run:04}-{scenario.label}".removesuffix("-")
+        scenarios[folder / "scenarios" / f"{name}.toml"] = scenario.text(example.steps).encode()
     models = sorted(example.models())
-    fmus = build((model for _, model in models), example.outputs_a_model)
+    names = [model for _, model in models]
+    fmus = openmodelica.export(names) if example.is_modelica else build(names, example.outputs_a_model)
     files = scenarios | {folder / "models" / owner / f"{model}.fmu": fmus[model] for owner, model in models}
     files[folder / "fleet.toml"] = example.fleet_text().encode()
     tables = {folder / "tables" / f"{name}.csv": text(example.steps) for name, text in example.tables.items()}
