@@ -85,7 +85,7 @@ _ANY_CASE = {
 _SHORT = {"C": "degC", "F": "degF", "t": "tonnes", "d": "day", "in": "inch", "kn": "kt"}
 _SHORT |= dict.fromkeys(("1/min", "Upm"), "rpm")
 
-_RATIO = re.compile(r"(?i)(.+)/\1|p\.?u\.?|fraction|ratio|mach")  # other names for 1
+_RATIO = re.compile(r"(?i)(.{1,40})/\1|p\.?u\.?|fraction|ratio|mach")  # other names for 1
 
 
 def _squashed(spelling: str) -> str:
@@ -104,6 +104,8 @@ def spelled_as(text: str, target: Variable) -> str | None:
     """The unit of the target's quantity that the text spells, however loosely: for a speed, `ms` is m/s."""
     wanted, squashed = likely(target), _squashed(text)
     for exact, name in _SPELLINGS.get(squashed.casefold(), ()):
+        if squashed != exact and {f"m{name[1:]}", f"M{name[1:]}"} <= COMMON.keys() and name[0] in "mM":
+            continue  # mw may be mW or MW
         milli_or_mega = name[0] in "mM" and name[1:] in COMMON and name not in ("ms", "mm", "mbar")
         same_quantity = wanted and COMMON[name].exponents == wanted.exponents
         if same_quantity and (squashed[0] == exact[0] or not milli_or_mega):

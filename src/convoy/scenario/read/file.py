@@ -319,6 +319,12 @@ class _Vehicle:
             ):
                 seen[self._units[consumer].model, self._units[consumer].version] = own
             place = cases[0].tables[producer].columns.index(column)
+            plain = [case for case in cases if not case.tables[producer].column_units[place]]
+            if wire.has_factor and producer in self._columns and 0 < len(plain) < len(cases):
+                raise Refused(
+                    f"{plain[0].origin}: {wire.source} states no unit here, though it does in other files, "
+                    "and one factor serves them all; state it in each"
+                )
             for case in cases:
                 if unit := case.tables[producer].column_units[place]:
                     other = seen.setdefault((case.units[consumer].model, case.units[consumer].version), unit)

@@ -20,8 +20,8 @@ from convoy.scenario.resolve import enumerations
 from convoy.scenario.resolve.table_columns import (
     compared,
     heading_of,
+    require_alike,
     require_held,
-    require_unitless,
     table_columns,
 )
 from convoy.text import quoted, suggestion
@@ -261,8 +261,7 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
         if in_table and other_in_table and not variable.unit:
             variable = compared(plan, rule.signal, variable, other)
             if not (variable.unit or other.unit):
-                require_unitless(plan, rule.signal, variable)
-                require_unitless(plan, rule.minus, other)
+                require_alike(rule.signal, variable, other)
         if in_table:
             require_held(plan, rule.signal, variable, other)
         if other_in_table:

@@ -32,5 +32,14 @@ def unit(name: str) -> str | None:
 
 def meant_another(name: str, other: Variable) -> bool:
     """Whether a check of 0.5 converted or refused such a column. `units = "inputs"` must not undo that."""
-    spelled = (measures.spelled_as(w, other) for w in _WORD.findall(name) if not _PLAIN_WORD.fullmatch(w))
-    return any(connectors.between(Variable("", unit=each), other) for each in spelled if each)
+    return any(connectors.between(each, other) for each in _spelled(name, other))
+
+
+def differ(first: str, second: str) -> bool:
+    """The same of two columns that are compared, such as `a_degC` and `b_K`."""
+    return any(meant_another(first, each) for quantity in _QUANTITIES for each in _spelled(second, quantity))
+
+
+def _spelled(name: str, quantity: Variable) -> set[Variable]:
+    units = (measures.spelled_as(w, quantity) for w in _WORD.findall(name) if not _PLAIN_WORD.fullmatch(w))
+    return {Variable("", unit=each) for each in units if each}

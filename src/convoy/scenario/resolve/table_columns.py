@@ -99,10 +99,10 @@ def compared(plan: Plan, signal: str, column: Variable, other: Variable) -> Vari
     return column
 
 
-def require_unitless(plan: Plan, signal: str, column: Variable) -> None:
-    """Of a column with no unit that is compared with another such: nothing shows that theirs is the same."""
-    if column.type in FLOATS and (not heading_of(plan, signal).as_inputs or earlier_names.unit(column.name)):
-        raise _unstated(signal, "states no unit, and nor does the column that it is compared with", column)
+def require_alike(signal: str, column: Variable, other: Variable) -> None:
+    """Of two columns that are compared, and state no unit."""
+    if earlier_names.differ(column.name, other.name):
+        raise _unstated(signal, "states no unit, and nor does the column that it is compared with", other)
 
 
 def require_held(plan: Plan, signal: str, column: Variable, other: Variable) -> None:
@@ -118,7 +118,7 @@ def require_held(plan: Plan, signal: str, column: Variable, other: Variable) -> 
 
 def _unstated(signal: str, problem: str, other: Variable) -> Refused:
     table, _, column = signal.partition(".")
-    return Refused(f"{signal}: {problem}; {advice(table, column, other.unit or '1')}")
+    return Refused(f"{signal}: {problem}; {advice(table, column, other.unit or 'UNIT')}")
 
 
 def _fits(taken: Variable, fed: Variable, factor: float, offset: float) -> bool | None:

@@ -50,6 +50,8 @@ def test_a_table_is_found_by_its_structure(tmp_path, csv):
      ("time,v\n0,7\n1,7\n\ntime,v,w" + ROWS, 'range = "A1:B3" or range = "A5:C"'),
      ("time [s],w,Route time,v\n0,0,0,1\n9,5,2,3", 'time = "Route time" and range = "C1:D"'),
      ("time,v [km/h]\n0,1\n# US part (mph)\n2,3", 'a table in "mph" may start here'),
+     ("time,v\n0,7\n1,7\n\nZeit,w\n5,7", 'range = "A1:B3"'), ("time,v\nstart,true" + ROWS, '"start" is not'),
+     ("time [s],v\n0,1\nNow in ms\n2,3", 'a table in "ms" may start here'),
      ("time,v,note\n0,1,\n5,2,5,\n", "line 3: has more values than the 3 headings"),
      ("time,v\n,5" + ROWS, 'line 2: column "time": is empty'),
      ("time,v\n#REF!,5" + ROWS, "not a finite number"),

@@ -83,7 +83,8 @@ def test_each_form_states_the_unit(tmp_path, top, options):
     ("top", "options", "message"),
     [("time,v [m/s]\ns,mph", "", "in both"), ("time,v [m/s]", 'units = { v = "mph" }', "in both"),
      ("time,v", 'units = { w = "m/s" }', 'units: line 1: has no column "w"'), ("time,v\ns,fpf", "", "fpf"),
-     ("time,v, mph", "", r"v \[mph\]"), ("time,v", 'units = "input"', "did you mean")],
+     ("time,v, mph", "", r"v \[mph\]"), ("time,v", 'units = "input"', "did you mean"),
+     (",1\ntime,v", "", "states no unit")],
 )  # fmt: skip
 def test_statements_that_disagree_or_stray_are_refused(tmp_path, top, options, message):
     with pytest.raises(Refused, match=message):
@@ -122,6 +123,11 @@ def test_a_unit_may_have_a_prefix(tmp_path, stated, measure, factor):
     assert planned(tmp_path, measure, text).connections[0].conversion == (factor, 0)
 
 
+def test_a_prefix_is_not_guessed_from_lower_case(tmp_path):
+    with pytest.raises(Refused, match='nothing defines the unit "mw"'):
+        planned(tmp_path, "W", table(tmp_path, "time,p [mw]") + wire("c.p", "a.u", "convert = true"))
+
+
 def test_a_workbooks_notes_neither_state_a_unit_nor_overrule_one(tmp_path):  # bug 508
     def read(heading):
         book = openpyxl.Workbook()
@@ -155,7 +161,10 @@ def test_one_factor_serves_files_whatever_their_titles(tmp_path):  # bug 448
     for name, title in ("a", "Ambient in °C"), ("b", "Ambient in °F"):
         (tmp_path / f"{name}.csv").write_text(f"{title}\ntime,v\n0,60\n9,60\n", encoding="utf-8")
     files = '[tables.c]\nfile = "a.csv"\n[sweep.grid]\nc.file = ["a.csv", "b.csv"]\n'
-    assert len(plans(tmp_path, vehicle(wire("c.v", "inverter.speed", "factor = 0.278") + files))) == 2
+    night = vehicle(wire("c.v", "inverter.speed", "factor = 0.278") + files)
+    assert len(plans(tmp_path, night)) == 2
+    (tmp_path / "a.csv").write_text("time,v [km/h]\n0,60\n9,60\n")
+    assert "though it does in other files" in refusal(tmp_path, night)
 
 
 def test_a_check_converts_a_column_on_either_side(tmp_path):
@@ -186,15 +195,20 @@ def test_a_factor_tells_a_check_the_unit_only_if_it_fits(tmp_path):
     assert conversion(checked("m/s", "factor = 1")) is conversion(checked("m/s", "factor = -1")) is None
 
 
-def test_two_columns_are_compared_only_in_stated_units(tmp_path):
+def test_two_columns_that_are_compared_both_state_a_unit_or_neither(tmp_path):
     def compared(heading, value):
         text = table(tmp_path, f"time,{heading}") + check("constants.b", "c.a") + f"[constants]\nb = {value}"
         return conversion(planned(tmp_path, None, text))
 
     assert compared("a [K]", '"20 degC"') == CELSIUS
-    for heading, value in ("a [K]", 20), ("a", '"20 degC"'), ("a", 20):
+    for heading, value in ("a [K]", 20), ("a", '"20 degC"'):
         with pytest.raises(Refused, match="states no unit"):
             compared(heading, value)
+    assert compared("a", 20) is None
+    with pytest.raises(Refused, match="states no unit"):
+        planned(
+            tmp_path, None, check("constants.a_degC", "constants.b_K") + "[constants]\na_degC = 1\nb_K = 2"
+        )
 
 
 def test_a_check_does_not_subtract_a_matrix_of_another_shape(tmp_path):  # bug 380

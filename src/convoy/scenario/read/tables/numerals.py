@@ -10,6 +10,7 @@ from convoy.scenario.read.tables.workbook import Stored, clear
 from convoy.text import quoted
 
 MARKS: tuple[Mark, ...] = (".", ",")
+TRUTH = {"true": 1.0, "false": 0.0}
 
 _SPACERS = " '\u2019\u00a0\u202f"
 _GROUPERS = {".": "," + _SPACERS, ",": "." + _SPACERS}

@@ -1,5 +1,6 @@
 """Reading an input table from a sheet. Only the columns that are used are read."""
 
+import itertools
 import math
 import re
 
@@ -11,11 +12,11 @@ from convoy.scenario.model.definition import Series
 from convoy.scenario.read.tables import cell_range, numerals, samples, stated_units, table_block, time_columns
 from convoy.scenario.read.tables.entry import Mark, TableEntry
 from convoy.scenario.read.tables.samples import Samples
-from convoy.scenario.read.tables.spreadsheet import Row, Sheet
+from convoy.scenario.read.tables.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.read.tables.table_block import Block
 from convoy.text import quoted
 
-_TRUTH = {"true": 1.0, "false": 0.0}
+_WORD = re.compile(r"[\w°/]{2,}|%")
 
 
 def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
@@ -104,23 +105,27 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
 
 def _refuse_change_of_unit(sheet: Sheet, block: Block) -> None:
     """A remark between two samples, such as "US part (mph)", may head a second table."""
-    stated = {place: base for place in block.used if (base := measures.usual(block.units[place] or ""))}
     for line, cells in block.remarks:
-        for word in re.findall(r"[\w°/]{2,}|%", " ".join(cells)):
-            for place, base in stated.items() if (named := measures.usual(word)) else ():
-                if named and named != base and named.exponents == base.exponents:
-                    raise Refused(
-                        f"line {line}: a table in {quoted(word)} may start here, below "
-                        f"{quoted(sheet.header.cells[place])}; if all is one table, add "
-                        + cell_range.line_to_add(block.columns, 1)
-                    )
+        named = {base: word for word in _WORD.findall(" ".join(cells)) if (base := measures.usual(word))}
+        times = [] if COMMENT.match(cells[0]) else [block.time]  # a comment often says how long a phase lasts
+        for place, (base, word) in itertools.product([*times, *block.used] if named else [], named.items()):
+            if (
+                (own := measures.usual(block.units[place] or ""))
+                and own != base
+                and own.exponents == base.exponents
+            ):
+                raise Refused(
+                    f"line {line}: a table in {quoted(word)} may start here, below "
+                    f"{quoted(sheet.header.cells[place])}; if all is one table, add "
+                    + cell_range.line_to_add(block.columns, 1)
+                )
 
 
 def _value(sheet: Sheet, row: Row, place: int, mark: Mark) -> float:
     text = row.cells[place]
     value = numerals.number(text, mark)
     if value is None:
-        value = _TRUTH.get(text.lower())
+        value = numerals.TRUTH.get(text.lower())
     if value is not None and abs(value) < limits.TABLE_MAGNITUDE:
         return float(value)
     if not text:

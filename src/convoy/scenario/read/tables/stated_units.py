@@ -44,7 +44,8 @@ def in_row(cells: list[str], columns: range, time: int | None = None) -> dict[in
     if time in units and measures.of_time(units[time]):
         return units
     are_units = all(measures.usual(text) or text != units[place] for place, text in filled.items())
-    return units if are_units and any(map(measures.usual, units.values())) and list(units) != [0] else {}
+    is_known = any(measures.usual(unit) for unit in units.values() if unit != "1")
+    return units if are_units and is_known and list(units) != [0] else {}
 
 
 def after_values(cells: Iterable[str], heading: str, stated: str | None) -> tuple[str | None, list[str]]:

@@ -85,23 +85,23 @@ def _samples_and_texts(
     """Any text may stand between the header and the first sample. Later, only beside empty cells."""
     rows: list[Row] = []
     texts: list[Row] = []
-    for row in sheet.rows:
+    for before, row in itertools.pairwise([sheet.header, *sheet.rows]):
         if COMMENT.match(row.cells[0]) or isinstance(row.cells[time], Banner):
             is_text = True
         elif numerals.starts_number(clear(row.cells[time])):
             is_text = False
         else:
             values = [clear(row.cells[place]) for place in used if place != time]
-            has_number = any(map(numerals.starts_number, values))
-            if not rows:
-                is_unit_row = set(stated_units.in_row(row.cells, columns, time).values()) - {"1"}
-                is_text = not has_number or bool(is_unit_row and not any(map(_is_value, values)))
-            elif _folded(stated_units.split(row.cells[time])[0]) == _plain_heading(sheet, time):
+            numbers = [
+                cell for cell in values if numerals.starts_number(cell) or cell.lower() in numerals.TRUTH
+            ]
+            stands_apart = row.line > before.line + 1 and row.cells[time] and any(values) and not numbers
+            if not rows:  # 1 and 1/min are units too
+                is_unit_row = bool(stated_units.in_row(row.cells, columns, time))
+                is_text = not numbers or (is_unit_row and not any(map(_is_value, numbers)))
+            elif stands_apart or _name(row.cells[time]) == _name(sheet.header.cells[time]):
                 first = cell_range.line_to_add(columns, sheet.header.line, rows[-1].line)
-                raise Refused(
-                    f"has headers in both line {sheet.header.line} and line {row.line}; name one table, with "
-                    f"{first} or {cell_range.line_to_add(columns, row.line)}"
-                )
+                raise _two_headers(sheet.header, row, first, cell_range.line_to_add(columns, row.line))
             else:
                 is_text = not any(values) and (bool(values) or not row.cells[time])
         (texts if is_text else rows).append(row)
@@ -115,8 +115,15 @@ def _is_value(cell: str) -> bool:
     return cell != "1" and any(numerals.number(cell, mark) is not None for mark in numerals.MARKS)
 
 
-def _plain_heading(sheet: Sheet, place: int) -> str:
-    return _folded(stated_units.split(sheet.header.cells[place])[0])
+def _two_headers(upper: Row, lower: Row, *ranges: str) -> Refused:
+    return Refused(
+        f"has headers in both line {upper.line} and line {lower.line}; name one table, with "
+        + " or ".join(ranges)
+    )
+
+
+def _name(heading: str) -> str:
+    return _folded(stated_units.split(heading)[0])
 
 
 def _folded(name: str) -> str:
@@ -130,10 +137,7 @@ def _refuse_earlier_header(sheet: Sheet, is_heading: Callable[[str], bool]) -> N
         if has_rows and sum(map(is_heading, row.cells)) > 1:
             first = cell_range.line_to_add(range(len(row.cells)), row.line, sheet.above[-1].line)
             second = cell_range.line_to_add(range(len(sheet.header.cells)), sheet.header.line)
-            raise Refused(
-                f"has headers in both line {row.line} and line {sheet.header.line}; name one table, with "
-                f"{first} or {second}"
-            )
+            raise _two_headers(row, sheet.header, first, second)
 
 
 def _refuse_total(rows: list[Row]) -> None:
