@@ -1,5 +1,7 @@
 # Units in headings
 
+Replaced in 0.6.0 by [stated inputs](stated-inputs.md).
+
 **The problem.** A heading's unit counted only if it stood in brackets, after ` / ` or after ` in `, or was the last word of
 the time heading and on a short list. Anything else counted as no unit, and a value with no unit passes unchanged. The layout of
 the EPA's drive schedules (`Target Speed, mph`) gave a model 10 m/s for 10 mph, and `time_mins` ran 60 times too fast.

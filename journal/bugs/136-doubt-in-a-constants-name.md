@@ -12,7 +12,7 @@ Only units of the signal's quantity count.
 
 **Cost.** Such a constant needs its unit in its value.
 
-**Open, with no fix.** A name in which the unit is also an ordinary part of a name. `T_c_derate = 60` may be in Celsius,
+**Open in 0.5.0.** A name in which the unit is also an ordinary part of a name. `T_c_derate = 60` may be in Celsius,
 but `T_c` is the usual symbol for a coolant's or a cell's temperature, and for that user the same line is right in
 kelvin. `aft` and `lift` are no feet. Only refusing every plain constant for an input with a unit would cover them, and
 those are ordinary and right today. The manual states the rule: a plain number is in its input's unit.
@@ -22,3 +22,6 @@ those are ordinary and right today. The manual states the rule: a plain number i
 case is expected to fail.
 `test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). A constant that meets a unit of measure must state its own, whatever its name.
+The test is now in `tests/scenario/read/tables/test_column_units.py`.

@@ -13,7 +13,7 @@ lies between settings, and gives each row a new text of its own. That also holds
 
 **Cost.** A label in just that place, with no text twice, needs `labels = [...]`, as the message says.
 
-**Open, with no fix.** A second table without names: `name,pack.T0,,pack.soc0`. Byte for byte, this is also one table
+**Open in 0.5.0.** A second table without names: `name,pack.T0,,pack.soc0`. Byte for byte, this is also one table
 whose author set two groups of settings apart, and that is read rightly today. A second table that is longer is refused,
 as its last rows have no name. A shorter one equals cells left empty to keep the vehicle's value. The manual states the
 rule: a row is one case across the whole sheet.
@@ -22,3 +22,6 @@ rule: a row is one case across the whole sheet.
 after it. The last shows what remains, and is expected to fail.
 `test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). A column without a heading parts a sheet into blocks, and cases in several need a `range`.
+The test is now in `tests/scenario/read/test_case_sheets.py`.

@@ -21,7 +21,7 @@ refused too, until `named_values` lists it. A distance of 0 m is no safe reading
 **Cost.** `Error` in an unscaled channel with an unknown unit is refused, and so is `Initial position` among measured
 values, or `Crawler` = 9 beside unnamed gears, until `named_values` lists it (381).
 
-**Open, with no fix.** A code 0 or 1 under any other name, or in a channel with no unit and no scale, is fed as that number. So is a
+**Open in 0.5.0.** A code 0 or 1 under any other name, or in a channel with no unit and no scale, is fed as that number. So is a
 code in a recording that has no unnamed sample, if its table names other states. Take the samples 4, 0, 5 with no unit, where 0 is
 `No target`. As a count of targets, or a target's id, the 0 is the value, and that ordinary file is read rightly today. As a distance it
 is a gap. The bytes are the same. With a unit, an unknown name at 0 has the structure of `Standstill` or `Pedal released`, which are
@@ -30,3 +30,6 @@ right today in any language.
 **Test.** `test_no_sample_is_fed_or_dropped_on_a_guess` and `test_a_code_for_no_value_is_left_out_and_a_state_is_kept`
 in `tests/scenario/read/tables/test_workbooks.py`, and in `tests/scenario/read/tables/test_everyday_files.py` by this bug's number, where one is
 expected to fail. Its bytes are also in a test that passes, as the ordinary file.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). Each named code that occurs is declared as a value or a gap, and so is a reserved J1939 code within the database's range.
+The test is now in `tests/scenario/read/tables/test_recordings.py`.

@@ -15,10 +15,13 @@ start elsewhere, pause, or keep pace. Tables of different lengths were always re
 **Cost.** One table with an empty column before a rising duration is refused. So is a log with a second clock that
 drifts by over half a row, until `time = ...` names one.
 
-**Open, with no fix.** Second times under a heading that shows no time, as in `time [s],speed,x,grade`: the same bytes
+**Open in 0.5.0.** Second times under a heading that shows no time, as in `time [s],speed,x,grade`: the same bytes
 are one log with a distance `x`, which is read rightly today. Likewise second times that start elsewhere, under a heading
 such as `GPS time [s]`, with no empty column before it. The manual states the rule.
 
 **Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number. One shows what remains, and is expected to fail.
 `test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). A table is one block, and uses that block's times; `range` names any other. `time,speed,x,grade` is one block, and so by definition one table.
+The test is now in `tests/scenario/read/tables/test_blocks_and_times.py`.

@@ -9,10 +9,13 @@ stamp beside the time. Found by a tester (a model) of the clients.
 `motor` if the column starts elsewhere than the times. A stamp, or the same times in another unit, is the same clock if
 it keeps pace within half a row. None of this holds beyond an empty column.
 
-**Open.** Titles such as `Revision: C` above a plain temperature, or `Cycle time [ms],10` above a plain `time`, are still
+**Open in 0.5.0.** Titles such as `Revision: C` above a plain temperature, or `Cycle time [ms],10` above a plain `time`, are still
 refused. Each has the form of a title that does state the column's unit (211, 220), as `Temperatures: C` and
 `Time [ms],1` do. Only a longer list of harmless words would tell them apart, and 293 came of such a list. The message
 says what to add, and nothing runs wrongly.
 
 **Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number. The last in `tests/scenario/read/tables/test_everyday_files.py`
 shows what remains, and is expected to fail.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). Titles are not read for columns' units. One that names a unit of time above a plain `time` still needs `time_unit`, by rule.
+The test is now in `tests/scenario/read/tables/test_column_units.py`.

@@ -15,10 +15,13 @@ Later, `foreign_units` added units written out in German, French, Spanish and It
 **Cost.** Such titles need the unit in the column's heading. A unit after any other range still does not count, since
 `20-30 °C` is an ordinary remark.
 
-**Open, with no fix.** A title is free text. Under `US cycle`, one author's `speed` is in mph, and another's is in m/s as its
+**Open in 0.5.0.** A title is free text. Under `US cycle`, one author's `speed` is in mph, and another's is in m/s as its
 input is. The two files have the same bytes, and the second is the manual's reading, which is right today. Likewise a word that no
 list has: `Speed in klicks` has the structure of `Speed in town`. A longer list narrows this, but only refusing every title would
 end it. Refusing any unknown word after `Units:` or `values in` was weighed, and would refuse `Units: SI` and `values in red`.
 
 **Test.** In `tests/scenario/read/tables/test_everyday_files.py`, by this bug's number. Two show what remains, and are expected to fail. The
 bytes of the first are also in a test that passes, as the ordinary file.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). Titles are not read for columns' units. A column that states none is refused.
+The test is now in `tests/scenario/read/tables/test_column_units.py`.

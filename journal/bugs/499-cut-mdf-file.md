@@ -12,3 +12,6 @@ An MDF 4 file whose logger left its end open was already refused, and is now tol
 the library's repair of such lists can loop for ever. That has a test which is expected to fail.
 
 **Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). A private copy of an unfinalised file is read. Plain blocks end at the next block or with the file. Lists are not repaired, and must hold all the counted records; with no count, they are refused.
+The test is now in `tests/scenario/read/tables/test_recordings.py`.

@@ -12,9 +12,12 @@ Any other counts for its own column and for those that it names. Sheets of cases
 dropped, since in a title a unit that is also a word needs an `in` before it. In the header's row such a word now counts if it starts a line, and is alone
 or goes on with a comma, a bracket, `since`, `from`, `after` or `elapsed`. The author's name that Excel puts first is left out: `Ms Jones:` was read as ms.
 
-**Open.** `actually in mph` on the heading `v [m/s]` passes, as `converted from mph` does. Only a note that names the column, as `v in mph`, is held against
+**Open in 0.5.0.** `actually in mph` on the heading `v [m/s]` passes, as `converted from mph` does. Only a note that names the column, as `v in mph`, is held against
 a heading's own unit. No fix was tried.
 
 **Cost.** A note such as `converted from mph` is refused until the heading has its unit. Text boxes and a page's printed header are still not read.
 
 **Test.** `tests/scenario/read/tables/test_cell_notes.py`.
+
+**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). Notes, printed headers and prompts state no column's unit and overrule none. A column that states none is refused.
+The test is now in `tests/scenario/read/tables/test_column_units.py`.
