@@ -169,11 +169,10 @@ _FIGURES = {
 
 def exported(runs: int, seed: int) -> Example:
     example = sized("exported", [_vehicle(seed, run) for run in range(runs)])
-    cycles = {
-        _cycle(run): partial(cycle_text, family_of(run).route, f"{seed}/{run}/cycle") for run in range(runs)
-    }
+    for run in range(runs):
+        example.tables[_cycle(run)] = partial(cycle_text, family_of(run).route, f"{seed}/{run}/cycle")
     names = tuple(model for _, model in example.models())
-    return replace(example, tables=cycles, is_modelica=True, unconfined=names)
+    return replace(example, is_modelica=True, unconfined=names)
 
 
 def family_of(run: int) -> Family:
