@@ -3,6 +3,7 @@
 import socket
 import socketserver
 import struct
+import subprocess
 import threading
 from contextlib import contextmanager
 
@@ -21,6 +22,7 @@ STARTS = {
     "port": "on_port(5000, R[3]);",
     "port that no probe sees": "on_port(R[3] > 1 ? 5000 : 0, R[3]);",
     "port that it could do without": "if (!on_port(5000, R[3])) on_port(0, 1);",
+    "undumpable": "prctl(PR_SET_DUMPABLE, 0), on_port(5000, R[3]);",
     "abstract socket": 'on_name("solver", R[3]);',
 }
 # Its socket is connected long before it asks, and it starts a solver only if none answers.
@@ -35,6 +37,7 @@ BY_DATAGRAM = {
     }""",
 }
 CLIENT = """#include <netdb.h>
+#include <sys/wait.h>
 static int dial(const char *host, const char *port, int type) {
     struct addrinfo *found, hints = {.ai_socktype = type};
     if (getaddrinfo(host, port, &hints, &found)) return -1;
@@ -58,11 +61,37 @@ def test_each_unit_gets_the_values_of_its_own_solver(lab):
     models = [{"leave": start, "step": "if (!ask(&R[2])) return 3;"} for start in STARTS.values()]
     units = {}
     for number, parts in enumerate([*models, BY_DATAGRAM]):
-        lab.fmu(f"m{number}", [U, Y, GAIN], top=SOLVER, **parts)
+        lab.fmu(f"m{number}", [U, Y, GAIN], top=f"#include <sys/prctl.h>\n{SOLVER}", **parts)
         units |= {f"u{number}_{gain}": (f"m{number}", f"parameters.gain = {gain}") for gain in (2, 7)}
     found = lab.run(units, [("u0_2.y", "u0_7.u"), ("u0_7.y", "u0_2.u")])
-    assert [set(found[f"{unit}.y"][1:]) for unit in units] == [{2}, {7}] * 5
+    assert [set(found[f"{unit}.y"][1:]) for unit in units] == [{2}, {7}] * (len(models) + 1)
     assert found == lab.reference()
+
+
+# A program with a quick timer has a port for a moment, again and again: a fixed one, or one by chance.
+BUSY = """#include <arpa/inet.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <unistd.h>
+static void tick(int signal) {}
+int main(void) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(200, 200), srand(getpid());
+    for (int i = 0, s; i < 5000; i++, close(s)) {
+        struct sockaddr_in at = {AF_INET, htons(5000 + i % 2 * rand() % 99), {htonl(INADDR_LOOPBACK)}};
+        s = socket(AF_INET, SOCK_DGRAM, 0);
+        if (bind(s, (void *)&at, sizeof at) || connect(s, (void *)&at, sizeof at)) return 1;
+    }
+    return 6;
+}"""
+
+
+@needs_namespaces
+def test_no_call_of_a_program_is_interrupted_or_meets_the_passing_port_of_another(lab):
+    subprocess.run(["cc", lab.write("busy.c", BUSY), "-o", busy := lab.folder / "busy"], check=True)
+    start = 'char it[3000]; sprintf(it, "%s/busy", m->resources + 7); R[2] = system(it) >> 8;'
+    lab.fmu("m", [Y], leave=start, files={"resources/busy": busy.read_bytes()})
+    found = lab.run(dict.fromkeys("abc", "m"))
+    assert [found[f"{unit}.y"][-1] for unit in "abc"] == [6, 6, 6]
 
 
 @contextmanager
