@@ -13,6 +13,7 @@ BENCHMARKS = {
     "peers": "Convoy beside HELICS, and loops with declared delays",
     "gainless": "what scouts cost a loop that they cannot help",
     "models": "what a step of each stand-in model costs",
+    "instances": "what it costs to confine an instance, with 300 that bind one port",
     "exchange": "what a host spends on each guess and its answer, apart from its models",
     "brokers": "the steps that brokers save each second when they are the limit",
     "balance": "how evenly hosts share uneven units, and how runs leave a slow host",

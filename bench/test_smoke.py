@@ -12,6 +12,7 @@ from bench.deployed import Pauses
 from bench.support import running
 from convoy import Client
 from convoy.examples.write import make
+from convoy.fmi.sandbox import namespaces
 from convoy.wire.messages.status import RunStatus
 
 CONVOY = Path(sys.executable).with_name("convoy")
@@ -30,6 +31,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "morning": ("--runs 2 --steps 100", "equal the rows"),
     "exchange": ("--copies 2 --brokers 2 --seconds 1.5", "exchanges a second"),
     "gainless": ("10", "10 steps, crash"),
+    "instances": ("--count 3", "3 instances on one port, forwarding"),
     "models": ("", "cells_finest"),
 }
 
@@ -55,6 +57,8 @@ def test_deployed_and_commands_on_a_fleet():
 def test_a_moment(name):
     if name == "heir" and not WEED:
         pytest.skip("it needs seaweedfs")
+    if name == "instances" and namespaces.refusal():
+        pytest.skip("namespaces are refused here")
     words, expected = MOMENTS[name]
     assert expected in bench(name, *words.split())
 

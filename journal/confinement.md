@@ -1,5 +1,7 @@
 # Fixed paths and shared processes
 
+Since 0.6.0, [namespaces](own-namespaces.md) replace the first of these decisions.
+
 Two decisions, behind bugs [16](bugs/016-units-shared-a-process.md) and [17](bugs/017-fixed-paths.md). Figures are from three cores of a busy
 virtual machine, one run each unless a range is given.
 

@@ -1,5 +1,7 @@
 # An instance's ports
 
+Since 0.6.0, [namespaces](own-namespaces.md) replace all of this.
+
 A model that starts its solver on a fixed port talks to whoever has that port ([241](bugs/241-fixed-ports.md)).
 
 **The rule.** At every address, an instance finds what it would if its run were alone on the machine, and it never reaches another instance's socket. Where that cannot be had, it waits, or its run fails.

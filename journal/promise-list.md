@@ -25,10 +25,10 @@ Neither the independent checker nor the scripts are part of the project.
 | B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to N); scripts 7 (A, B) |
 | B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to N); chaos (C, D, E) |
 | B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to N); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 241, 347, 481, 487, 488, 590 | their tests: another run's solver, port or files, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H) |
-| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24, 475 | test 24: a scout that first differs after the probe. Test 475: another run's values. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B) |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 481, 487, 488, 741 | their tests: a lock on a file of the host, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only |
+| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B). Namespaces fixed 475, by the project's own tests only |
 | B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E) |
-| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | **broken**: 461, 462 | their tests: a run is accepted and then fails over a port. Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed |
+| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | held in part | Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed. Namespaces fixed 461, 462, by the project's own tests only |
 | B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
 | B10 | No connection is ever opened into a supplier's host, and no host listens. | held | test 234. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass |
@@ -43,7 +43,7 @@ Neither the independent checker nor the scripts are part of the project.
 | --- | --- | --- | --- |
 | G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H) |
 | G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20, 241, 475 | tests 241 and 475: rows from another run's solver are saved. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N) |
+| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20 | Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | held | as G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | held | as G1 |
 | G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to N); chaos (C, D, E) |
@@ -51,8 +51,8 @@ Neither the independent checker nor the scripts are part of the project.
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | held | as G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A) |
-| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158, 629 | test 158: a licence that is refused for over 10 minutes. Test 629: a move between two units that serve at one port. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529) |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 463, 712 | test 463: a sound instance that picks ports by chance is ended and started again. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail |
+| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Namespaces fixed 463, by the project's own tests only |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496) |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B) |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C) |
@@ -66,7 +66,7 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 628, 651, 652, 700 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651, 652, 700 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only |
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C) |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E) |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
@@ -79,13 +79,13 @@ Neither the independent checker nor the scripts are part of the project.
 | F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J, M, N) |
 | F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567, 651 | their tests (N). In 651, a queued run takes the seat of a worker that crashed. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). Part of that is fixed since M |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 476, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
 | F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | **broken**: 652, 653 | their tests (N), and scripts after M: once a restore has undone part of the history, adding a broker on its old disk writes off a live one, and a replacement can halt the cluster. No row was lost. 646 is fixed. Held in records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C) |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | held | records (A, B) |
-| F20 | A drained host's units move with no change of result, and it takes no new ones. | **broken**: 629 | test 629: a drain fails a run whose two units serve at one port. A stall beyond a lowered `seats` was shown at M, and is fixed: script 647 passes (N). Held in records (A to N) |
+| F20 | A drained host's units move with no change of result, and it takes no new ones. | held in part | A stall beyond a lowered `seats` was shown at M, and is fixed: script 647 passes (N). Held in records (A to N). Namespaces fixed 629, by the project's own tests only |
 | F21 | A changed round trip costs time only: no promise depends on clocks or timing. | held | records, for round trips; records `clocks` (H, M, N); scripts 4 and 74 (H) |
 | F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
@@ -100,7 +100,7 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 343, 481, 487, 488, 625, 626, 700, 701 | their tests: a call is interrupted, a name is bound otherwise than in a plain loop, a model gets the host's library for its own, a program's `rename` fails, a model is ended over a library that it loads, or its segment shows another key. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 481, 487, 488, 625, 700 | their tests: a name is bound otherwise than in a plain loop, a model gets the host's library for its own, a model is ended over a library that it loads. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
 | R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | 147, 213, 294, 375, 508 and 716 are closed by R20, and only their author has tested that. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |
@@ -108,7 +108,7 @@ Neither the independent checker nor the scripts are part of the project.
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N) |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H) |
 | R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B). A passing crash in step 1 changed a start at J, which is fixed (529) |
-| R9 | Units that share a process or a host do not see each other's globals or files. | **broken**: 241, 590 | test 241, for a solver that units share, and test 590, for a host without namespaces. Scripts 13, 16 and 17 pass (A, B) |
+| R9 | Units that share a process or a host do not see each other's globals or files. | held in part | Scripts 13, 16 and 17 pass (A, B). Namespaces fixed 241, 590, by the project's own tests only |
 | R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held in part | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B). A model that took its seed from the clock was shown at M to finish, which is fixed (661, 702). Those entries admit that a seed from the date, or from clocks that differ, could still pass, which was not tried. A seed that was drawn after a host's death was shown at O to finish, which is fixed (714) |
 | R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to N) |
 | R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to N); scripts 11, 59 and 60 (A, B). The formats were not compared |

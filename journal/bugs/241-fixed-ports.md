@@ -1,5 +1,8 @@
 # 241: an instance talked to the solver of another run
 
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
+
 **How it showed.** A model started its solver on a fixed loopback port, and used whoever had that port. Of two runs on one host, the one with
 gain 7 finished with the other's 2 in 200 of 201 rows. Both of its computations asked the same foreign solver. Found by a tester (a model) of rows.
 

@@ -1,5 +1,8 @@
 # 343: a timer made a watched call fail
 
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
+
 **How it showed.** A model with a 10 ms timer sent a datagram in each step. `sendto` failed with EINTR, and the run stalled near step 3,400 of 20,000.
 Found by a tester (a model) of [stand-ins for ports](../fixed-ports.md), before any release had them.
 

@@ -1,5 +1,8 @@
 # 347: a port that a probe did without can matter in a run
 
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
+
 **How it showed.** A model goes on if its port is in use, and needs that only with other than its default parameters. Beside another instance, it finishes with other rows.
 Found by a model that read the code of [fixed ports](../fixed-ports.md).
 

@@ -1,6 +1,7 @@
 # 461: a run fails if one unit connects to another's fixed port
 
-**Open.**
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Units still cannot talk over a port, for the reason below. A model that calls in vain in its probe is now not offered, so its run is refused and does not fail.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it showed.** One unit serves at a fixed port, and another of the run asks it. 0.4.0 finished. Now the run fails, and says that the unit needs a fixed port that another has.
 Found by a tester (a model) of hosts.

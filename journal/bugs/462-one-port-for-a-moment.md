@@ -1,6 +1,7 @@
 # 462: a model that has its fixed port only for a moment is limited to one instance
 
-**Open.**
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it showed.** A licence client binds a fixed port for one query, or shares it with `SO_REUSEADDR`. A run with two units of it is refused. 0.4.0 finished. Found by a tester (a model) of hosts.
 

@@ -1,6 +1,7 @@
 # 463: an instance that picks ports by chance is now and then ended and started again
 
-**Open.**
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it showed.** Two units took a random UDP port in each of 4,000 steps, on a machine with many other connections. Workers were ended five times, and the run finished with the right rows in 48 s at most.
 A much longer run might never finish. Found in testing the fix of [460](460-passing-ports.md).

@@ -1,6 +1,9 @@
 # 475: a UDP socket that was connected early reaches another run's solver
 
-**Open.** It is part of what remains of [241](241-fixed-ports.md).
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
+
+It is part of what remains of [241](241-fixed-ports.md).
 
 **How it shows.** A model connects a UDP socket to a free port. Later than any probe goes, it asks by `send`, and starts its solver if nobody answers. Of two runs, one saved the other's values,
 and its second computation then failed it. Found by a tester (a model) of fixed ports.

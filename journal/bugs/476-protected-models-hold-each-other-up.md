@@ -1,6 +1,7 @@
 # 476: one undumpable model's run holds up the probe and the reference of another
 
-**Open.**
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
+`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it shows.** On a host without `CAP_SYS_PTRACE`, two undumpable models call `getaddrinfo` and have no port. While one runs, `convoy reference` of the other gives up after 65 s, its probe measures no step cost,
 and its runs queue as if their supplier had set a limit. Found by a tester (a model) of fixed ports. The third fix of [241](241-fixed-ports.md) caused it.

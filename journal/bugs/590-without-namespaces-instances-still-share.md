@@ -1,4 +1,7 @@
-# 590. Without namespaces, a run can finish on what another has left (open in part)
+# 590. Without namespaces, a run can finish on what another has left
+
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Where those are refused, so is the model, unless its owner answers for it.
+`tests/host/sandbox/test_fixed_paths.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it showed.** What was left of [17](017-fixed-paths.md). A model stores its gain unless one is stored already. A run with gain 2 then finished with an earlier run's 7,
 and its second computation agreed. With Landlock alone, as in most containers, that took System V memory under a fixed key. Without Landlock, a file in `/tmp` will do.

@@ -1,4 +1,7 @@
-# 626: a file could not be renamed from /tmp into the working folder (open in part)
+# 626: a file could not be renamed from /tmp into the working folder
+
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). All of an instance's folders lie in one mount. A shared path is still another.
+`tests/host/sandbox/test_fixed_paths.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it showed.** A model renames a file so, and does not check. Its run finished with 0 for 7. 0.4.0 gave 7 where both lie on one file system; elsewhere such a model fails under any importer.
 Found by a tester (a model) of rows. The fix of [bug 17](017-fixed-paths.md) caused it.

@@ -1,4 +1,7 @@
-# 701: without namespaces, a model was not the creator of its own segment (open in part)
+# 701: without namespaces, a model was not the creator of its own segment
+
+**Fixed in 0.6.0** by [namespaces](../own-namespaces.md). No key is replaced any more.
+`tests/host/sandbox/test_fixed_paths.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it showed.** `shmctl(IPC_STAT)` gave another `shm_cpid` and key than the model's. One that fills its segment only if `shm_cpid == getpid()` finished with 0 for 7.
 0.4.0 and a host with namespaces give 7, and the usual test, `IPC_EXCL`, is right. Found by a tester (a model) of the loader. The fix of bug 590 caused it, before any release.

@@ -15,6 +15,7 @@ from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.examples.write import write as write_example
 from convoy.fleet import deploy, processes
+from convoy.fmi.package.model import Access
 from convoy.host.owner import config as host_config
 from convoy.wire.trust.identity import Credentials
 
@@ -62,6 +63,14 @@ def test_each_machine_gets_its_own_files_and_no_others_secrets(tmp_path):
     assert (host.brokers["a-2"], host.scouts, host.models) == ("gate.test:444", True, Path("/srv/fmus"))
     assert {path.relative_to(machines).parts[0] for path in machines.rglob("ca-key.pem")} == {"a", "b", "c"}
     assert not any(path.stat().st_mode & 0o077 for path in (tmp_path / "out").rglob("*key.pem"))
+
+
+def test_hosts_get_what_their_models_may_reach(tmp_path):
+    own = 'policy.cells = { forward = [], network = "host", unconfined = true }'
+    write(tmp_path, f'{SITES}defaults.forward = ["licences.test:27000"]\n{own}')
+    host = host_config.load(tmp_path / "out/machines/v1/voltcell-v1/host.toml")
+    assert host.policy_of("pack").access() == Access(forward=(("licences.test", 27000),))
+    assert host.policy_of("cells").access() == Access(network="host", unconfined=True)
 
 
 def test_writing_again_keeps_keys_and_founders(tmp_path):

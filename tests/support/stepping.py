@@ -267,9 +267,6 @@ class Host:
     def refusal(self, customer, spec, running, of_customer=None, has_started=False):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
-    def addresses(self, spec):
-        return set()
-
     def model(self, name, sha256, customer=None):
         return None
 

@@ -118,7 +118,7 @@ def test_a_model_is_left_out_if_a_text_that_placement_needs_is_longer_than_any_h
     assert len(held) == 1 and getattr(held[0].interface, field) == getattr(sound.interface, field)
 
 
-@pytest.mark.parametrize("flag", [None, "scouts", "exact_state", "repeatable", "own_process", "one_a_host"])
+@pytest.mark.parametrize("flag", [None, "scouts", "exact_state", "repeatable", "own_process"])
 def test_placement_keeps_a_models_build_platform_and_abilities(flag):
     flags = {"repeatable": False} | ({flag: True} if flag else {})
     interface = Interface("ash", "m", "a" * 64, "aarch64-linux", "", customers=(), **flags)

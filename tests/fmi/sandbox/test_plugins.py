@@ -159,7 +159,6 @@ def test_a_move_out_of_tmp_takes_little_stack_and_cuts_off_no_working_folder(lab
 
 
 @pytest.mark.skipif(bool(namespaces.refusal()), reason="it has no /tmp of its own")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 626: its own /tmp is another mount")
 def test_a_models_program_links_a_file_out_of_tmp(lab):
     lab.fmu("m", [Y], leave='R[9] = system("touch /tmp/a && ln /tmp/a b") ? 0 : 6;', step="R[2] = R[9];")
     lab.scenario("run", {"a": "m"})

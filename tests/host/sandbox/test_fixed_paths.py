@@ -205,6 +205,17 @@ def test_a_named_pipe_of_the_host_cannot_be_written(lab):
     assert shell(lab, f"test -p {pipe}; (echo 7 1<> {pipe}) || exit 6") == 6
 
 
+@needs_namespaces
+@pytest.mark.own_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: a lock needs only to read its file")
+def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):
+    (table := mount("/media") / "table").touch()
+    start = f'R[2] = !flock(open("{table}", O_RDONLY), LOCK_EX | LOCK_NB);'
+    lab.fmu("m", [Y], top="#include <sys/file.h>", leave=start)
+    lab.scenario("run", {"a": "m", "b": "m"})
+    assert lab.reference()["b.y"][-1] == 1
+
+
 def test_where_namespaces_are_refused_so_is_a_model_that_needs_them_until_its_owner_says(lab, monkeypatch):
     monkeypatch.delenv(confinement.UNCONFINED, raising=False)
     lab.prefix = refusing.prefix("unshare")

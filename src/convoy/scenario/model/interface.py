@@ -119,7 +119,6 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     customers: tuple[str, ...] | None = None  # who may see and run it; None is everyone
     timing: Timing = field(default_factory=Timing)
     scouts_problem: str | None = None  # its owner allows scouts, but the probe could have none
-    one_a_host: bool = False  # it listens at a fixed address, so a host runs one instance at a time
     loadable: bool = True  # its host could load its binary
 
     @property
