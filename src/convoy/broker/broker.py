@@ -235,7 +235,7 @@ class Broker:
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
             brokers_rank=self.addresses.rank(),
-            origin=self.origin(),
+            origin=self.origin(), has_undone_stores=self._salvage.has_stores,
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
         )  # fmt: skip
         for peer in sorted(self._linked_peers | {self.name}):

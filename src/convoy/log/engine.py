@@ -105,7 +105,11 @@ class Engine:
     def origin(self) -> Origin:
         state, ledger = self._state, self._state.ledger
         is_blank = ledger.is_new and not any(each.head.promised for each in state.replicas.values())
-        return Origin(ledger.lineage, is_blank, not ledger.unvouched, state.outbox.ledger_is_on_disk)
+        members = state.replicas[DIRECTORY].members if DIRECTORY in state.replicas else None
+        is_serving = (
+            members is not None and not ledger.unvouched and state.majority(members, state.peers.alive)
+        )
+        return Origin(ledger.lineage, is_blank, is_serving, state.outbox.ledger_is_on_disk)
 
     def meet(self, peer: str, origin: Origin) -> bool:
         """Whether to heed a peer with such a store. It may show that this store `is_undone`."""

@@ -24,9 +24,9 @@ class Relation(Enum):
 
 
 def relate(own: Origin, peer: Origin) -> Relation:
-    """Two histories reach the same number only if nothing that knew of the first outlived a restore.
+    """The higher number is the later, unless a restore left nothing that knew of the other.
 
-    A store that has just been put in then yields to one that was vouched for. Otherwise neither yields.
+    So where two histories have parted, a store that serves never yields to one that does not.
     """
     ours, theirs = own.lineage.current, peer.lineage.current
     if ours == theirs:
@@ -34,9 +34,11 @@ def relate(own: Origin, peer: Origin) -> Relation:
     we_missed, it_missed = _has_missed(own, peer.lineage), _has_missed(peer, own.lineage)
     if not (we_missed or it_missed):
         return Relation.LATER if theirs > ours else Relation.EARLIER
-    our_rank, their_rank = (ours.number, own.is_vouched), (theirs.number, peer.is_vouched)
+    our_rank, their_rank = (ours.number, own.is_serving), (theirs.number, peer.is_serving)
+    if their_rank > our_rank and not we_missed:
+        return Relation.LATER
     if their_rank > our_rank:
-        return Relation.SUPERSEDING if we_missed else Relation.LATER
+        return Relation.FOREIGN if it_missed and own.is_serving > peer.is_serving else Relation.SUPERSEDING
     return Relation.EARLIER if our_rank > their_rank and not it_missed else Relation.FOREIGN
 
 

@@ -122,7 +122,7 @@ class Origin(Struct, frozen=True, array_like=True):
 
     lineage: Lineage = Lineage()
     is_blank: bool = False  # it began empty, and has heard only from others that did
-    is_vouched: bool = False
+    is_serving: bool = False  # it was vouched for, and hears most of its directory's members
     is_stored: bool = False  # that lineage is on its disk
 
 

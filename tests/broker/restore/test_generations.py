@@ -9,6 +9,7 @@ from support.restores import back_up, cut, reboot, with_known_hosts
 
 from convoy.log.generations import Relation, relate
 from convoy.log.model import Generation, Lineage, Origin
+from convoy.wire.formats.records import Kind
 from convoy.wire.messages import requests as rq
 
 
@@ -29,7 +30,7 @@ def test_of_any_two_stores_at_most_one_yields_and_none_is_heard_that_missed_a_cl
     def origin():
         numbers = sorted(random.sample(range(1, 5), random.randint(0, 3)))
         line = tuple(Generation(number, random.choice([b"a", b"b"])) for number in numbers)
-        return Origin(Lineage(line, random.randint(0, len(line))), is_vouched=random.random() < 0.5)
+        return Origin(Lineage(line, random.randint(0, len(line))), is_serving=random.random() < 0.5)
 
     random, seen = Random(0), set()
     for one, other in ((origin(), origin()) for _ in range(3000)):
@@ -72,6 +73,21 @@ def test_two_restores_of_the_same_backups_that_know_nothing_of_each_other_are_to
     reboot(cluster, ["b3"], undone)
     cluster.run(10)
     assert set_aside(cluster) == ["b3"] and cluster.status([run], "b3")[0].state == "finished"
+
+
+def test_brokers_that_serve_keep_their_stores_beside_an_undone_one_with_a_higher_number():
+    cluster, run = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    monday = back_up(cluster)
+    for _ in range(2):
+        restore_and_accept(cluster, back_up(cluster))
+    undone = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    reboot(cluster, ["b3"], undone)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert not set_aside(cluster) and cluster["b1"].logs.absent() == {"b3"}
+    assert cluster.status([run], "b1")[0].state == "finished"
 
 
 def test_a_machine_that_is_restored_with_its_memory_does_not_repeat_a_generation():
@@ -123,6 +139,32 @@ def test_the_last_copies_come_back_from_a_store_that_was_set_aside_but_no_undone
     assert set_aside(cluster) == ["b3"] and [cluster.rows(run) for run in finished] == rows
     cut(cluster, cluster.hosts, False)
     assert {status.state for status in cluster.finish(finished + going)} == {"finished"}
+
+
+def test_copying_from_a_store_that_was_set_aside_goes_on_after_a_crash(monkeypatch):
+    def copying():
+        return [
+            name
+            for name, machine in cluster.machines.items()
+            if any(machine.logs.last_index(run, Kind.JOB) and not machine.logs.ended(run) for run in runs)
+        ]
+
+    monkeypatch.setattr("convoy.broker.runs.salvage._PAGE_RECORDS", 1)
+    cluster, _ = with_known_hosts(replicas=1)
+    cluster.finish(runs := cluster.submit([ring(30)] * 6))
+    rows, monday = [cluster.rows(run) for run in runs], back_up(cluster)
+    cut(cluster, cluster.hosts)
+    restore_and_accept(cluster, monday)
+    reboot(cluster, ["b3"], monday)
+    cluster.run(10)
+    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    assert cluster.clock.run_until(copying, 20, 0.002)
+    for name in copying():
+        cluster[name].kill()
+        cluster[name].boot()
+    cluster.run(15)
+    assert {status.state for status in cluster.status(runs)} == {"finished"}
+    assert [cluster.rows(run) for run in runs] == rows
 
 
 def test_stores_of_release_0_5_get_generations_from_their_accepted_losses():

@@ -2,8 +2,8 @@
 
 import itertools
 import logging
-from collections.abc import Iterable
-from functools import cache
+from collections.abc import Callable, Iterable
+from functools import cache, partial
 
 import msgspec
 
@@ -62,7 +62,7 @@ class Held:
         self._arriving: dict[
             str, tuple[bytes, set[str]]
         ] = {}  # a job to save, and what its Store still lacks
-        self._appended: set[str] = set()  # logs given a first record in this epoch
+        self._appended: set[str] = set()  # logs given a first record, or refilled, in this epoch
         self._ending: set[str] = set()  # logs without a run to lead, being refilled or ended in this epoch
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
@@ -215,11 +215,7 @@ class Held:
 
     async def _end_lost(self, run: str, epoch: int) -> None:
         """Its log is empty. An override excuses that only until the losses that it accepted are settled."""
-        logs, directory = self._logs, self._directory
-
-        def is_ours() -> bool:
-            return self.epochs.get(run) == epoch and logs.leads(run) and directory.fate(run) == "committed"
-
+        logs, directory, is_ours = self._logs, self._directory, partial(self._is_ours, run, epoch)
         while is_ours() and logs.was_overridden(run):
             try:
                 await self._directory_log.catch_up()
@@ -232,12 +228,21 @@ class Held:
             logs.note_loss(f"run {run} was accepted, and the brokers have lost it")
             return
         self._ending.add(run)
-        was_found = await self._salvage.refill(run, is_ours)
-        if is_ours() and was_found:
+        await self._refill(run, epoch, self._salvage.everyone)
+
+    def _is_ours(self, run: str, epoch: int) -> bool:
+        is_led = self.epochs.get(run) == epoch and self._logs.leads(run)
+        return is_led and self._directory.fate(run) == "committed"
+
+    async def _refill(self, run: str, epoch: int, brokers: Callable[[], set[str]]) -> None:
+        """From stores that were set aside. A run that has no job even then is ended as lost."""
+        is_ours = partial(self._is_ours, run, epoch)
+        await self._salvage.refill(run, brokers, is_ours)
+        if is_ours() and self._logs.last_index(run, Kind.JOB):
             self._ending.discard(run)
             self._look_at([run])
         elif is_ours():
-            end = outline(directory, run, lost=True)
+            end = outline(self._directory, run, lost=True)
             end.ended_at = self._unix_s()
             self._end(run, msgspec.msgpack.encode(end))
 
@@ -247,6 +252,10 @@ class Held:
             return
         if self._directory.is_table(run):
             self._end(run, b"")
+        elif run not in self._appended and self._logs.overrides and self._salvage.holders():
+            self._appended.add(run)
+            self._ending.add(run)
+            self._tasks.spawn(self._refill(*term, self._salvage.holders))
         elif not self._has_room(run):
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)

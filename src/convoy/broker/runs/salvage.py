@@ -2,10 +2,11 @@
 
 Such a store may hold the last copy of a run. A run's job and rows are the same in every history that has the
 run, so those can be taken. They are appended as new records: no member, epoch or deletion comes with them.
+If the master fails meanwhile, the next one goes on.
 """
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
 
 from msgspec import Struct, msgpack
@@ -41,11 +42,12 @@ class Page(Struct, array_like=True):
 
 
 class Salvage:
-    """Both sides: the broker that has such stores, and the master of an empty log."""
+    """Both sides: the broker that has such stores, and the master of such a log."""
 
     def __init__(self, cluster: Cluster, stores: Callable[[], Sequence[OldStore]]) -> None:
         self._cluster = cluster
         self._stores = stores
+        self.has_stores = bool(stores())
 
     def read(self, question: ReadUndone) -> Page:
         pages = (_read_page(store, question) for store in self._stores())
@@ -56,41 +58,54 @@ class Salvage:
         heads = [head for store in self._stores() if (head := _head(store, DIRECTORY)).saved]
         return [(max(epoch for epoch, first in h.epochs if first <= h.saved), h.saved) for h in heads]
 
-    async def refill(self, log: str, is_ours: Callable[[], bool]) -> bool:
-        """Whether any broker had a copy. If the copying breaks off, the run computes the rest."""
-        cluster, logs = self._cluster, self._cluster.logs
-        asked = {
-            name: cluster.tasks.spawn(self._ask(name, log, 1, is_ours)) for name in sorted(self._brokers())
-        }
-        firsts = [(await page, name) for name, page in asked.items()]
-        with_job = [each for each in firsts if each[0].records and each[0].records[0].kind == Kind.JOB]
-        if not with_job:
-            return False
-        page, source = max(with_job, key=lambda each: each[0].rank)
-        logger.warning("a run is taken from a store that was set aside", extra={"run": log, "peer": source})
-        rank = page.rank
-        while is_ours() and page.rank == rank:  # or else that store is gone, and this page is another's
-            indexes = [logs.append(log, r.kind, r.mark, r.data) for r in page.records if self._stands(log, r)]
-            while is_ours() and logs.saved_index(log) < max(indexes, default=0):
-                await cluster.tasks.sleep(_POLL_S)
-            if page.next_index is None:
-                break
-            page = await self._ask(source, log, page.next_index, is_ours)
-        return True
+    def holders(self) -> set[str]:
+        """The brokers that are up, and have such stores."""
+        return {name for name, beat in self._cluster.peers.beats.items() if beat.has_undone_stores}
 
-    def _brokers(self) -> set[str]:
+    def everyone(self) -> set[str]:
+        """For a log that would otherwise be given up, which no broker's silence may bring about."""
         return {*self._cluster.machines(), *self._cluster.peers.beats}
 
-    async def _ask(self, name: str, log: str, first_index: int, is_ours: Callable[[], bool]) -> Page:
-        """No run is given up on a broker's silence."""
-        while is_ours() and name in self._brokers():
-            page: Page | None = await self._cluster.peers.ask(
-                name, ReadUndone(log, first_index), Page, _READ_S
-            )
-            if page:
-                return page
-            await self._cluster.tasks.sleep(_RETRY_S)
-        return Page()
+    async def refill(self, log: str, brokers: Callable[[], set[str]], is_ours: Callable[[], bool]) -> None:
+        """Saves the rest of the best copy that those brokers have set aside, if the log is its start."""
+        tasks, peers, logs = self._cluster.tasks, self._cluster.peers, self._cluster.logs
+
+        async def ask(name: str, first_index: int) -> Page:
+            while is_ours() and name in brokers():
+                page: Page | None = await peers.ask(name, ReadUndone(log, first_index), Page, _READ_S)
+                if page:
+                    return page
+                await tasks.sleep(_RETRY_S)
+            return Page()
+
+        asked = {name: tasks.spawn(ask(name, 1)) for name in sorted(brokers())}
+        firsts = [(first, name) for name, answer in asked.items() if (first := await answer).records]
+        page, source = max(firsts, key=lambda each: each[0].rank, default=(Page(), ""))
+        rank, own = page.rank, self._contents(log)
+        while is_ours() and page.rank == rank:  # or else that store is gone, and this page is another's
+            index = 0
+            for record in page.records:
+                content = record.kind, record.mark, record.data
+                if (held := next(own, None)) not in (None, content):
+                    return
+                if held is None and self._stands(log, record):
+                    index = logs.append(log, *content)
+            while is_ours() and logs.saved_index(log) < index:
+                await tasks.sleep(_POLL_S)
+            if page.next_index is None:
+                if index:
+                    logger.warning("run copied from a store that was set aside", extra={"run": log})
+                return
+            page = await ask(source, page.next_index)
+
+    def _contents(self, log: str) -> Iterator[tuple[int, int, bytes]]:
+        """Of the records that the log has. A damaged one equals no other."""
+        logs, index = self._cluster.logs, 1
+        last_index = max(logs.last_index(log, kind) for kind in Kind)
+        while index <= last_index:
+            [record, *_] = logs.read_from(log, index, 1) or [Record(index, 0, 0, 0, b"")]
+            yield record.kind, record.mark, record.data
+            index = record.index + 1
 
     def _stands(self, log: str, record: Record) -> bool:
         """All but a cancellation that was undone."""
@@ -115,4 +130,5 @@ def _read_page(store: OldStore, question: ReadUndone) -> Page:
         if record.kind >= FIRST_USER_KIND:
             page.records.append(record)
             size_bytes += len(record.data)
-    return page
+    was_lost = question.first_index == 1 and page.records and page.records[0].kind != Kind.JOB
+    return Page() if was_lost else page

@@ -40,6 +40,7 @@ class Beat(Part):
     lacks_room: bool = False  # its disk is full, as opposed to hanging or giving errors
     spare_memory_bytes: int = 0  # of its budget for runs under way
     origin: bytes = b""  # of its store: an encoded `log.model.Origin`
+    has_undone_stores: bool = False  # as of its start
     code_digest: bytes = b""  # of its override code, which any broker takes
     code_folder: str = ""  # where it keeps that
     brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
