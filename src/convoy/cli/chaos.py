@@ -39,6 +39,9 @@ def chaos(
     sites: Annotated[int, typer.Option(min=1, help="With several, whole sites fail too.")] = 1,
     replicas: Replicas = 3,
     witness: bool = True,
+    mixed: Annotated[
+        bool, typer.Option(help="Add units' own steps, same-step wires, means and events.")
+    ] = False,
     open_runs: OpenRuns = 6,
     seats: Seats = None,
     scoutless: Scoutless = 0.15,
@@ -52,7 +55,7 @@ def chaos(
     say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
     chosen = chaos.Options(
         example, runs, steps, seed, brokers, replicas, witness, open_runs, seats, scoutless=scoutless,
-        sites=sites,
+        sites=sites, mixed=mixed,
     )  # fmt: skip
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 

@@ -18,6 +18,7 @@ from convoy.examples.catalogue import START_S
 from convoy.examples.write import make, save
 from convoy.fleet.chaos_clients import Customers, Workload, require_empty
 from convoy.fleet.chaos_faults import KINDS, SITE_KINDS, Faults
+from convoy.fleet.chaos_mixing import mix
 from convoy.fleet.chaos_watch import LOOK_S
 from convoy.fleet.fleet import Fleet
 
@@ -45,6 +46,7 @@ class Options:
     cancels: bool = True  # and deletes
     scoutless: float = 0.15
     sites: int = 1
+    mixed: bool = False  # scenarios get units' own steps, same-step connections, means and events
 
 
 def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
@@ -124,6 +126,8 @@ def _write_example(folder: Path, options: Options) -> list[Path]:
     files = save(example, folder)
     if options.example != "exact":
         files[-1].write_text(example.scenarios[-1].text(min(options.steps, _BYSTANDER_STEPS)))
+    for file in files[: options.runs] if options.mixed else ():
+        mix(file, folder / "models", Random(f"{options.seed}/{file.name}"))
     fleet = tomllib.loads(example.fleet_text())
     fleet["brokers"] = {"count": options.brokers, "replicas": options.replicas, "witness": options.witness}
     fleet["brokers"] |= {"sites": options.sites, "round_trip_ms": _BETWEEN_SITES_MS}

@@ -10,7 +10,7 @@ from convoy.host.owner import policy
 from convoy.host.owner.config import Rules
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.model.interface import Interface, Variable
-from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
+from convoy.scenario.model.plan import Feed, GroupSpec, Override, UnitSpec
 from convoy.scenario.resolve.resolver import resolve
 from convoy.wire.messages.access_policy import Terms
 
@@ -118,6 +118,12 @@ def test_text_names_no_path_unless_the_owner_allows_it(text):
         {"feeds": (Feed("current", 0), Feed("current", 0))},
         {"feeds": (Feed("current", 1),)},
         {"feeds": (Feed("current", -1),)},
+        {"stride": 0},
+        {"feeds": (Feed("current", 0, inside=True, delay_steps=0),)},
+        {"feeds": (Feed("current", 0, inside=True, cell_type="Int32"),)},
+        {"feeds": (Feed("gear", 1, inside=True, average=True),), "stride": 2},
+        {"feeds": (Feed("gear", 0, overrides=(Override(0, 1, 0, 1, adds=True),)),)},
+        {"feeds": (Feed("current", 0, overrides=(Override(0, 1, 1, 1.0, adds=False),)),)},
         {"feeds": (Feed("current", 1, inside=True),)},
         {"feeds": (Feed("current", 2, inside=True),)},
         {"feeds": (Feed("current", 0, inside=True, sample_steps=0),)},

@@ -2,12 +2,15 @@
 
 from random import Random
 
+import msgspec
 import pytest
-from support import tiny
+from support import fmus, tiny
 from support.scenario import plans, refusal, vehicle, wire
 from support.tiny import U, Y, var
 
 from convoy.errors import Refused
+from convoy.fmi.probe.describe import unpack
+from convoy.fmi.run.group import ModelError
 from convoy.scenario.model.schedule import Schedule
 from convoy.scenario.resolve import grouping
 from convoy.scenario.resolve.loop_lags import loop_lags
@@ -157,6 +160,24 @@ def test_events_reach_the_elements_of_an_array_whether_they_are_fed_or_not(tmp_p
     assert found[5:8] == [[1, 2, 3], [1, 2, 13], [1, 12, 13]]
 
 
+def test_an_event_sets_a_text_that_fits(tmp_path):
+    lab = tiny.Lab(tmp_path)
+    lab.models["echo"] = echo = unpack(fmus.build("echo", tmp_path, 3, "echo"), tmp_path / "echo")
+    given, shown = (next(v.name for v in each if v.type == "String") for each in (echo.inputs, echo.outputs))
+    more = f'[[events]]\ninput = "a.{given}"\nat = 0.1\nuntil = 0.2\nset = '
+    found = lab.run({"a": "echo"}, more=f'{more}"limp home slowly"', checked=False)[f"a.{shown}"]
+    assert found[1] == found[3] != found[2] == b"limp home slowly"
+    with pytest.raises(Refused, match="longer than the 256 bytes"):
+        lab.plan({"a": "echo"}, more=f'{more}"{"x" * 257}"')
+
+
+def test_a_group_that_uses_none_of_this_keeps_the_encoding_that_names_its_snapshots(tmp_path):
+    (plan,) = plans(tmp_path, wired("delay = 0.2"))
+    (unit,) = msgspec.to_builtins(plan.groups[1].spec)["units"]
+    assert list(unit) == ["name", "model", "sha256", "platform", "parameters", "feeds", "outputs", "start_s"]
+    assert list(unit["feeds"]) == [{"variable": "dc_voltage", "cell": 0}]
+
+
 def test_a_periodic_clock_ticks_before_the_steps_that_start_at_its_times(tmp_path):
     times = {"intervalVariability": "constant", "intervalDecimal": 0.4, "shiftDecimal": 0.2}
     variables = [Y, var("tick", 5, "input", "Clock", start=None, **times)]
@@ -172,3 +193,9 @@ def test_a_model_that_declares_one_fixed_step_gets_no_other_unless_the_unit_says
         with pytest.raises(Refused, match=advice):
             lab.plan({"a": "fixed"}, step=step)
     assert lab.plan({"a": "fixed\nstep = 0.2", "b": "fixed\nany_step = true"}).stated.any_step == ("b",)
+
+
+@pytest.mark.xfail(strict=True, raises=ModelError, reason="journal/bugs/a-slow-unit-misses-its-stop-time.md")
+def test_a_slow_unit_that_misses_its_stop_time_only_in_its_first_step_is_told_it(tmp_path):
+    (lab := tiny.Lab(tmp_path)).model("m", [Y], step="if (!m->has_stop) return ERROR; V[2] = 1")
+    assert lab.run({"a": "m\nstep = 0.2"})["a.y"][-1] == 1

@@ -8,7 +8,6 @@ from typing import NamedTuple
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.schedule import Schedule, steps_per_lap
 
-_Wires = frozenset[tuple[str, str, Schedule]]  # with producer and consumer
 _Readers = dict[str, dict[str, Schedule]]  # by producer and consumer: the quickest connection
 
 
@@ -21,19 +20,20 @@ class LoopLag(NamedTuple):
 
 def loop_lags(plans: Iterable[Plan]) -> list[LoopLag]:
     """The quickest cycle through each unit, as all cycles can be countless. The longest lag comes first."""
-    systems = dict.fromkeys((plan.step_s, plan.units, _wires(plan)) for plan in plans)
-    found = dict.fromkeys(lag for system in systems for lag in _lags(*system))
+    systems = {
+        (plan.step_s, plan.connections, *((unit.name, unit.stride) for _, unit in plan.unit_specs())): plan
+        for plan in plans
+    }
+    found = dict.fromkeys(lag for plan in systems.values() for lag in _lags(plan))
     return sorted(found, key=lambda each: -each.lag_s)
 
 
-def _wires(plan: Plan) -> _Wires:
-    return frozenset((*each.units, schedule) for each, schedule in plan.schedules().items())
-
-
-def _lags(step_s: float, units: tuple[str, ...], wires: _Wires) -> Iterator[LoopLag]:
+def _lags(plan: Plan) -> Iterator[LoopLag]:
+    units, stages = plan.units, {unit.name: group.stage for group in plan.groups for unit in group.spec.units}
     readers: _Readers = defaultdict(dict)
-    for producer, consumer, schedule in sorted(wires, key=lambda wire: (wire[2].longest_lag_steps, wire)):
-        if producer != consumer:
+    for connection, schedule in sorted(plan.schedules().items(), key=lambda pair: pair[1].longest_lag_steps):
+        producer, consumer = connection.units
+        if producer != consumer and stages.get(producer) == stages[consumer]:
             readers[producer].setdefault(consumer, schedule)
     places, cycles = {unit: place for place, unit in enumerate(units)}, dict[tuple[str, ...], None]()
     for unit in units:
@@ -43,7 +43,7 @@ def _lags(step_s: float, units: tuple[str, ...], wires: _Wires) -> Iterator[Loop
     for names in cycles:
         hops = [readers[a][b] for a, b in zip(names, (*names[1:], names[0]), strict=True)]
         means_steps = sum((hop.stride - 1) / 2 for hop in hops if hop.average)
-        yield LoopLag(names, float(f"{(steps_per_lap(hops) + means_steps) * step_s:.6g}"))
+        yield LoopLag(names, float(f"{(steps_per_lap(hops) + means_steps) * plan.step_s:.6g}"))
 
 
 def _quickest_cycle(unit: str, readers: _Readers) -> list[str]:

@@ -90,7 +90,10 @@ static PyObject *pack(const char *rows, Size count, Base base) {
         if (beat.period > 1) *to = HELD, to = pack_number(pack_number(to + 1, beat.first - row), beat.period);
         for (Cell changes[RUN], last[ORDERS] = {0}; row < count;) {
             int run = 0;
-            for (; run < RUN && row < count; row = beat_after(beat, row)) changes[run++] = change_at(rows, base, row, cell);
+            if (beat.period == 1)
+                for (Size end = Py_MIN(row + RUN, count); row < end; row++) changes[run++] = change_at(rows, base, row, cell);
+            else
+                for (; run < RUN && row < count; row = beat_after(beat, row)) changes[run++] = change_at(rows, base, row, cell);
             to = pack_run(to, changes, run, last);
         }
     }
