@@ -196,6 +196,9 @@ class Elections:
             return False
         if not (self._merge.recovered(members) and self._merge.has_listened()):
             return False
+        # The directory's first members may all be in a site that was rebuilt, long after it has left them.
+        if replica.log == DIRECTORY and not head.length and not self._merge.covers(state.all_peers()):
+            return False
         if rescue:
             return self._rescued_by(replica, present, present)
         return replica.position >= head.known and state.majority(members, present)

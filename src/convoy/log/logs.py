@@ -167,7 +167,8 @@ class Logs(Engine):
             return []
         unsure = not (replica.members and self._merge.recovered(replica.members)) or replica.behind
         unsure = unsure and state.overridden(Members(replica.head.involved))
-        if unsure or state.needs_rescue(replica) or state.ledger.hears_all:
+        is_unfounded = log == DIRECTORY and not replica.head.length and not replica.behind
+        if unsure or is_unfounded or state.needs_rescue(replica) or state.ledger.hears_all:
             return sorted(state.rescuers(replica) - present)
         names = replica.members.everyone if replica.members else replica.head.involved
         return sorted(name for name in state.survivors(names) if name not in present)

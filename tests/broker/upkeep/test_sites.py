@@ -116,6 +116,36 @@ def test_a_site_that_once_had_majorities_returns_without_its_data_and_halts_noth
     assert all(survives(cluster).sites.values()) and all(cluster.rows(run, "b1") for run in runs)
 
 
+@pytest.mark.parametrize(
+    "founders",
+    [
+        5,
+        pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="bug 760: they know of no other broker")),
+    ],
+)
+def test_a_rebuilt_site_that_cannot_reach_the_others_founds_no_second_directory(founders):
+    cluster, first = Cluster(brokers=founders), ["b1", "b2", "b3"]
+    for name in ["b4", "b5"][founders - 3 :]:
+        cluster.demand(rq.AddBroker(name, f"{name}:443"), who=OPERATOR)
+        cluster.start_machine(name)
+    runs = finished(cluster, 3)
+    cluster.demand(rq.SetSites(dict(zip(cluster.machines, "xxxyz", strict=True))), who=OPERATOR)
+    cluster.run(10)
+    kill(cluster, *first)
+    cluster.network.cut(first, ["b4", "b5"])
+    for host in cluster.hosts.values():
+        host.blocked = set(first)
+    for name in first:
+        cluster[name].disk.swap(Image())
+        cluster[name].disk.lose_power()
+        cluster[name].boot()
+    cluster.run(10)
+    assert "waiting for b4, b5" in str(cluster.ask(rq.GetBrokers(current=True), "b1", OPERATOR))
+    cluster.network.heal()
+    cluster.run(15)
+    assert all(cluster.rows(run, "b1") for run in runs)
+
+
 def test_repair_gives_no_site_a_majority_until_the_lost_one_is_retired(monkeypatch):
     monkeypatch.setattr(rereplication, "_LOST_S", 3.0)
     cluster = with_sites("xxyyzz")

@@ -34,12 +34,7 @@ class Operations:
         self.trace = trace
         self.replicas = random.choice([1, 3, 3, 3, 5])
         count, witness = max(self.replicas + random.choice([0, 0, 1, 2]), 2), random.random() < 0.7
-        self.cluster = Cluster(random.getrandbits(64), count, self.replicas, witness)
-        self.names = list(self.cluster.machines)  # those that are to stay
-        self.finished, self.deleted = [], []  # runs, and batches
-        self.unended_at_s = {}  # by batch: the last time at which it is known not to have ended
-        self.lost = []  # the brokers that have last died for good
-        self.long_run = None  # one that goes on throughout
+        self.begin(Cluster(random.getrandbits(64), count, self.replicas, witness))
         acts = [
             self.remove_several, self.replace_beside_dead, self.write_off, self.lose_while_moving,
             self.refill_in_turn, self.restore, self.restore, self.skew_clock,
@@ -48,6 +43,14 @@ class Operations:
         # Drawn apart, so that a seed that once failed keeps its other acts.
         self.acts += Random(f"{seed}").choice([[], [], [], [self.undo_time], [self.expire_under_any_clocks]])
         self.note(f"{count} brokers, {self.replicas} replicas, witness {witness}")
+
+    def begin(self, cluster):
+        self.cluster = cluster
+        self.names = list(self.cluster.machines)  # those that are to stay
+        self.finished, self.deleted = [], []  # runs, and batches
+        self.unended_at_s = {}  # by batch: the last time at which it is known not to have ended
+        self.lost = []  # the brokers that have last died for good
+        self.long_run = None  # one that goes on throughout
 
     def run(self):
         with patch("convoy.broker.upkeep.rereplication._LOST_S", LOST_S):

@@ -36,10 +36,8 @@ class Sites(Operations):
         sites = [f"s{number}" for number, size in enumerate(sizes, 1) for _ in range(size)]
         self.has_sites = random.random() < 0.6  # as far as all the brokers know, and their logs have moved
         founding = sites if self.has_sites else ()
-        self.cluster = Cluster(random.getrandbits(64), len(sites), self.replicas, witness, sites=founding)
-        self.names = list(self.cluster.machines)
+        self.begin(Cluster(random.getrandbits(64), len(sites), self.replicas, witness, sites=founding))
         self.site_of = dict(zip(self.names, sites, strict=True))
-        self.finished, self.deleted, self.lost, self.long_run = [], [], [], None
         acts = [self.lose_site] * 3 + [self.lose_broker, self.replace_broker, self.retire_site, self.regroup]
         self.acts = [self.tell_sites] * (not self.has_sites) + random.choices(acts, k=2)
         self.note(f"{self.site_of}, {self.replicas} replicas, witness {witness}")
