@@ -46,6 +46,8 @@ For releases before 0.5.0 the log still has what each build published, which is 
 
 - A restored host that first heard a lagging broker, and then a current one, doubted all that it had seen saved, and closed a model again. That was 1 seed in 200. It now doubts only what was confirmed since it started.
 - `reopen` at first lifted every other host's closing, equal ones too. A trace showed that the next rolling edit would then take all unedited hosts off the model.
+- Found by reading, and not by 30 seeds: `data` from a closed time closed a build that had been opened and replaced since. A replaced file's terms now count as saved if its model's were.
+- Also by reading: the loop that follows `host.toml` waited for the `data` disk, so a hung disk would have held up a closing.
 - The story was wrong twice: its hosts stored their memory only while linked, and a revoked one could still speak.
 
 ## Cost

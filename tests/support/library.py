@@ -57,9 +57,9 @@ async def refresh_until(library, condition, timeout_s=120):
         await asyncio.sleep(0.02)
 
 
-def pin(library, *keys, customer="korvath"):
+def pin(library, *keys):
     """As the cluster's only broker would. Its directory has terms for each: wide ones, unless set."""
     config, anything = library._config, frozenset([Terms(("*",), ("*",))])
     config.elsewhere = dict.fromkeys(map("/".join, keys), anything) | config.elsewhere
     library.pinned.expect(["broker-1"])
-    library.pinned.hear("broker-1", Pins([Pin(*key, customer) for key in keys], complete=True))
+    library.pinned.hear("broker-1", Pins([Pin(*key) for key in keys], complete=True))

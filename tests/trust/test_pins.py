@@ -26,7 +26,7 @@ def test_a_host_hears_of_its_own_suppliers_pins_while_a_run_waits_and_no_longer(
             await asyncio.to_thread(night.fleet.kill, "ash")
             job = scenario("waiting", 5, {"a": "ash/plain", "b": "birch/still"})
             batch = (await asyncio.to_thread(night.client.submit, job)).batch
-            await hears(lambda pins: pins == Pins([Pin("still", "0" * 64, "korvath")], complete=True))
+            await hears(lambda pins: pins == Pins([Pin("still", "0" * 64)], complete=True))
             await asyncio.to_thread(night.client.cancel, batch)
             await hears(lambda pins: pins == Pins([], complete=True))
             for party in ("ash", "ash-1"), ("birch", "birch-2"):

@@ -52,8 +52,11 @@ class Rulebook:
         self._config = agent.config
         self._heard: dict[str, Elsewhere] = {}  # by broker
         self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
+        self._logged: set[str] = set()
         self._own = OwnStatement()
         self._stored: Statement | None = None
+        self._order: status_file.Order | None = None
+        self._disk_work: asyncio.Task[None] | None = None
 
     def _memory_files(self) -> list[Path]:
         """Two, so that an old host.toml passes for no edit, whichever folder is restored with it."""
@@ -65,11 +68,14 @@ class Rulebook:
         read = partial(unpacked.read, schema=Statement)
         self._own = OwnStatement(await in_thread(lambda: list(map(read, self._memory_files()))))
 
-    async def _store(self) -> None:
+    async def _use_data(self) -> None:
+        """Stores its memory and reads orders. This is apart from `follow`, which no hung disk may hold up."""
+        read_order = partial(unpacked.read, status_file.order_file(self._config), status_file.Order)
         if (memory := self._own.memory) != self._stored:
             with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
                 await in_thread(partial(_write, self._memory_files(), memory))
                 self._stored = memory
+        self._order = await in_thread(read_order)
 
     @property
     def is_settled(self) -> bool:
@@ -160,28 +166,31 @@ class Rulebook:
         for each in shared:
             if each.model in self._config.elsewhere:
                 of_model.setdefault(model_of(each.model) or each.model, []).append(each)
-        before, self.closed = self.closed, {}
+        self.closed = {}
         for label in own.files or ():
             model = model_of(label)
             for text in closings.limits(self._config, label, of_model[model]) if model in of_model else ():
                 self.closed.setdefault(model, []).append(text)
-                if text not in before.get(model, ()):
-                    logger.warning("%s: %s", printable(model), text)
+        if not self._own.is_opening:  # else its own earlier terms are about to go
+            lines = {f"{printable(model)}: {text}" for model, texts in self.closed.items() for text in texts}
+            for line in sorted(lines - self._logged):
+                logger.warning("%s", line)
+            self._logged = lines
 
     async def follow(self, path: Path) -> None:
         """A file that is half written may be valid, and laxer. So it counts once it is read twice alike."""
         last: HostConfig | str = ""
-        order_file = status_file.order_file(self._config)
         while True:
             await asyncio.sleep(_POLL_S)
-            order = await in_thread(lambda: unpacked.read(order_file, status_file.Order))
+            order = self._order
             found = await in_thread(lambda: _read(path))
             if found == last:
                 self._take(found)
                 self._obey(order)  # it was read first, so an edit from before the command is in force
             last = found
             self._update()  # files may have come or gone that are not on offer
-            await self._store()
+            if not self._disk_work or self._disk_work.done():
+                self._disk_work = asyncio.create_task(self._use_data())
 
     def _obey(self, order: status_file.Order | None) -> None:
         if self._has_order and not self._own.is_opening:

@@ -115,6 +115,17 @@ def test_a_restored_host_that_first_hears_a_lagging_broker_closes_nothing_again(
     assert ash.open() == "ab"
 
 
+def test_data_from_a_closed_time_closes_no_build_that_was_opened_before_it_was_replaced(ash):
+    one, _ = ash.hosts.values()
+    ash.settle(one.edit(""))
+    backup = {key: one.disk[key] for key in ("data", "shelf")}
+    ash.settle(one.edit("ab"))
+    ash.settle(one.install("2"))
+    one.disk |= backup
+    ash.settle(one.start())
+    assert ash.open("1") == "ab" and one.overruled == {"toy/1"}
+
+
 def test_a_reopening_that_comes_late_lifts_no_later_closing(ash):
     one, two = ash.hosts.values()
     ash.down = {two}

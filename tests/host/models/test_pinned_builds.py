@@ -43,19 +43,19 @@ async def deposited(tmp_path, config):
 
 
 def test_it_takes_every_brokers_word_that_a_build_is_not_pinned():
-    pinned, one = Pinned(), Pin("lag", "0" * 64, "korvath")
+    pinned, one = Pinned(), Pin("lag", "0" * 64)
     assert not pinned.is_complete
     pinned.expect(["a", "b"])
     pinned.hear("a", Pins([], complete=True))
     assert not pinned.is_complete
     pinned.hear("b", Pins([one], complete=True))
-    assert pinned.is_complete and pinned.customers == {("lag", one.sha256): {"korvath"}}
+    assert pinned.is_complete and pinned.builds == {("lag", one.sha256)}
     pinned.lose("b")
-    assert not pinned.is_complete and pinned.customers
+    assert not pinned.is_complete and pinned.builds
     pinned.hear("b", Pins([], complete=False))
-    assert not pinned.is_complete and pinned.customers
+    assert not pinned.is_complete and pinned.builds
     pinned.expect(["a"])
-    assert pinned.is_complete and not pinned.customers
+    assert pinned.is_complete and not pinned.builds
 
 
 def test_a_replaced_build_stays_while_it_is_pinned_or_a_broker_is_silent(tmp_path, monkeypatch):

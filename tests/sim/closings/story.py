@@ -13,8 +13,8 @@ from convoy.wire.messages.hosting import Elsewhere
 
 CUSTOMERS = "abc"
 _ROUNDS = 12
-# What is restored together with host.toml and the folder of models.
-_WITH_THE_FILES = [("credentials", "data", "shelf"), ("data", "shelf"), ("credentials",)]
+_FILES, _DATA = ("customers", "build"), ("data", "shelf")
+_RESTORED = [(*_FILES, *_DATA, "credentials"), (*_FILES, *_DATA), (*_FILES, "credentials"), _DATA]
 
 
 def attach(host, customers):
@@ -50,17 +50,24 @@ class Story:
     def allowed(self):
         return set(CUSTOMERS).intersection(*(each for lists in self.closed.values() for each in lists))
 
+    def _open_builds(self):
+        directory = self.cluster[self.cluster.live()[0]].broker.cluster.directory
+        return [recorded(directory, build) for build in range(1, 3 * _ROUNDS + 2)]
+
     def run(self):
         self._settle()
+        after_acts = self._open_builds()
         for _ in range(_ROUNDS):
             for name, host in self.hosts.items():
                 self.backups[name].append(dict(host.disk))
             name = self.random.choice(sorted(self.hosts))
             self.cluster.hosts[name].cut = False
             self._settle()
+            assert self._open_builds() == after_acts, "a fault has opened or closed a build"
             for _ in range(self.random.randint(1, 3)):
                 self.random.choice([self._edit, self._edit, self._replace, self._reopen])(self.hosts[name])
                 self._settle()
+            after_acts = self._open_builds()
             for _ in range(self.random.randint(1, 4)):
                 self._fault(self.hosts[self.random.choice(sorted(self.hosts))])
                 self.cluster.run(self.random.choice([0, 0.05, 0.3]))
@@ -94,7 +101,7 @@ class Story:
             host.disk |= {"data": None, "shelf": {}}
         elif kind in (2, 3):
             backup = self.random.choice(self.backups[host.name])
-            host.disk |= {k: backup[k] for k in ("customers", "build", *self.random.choice(_WITH_THE_FILES))}
+            host.disk |= {key: backup[key] for key in self.random.choice(_RESTORED)}
         elif kind == 4:
             down = [name for name in self.cluster.machines if name not in self.cluster.live()]
             machine = self.cluster[down[0] if down else self.random.choice(self.cluster.live())]

@@ -40,7 +40,6 @@ class _Plan(Struct):
 
 
 class _Job(Struct):
-    customer: str
     plan: _Plan
 
 
@@ -123,7 +122,7 @@ class Pinning:
             return None
         job = _decode(record.data)
         return frozenset(
-            (group.supplier, Pin(unit.model, unit.sha256, job.customer))
+            (group.supplier, Pin(unit.model, unit.sha256))
             for group in job.plan.groups
             for unit in group.spec.units
         )

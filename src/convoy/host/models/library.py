@@ -318,7 +318,7 @@ class Library:
         return prepared is not None and (self._text_bytes_of[name], prepared.model.access) == told
 
     def _is_needed(self, key: Key) -> bool:
-        return bool(self._versions[key].stamp) or key in self.pinned.customers or key[1] in self._in_use
+        return bool(self._versions[key].stamp) or key in self.pinned.builds or key[1] in self._in_use
 
     def _retain(self) -> None:
         """Keeps replaced versions ready, until every broker says that no run pins them."""
@@ -336,7 +336,7 @@ class Library:
                 self._untidy = True
                 continue
             is_lacking = not (version.stamp or key in self._prepared or key in self._withdrawn)
-            if is_lacking and self._rota.is_due((key, key in self.pinned.customers)):
+            if is_lacking and self._rota.is_due((key, key in self.pinned.builds)):
                 self._prepare(version, self._shelf.fmu(version.sha256))
 
     async def _withdraw_spoilt(self) -> None:
@@ -411,7 +411,7 @@ class Library:
             self._rota.failed((name, version.stamp, access), longest_s)
             self._report(name, problem)
         else:
-            pinned = key in self.pinned.customers
+            pinned = key in self.pinned.builds
             self._failed |= set() if answer.is_passing else {key}
             self._rota.failed((key, pinned), min(longest_s, _LONGEST_PINNED_RETRY_S) if pinned else longest_s)
             logger.warning("%s: the replaced version %s: %s", printable(name), version.sha256[:12], problem)
@@ -456,7 +456,7 @@ class Library:
         self.unready = sorted(files.keys() - ready)
         unprepared = self._versions.keys() - self._prepared.keys() - self._withdrawn.keys()
         self._failed &= unprepared
-        self.coming = sorted(fetched | (unprepared - (self._failed - self.pinned.customers.keys())))
+        self.coming = sorted(fetched | (unprepared - (self._failed - self.pinned.builds)))
         if self._offers_stale or wanted != self._wanted or before != (self.unready, self.coming):
             self._offers_stale, self._untidy, self._wanted = False, True, wanted
             self._make_offers()
@@ -466,7 +466,7 @@ class Library:
             await in_thread(partial(unpacked.write, self._index, known))
             self._indexed = known
         if self._untidy and all(version is finished for version, _ in self._preparing.values()):
-            kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.customers)}
+            kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.builds)}
             self._untidy = not await in_thread(partial(self._shelf.tidy, kept, self.pinned.is_complete))
 
     def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
@@ -488,7 +488,7 @@ class Library:
 
     def _missing(self) -> set[Key]:
         """The pinned builds, of models in its own folder, that it does not have ready."""
-        keys = self.pinned.customers.keys() - self._prepared.keys()
+        keys = self.pinned.builds - self._prepared.keys()
         return {(name, sha256) for name, sha256 in keys if name in (self._seen or {}) and name.isprintable()}
 
     def _lacking(self) -> dict[Key, Path]:

@@ -11,7 +11,7 @@ class Pinned:
     """One broker's word shows that a build is pinned. It takes all of them to show that it is not."""
 
     def __init__(self) -> None:
-        self.customers: dict[Key, set[str]] = {}  # of each pinned build
+        self.builds: set[Key] = set()
         self._brokers: set[str] = set()
         self._heard: dict[str, Pins] = {}  # by broker; it outlasts the link
         self._sure: set[str] = set()  # those whose list is complete, and whose link has held since
@@ -37,10 +37,7 @@ class Pinned:
 
     def _gather(self) -> None:
         self._heard = {broker: pins for broker, pins in self._heard.items() if broker in self._brokers}
-        self.customers = {}
-        for pins in self._heard.values():
-            for pin in pins.builds:
-                self.customers.setdefault((pin.model, pin.sha256), set()).add(pin.customer)
+        self.builds = {(pin.model, pin.sha256) for pins in self._heard.values() for pin in pins.builds}
 
     @property
     def is_complete(self) -> bool:

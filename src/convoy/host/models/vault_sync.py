@@ -57,7 +57,7 @@ class Depot:
 
     def tend(self, stock: Iterable[Stock], lacking: Mapping[Key, Path]) -> None:
         """`lacking` are the pinned builds that this host should have, with the owner's file of each model."""
-        self._stock = sorted(stock, key=lambda each: each.key not in self._pinned.customers)
+        self._stock = sorted(stock, key=lambda each: each.key not in self._pinned.builds)
         self._start("mark", self._mark)
         self._start("deposit", self._deposit)
         if self._pinned.is_complete:
@@ -98,7 +98,7 @@ class Depot:
     async def _deposit(self) -> None:
         """A run may be accepted while every host is down, so an open build cannot wait to be pinned."""
         while due := next((each for each in self._stock if self._is_due(each)), None):
-            work, pinned = self._deposit_of(due), due.key in self._pinned.customers
+            work, pinned = self._deposit_of(due), due.key in self._pinned.builds
             try:
                 if await self._keep(due):
                     self._rota.done(work, _CHECK_PINNED_EVERY_S if pinned else _CHECK_OTHERS_EVERY_S)
@@ -110,10 +110,10 @@ class Depot:
 
     def _deposit_of(self, stock: Stock) -> Hashable:
         """It is due afresh once a run pins the build, and once the owner replaces it."""
-        return "deposit", stock.key, stock.is_current, stock.key in self._pinned.customers
+        return "deposit", stock.key, stock.is_current, stock.key in self._pinned.builds
 
     def _is_due(self, stock: Stock) -> bool:
-        wanted = stock.is_open or stock.key in self._pinned.customers
+        wanted = stock.is_open or stock.key in self._pinned.builds
         return wanted and self._rota.is_due(self._deposit_of(stock))
 
     async def _keep(self, stock: Stock) -> bool:
@@ -153,7 +153,7 @@ class Depot:
     async def _expire(self) -> None:
         def needed() -> Collection[Key] | None:
             own = (each.key for each in self._stock)
-            return {*own, *self._pinned.customers} if self._pinned.is_complete else None
+            return {*own, *self._pinned.builds} if self._pinned.is_complete else None
 
         await self._archive.expire(needed)
 

@@ -39,6 +39,8 @@ def limits(config: HostConfig, label: str, shared: Iterable[Shared]) -> Iterator
         hosts = listed(sorted(filter(None, each.hosts))) or "too many different policies"
         if each.model == model and not own.is_within(each.terms):
             advice = f"Undo that there, or run {reopen} here"
+            if each.hosts == (config.name,):
+                hosts, advice = "an earlier file of this host", f"To lift that, run {reopen}"
             yield f"it is limited by {hosts}: {differences(own, each.terms)}. {advice}"
         elif each.model == label and not own.is_within(each.terms):
             yield (

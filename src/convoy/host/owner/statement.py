@@ -4,11 +4,11 @@ It remembers its last statement. Terms that differ from that one were edited. Te
 had before close nothing anew.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from msgspec import structs
 
-from convoy.wire.messages.access_policy import Position, Statement, Terms, Undone
+from convoy.wire.messages.access_policy import Position, Statement, Terms, Undone, model_of, unlimited
 
 _MOST_UNDONE = 10_000  # edits that wait for a broker. An older one opens nothing
 
@@ -40,12 +40,7 @@ class OwnStatement:
         `terms_of` reads the host's file. New edits are held back unless it `may_open`.
         """
         earlier, subjects = [self.memory] if self.memory else self._stored, present.subjects
-        recorded = {
-            subject: each.recorded[subject]
-            for each in earlier
-            for subject, terms in each.subjects.items()
-            if subject in each.recorded and subject in subjects and subjects[subject] == terms
-        }
+        recorded = {subject: at for each in earlier for subject, at in _recorded(each, subjects)}
         first, *others = (_edits(each, lambda m: present.terms.get(m) or terms_of(m)) for each in earlier)
         undone = tuple(edit for edit in first if all(edit in each for each in others))[-_MOST_UNDONE:]
         self.memory = wanted = structs.replace(
@@ -80,6 +75,18 @@ class OwnStatement:
                 recorded=dict.fromkeys(known.subjects, known.revision) | self.memory.recorded,
                 undone=tuple(edit for edit in self.memory.undone if edit not in done),
             )
+
+
+def _recorded(last: Statement, subjects: dict[str, Terms | None]) -> Iterator[tuple[str, int]]:
+    """Those of the subjects whose terms the directory had by the last statement, each with that revision."""
+    for subject, terms in last.subjects.items():
+        if subject not in last.recorded or subject not in subjects:
+            continue
+        model = model_of(subject)
+        if subjects[subject] == terms:
+            yield subject, last.recorded[subject]
+        elif not terms and model in last.recorded and subjects[subject] == unlimited(last.terms[model]):
+            yield subject, max(last.recorded[subject], last.recorded[model])  # its file was replaced since
 
 
 def _edits(last: Statement, terms_of: Callable[[str], Terms]) -> dict[Undone, None]:

@@ -131,11 +131,10 @@ class Brokers(Message):
 
 
 class Pin(Struct, array_like=True, frozen=True, order=True):
-    """A build that a customer's unfinished run needs."""
+    """A build that an unfinished run needs."""
 
     model: str
     sha256: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]  # it becomes part of paths
-    customer: str
 
 
 class Pins(Message):
