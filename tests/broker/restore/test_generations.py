@@ -75,7 +75,10 @@ def test_two_restores_of_the_same_backups_that_know_nothing_of_each_other_are_to
     assert set_aside(cluster) == ["b3"] and cluster.status([run], "b3")[0].state == "finished"
 
 
-def test_brokers_that_serve_keep_their_stores_beside_an_undone_one_with_a_higher_number():
+@pytest.mark.parametrize(
+    "rebooted", [[], pytest.param(["b2"], marks=pytest.mark.xfail(strict=True, reason="bug 761"))]
+)
+def test_brokers_that_serve_keep_their_stores_beside_an_undone_one_with_a_higher_number(rebooted):
     cluster, run = with_known_hosts()
     cut(cluster, cluster.hosts)
     monday = back_up(cluster)
@@ -85,6 +88,7 @@ def test_brokers_that_serve_keep_their_stores_beside_an_undone_one_with_a_higher
     restore_and_accept(cluster, monday)
     reboot(cluster, ["b3"], undone)
     cut(cluster, cluster.hosts, False)
+    reboot(cluster, rebooted)
     cluster.run(10)
     assert not set_aside(cluster) and cluster["b1"].logs.absent() == {"b3"}
     assert cluster.status([run], "b1")[0].state == "finished"
