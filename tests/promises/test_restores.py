@@ -288,3 +288,18 @@ def test_backups_from_before_an_accepted_loss_give_back_the_runs_that_only_they_
         assert until(lambda: ledger(cluster, "broker-1").lineage.closed, 60)
     assert (cluster.data("broker-3") / "undone.sqlite").exists()
     assert {cluster.rows(run) for run in runs} == {11}
+
+
+def test_a_restore_brings_a_removed_broker_back_though_a_loss_was_accepted_in_between(lab):  # bug 652
+    cluster = Cluster(lab)
+    back_up(cluster, "data")
+    added = cluster.fleet.add_broker()
+    cluster.ask(rq.RemoveBroker("broker-3"))
+    assert until(lambda: "broker-3" not in cluster.brokers(), 60)
+    for stopped, restored in ("broker-3", BROKERS[:2]), (added, BROKERS):
+        cluster.fleet.kill(stopped)
+        restore(cluster, restored)
+        assert until(lambda: "data lost" in cluster.broker_states().values(), 60)
+        assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+        cluster.finish()
+    assert until(lambda: cluster.broker_states() == dict.fromkeys(BROKERS, "up"), 60)
