@@ -1,5 +1,6 @@
 """A real host, and a broker that asks it for what its owner does not allow."""
 
+import asyncio
 import resource
 import struct
 import subprocess
@@ -122,6 +123,9 @@ async def test_a_host_refuses_what_was_not_published(tmp_path):
 async def test_no_message_makes_a_host_touch_a_path(tmp_path):
     target = tmp_path / "target"
     async with host_and_liar(tmp_path) as liar:
+        async with asyncio.timeout(30):  # as it starts, it stores its own statement beside its credentials
+            while not any(tmp_path.glob("host/data/stated-*")):
+                await asyncio.sleep(0.05)
         before, echo = set(tmp_path.rglob("*")), liar.spec("echo")
         for path in str(target), "../../../../target", f"a\0{target}":
             for spec in (
