@@ -5,7 +5,10 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import World
 
+from convoy.master.exact.run import ExactRun, Failure
+from convoy.scenario.model.definition import Unit, Wire
 from convoy.scenario.model.rules import Check
+from convoy.scenario.resolve.resolver import resolve
 
 SUPPLIERS = ["ash", "birch", "cedar"]
 MODELS = [toys.for_mixing(toys.interface(name)) for name in SUPPLIERS]
@@ -56,6 +59,20 @@ def test_of_units_that_fail_in_one_step_the_first_to_step_is_named(seed):
     first = next(u.name for group in log.job.plan.groups for u in group.spec.units if u.name in failing)
     assert f'"{first}"' in log.status().error and "at step 30." in log.status().error
     assert log.rows() == toys.lockstep(scenario)[:30]
+
+
+@pytest.mark.parametrize("delay_steps", [0, 1])
+def test_a_block_that_can_never_be_checked_is_redone_if_a_later_stage_needs_its_first_row(delay_steps):
+    ring = toys.ring(SUPPLIERS[:2], 10)
+    units = ring.units | {"reader": Unit("cedar/toy"), "failing": Unit("cedar/toy")}
+    wires = (*ring.connections, Wire("u0.x", "reader.a", delay_steps))
+    exact = ExactRun(resolve(replace(ring, units=units, connections=wires), MODELS), None, -1, {})
+    for marks in exact.groups:
+        exact.take_first_row(marks, bytes(16))
+    exact.note_saved(0)
+    exact.take(exact.groups[0], 5, bytes(5 * 16), 0, restored=False)  # as an earlier master fed it
+    exact.fail(Failure(1, 3, "it failed"))
+    assert exact.overshoots(exact.stages[0]) == (delay_steps == 0)
 
 
 def steps_a_trip(scenario, scouts):

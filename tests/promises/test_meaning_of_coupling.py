@@ -103,3 +103,10 @@ def test_a_fleet_gives_them_too_though_a_host_dies(lab):
     loops = [loop for run in runs for loop in run.loops]
     assert any(loop.scout_cpu_s for loop in loops)
     assert not any(word in (loop.scouts_off or "") for loop in loops for word in ("disagreed", "internal"))
+
+
+def test_units_that_step_in_turn_are_each_told_the_stop_time_that_their_first_step_needs(lab):
+    step = "if (!m->has_stop) return ERROR; V[2] = V[1] + 1"
+    tiny.Lab(lab.folder).model("needy", [tiny.U, tiny.Y], step=step)
+    found = lab.run({"b": "needy", "a": "needy"}, [("a.y", "b.u", "delay = 0")])
+    assert found["b.y"][:2] == [0, 2] and lab.reference() == found
