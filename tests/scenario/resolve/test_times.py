@@ -103,6 +103,7 @@ def test_a_table_that_is_read_in_the_same_step_must_reach_the_stop(tmp_path):
         (loop("delay = 0.3", "period = 0.5"), 0.5),
         (loop(pack="step = 0.5"), 1.0),
         (loop("delay = 0", "average = true", pack="step = 0.5"), 0.7),
+        (vehicle("step = 0.5\n", pack="step = 0.5") + loop("average = true").removeprefix(vehicle()), 1.4),
     ],
 )
 def test_a_loops_lag_is_the_time_that_a_change_takes_around_it(tmp_path, text, lag_s):

@@ -86,7 +86,7 @@ static bool add_member(Solver *solver, PyObject *fields, PyObject *cells, PyObje
             return refuse(NULL, "no such pin"), false;
         p->tap = crosses ? m.wiring->taps + p->number : NULL;
         p->member = member - solver->members;
-        p->is_plain = crosses && schedule_is_plain(&p->schedule) && !p->tap->computes;
+        p->is_plain = crosses && p->tap->is_plain;
         p->is_widened = crosses && p->tap->conversion.form != DOUBLE_FORM && !p->tap->conversion.narrow;
         while (!crosses && solver->lookback <= schedule_reach(&p->schedule)) solver->lookback *= 2;
     }
@@ -311,7 +311,7 @@ static PyObject *solver_inputs(Solver *solver, PyObject *args) {
         const Pin pin = solver->pins[p];
         for (Size step = Py_MAX(first, fixed.front + 1); step <= last; step++) {
             Number *to = rows + (step - first) * cells + pin.number;
-            *to = step == first || schedule_is_due(&pin.schedule, step) ? guessed_input(&fixed, &pin, step) : to[-cells];
+            *to = pin.is_plain || step == first || schedule_is_due(&pin.schedule, step) ? guessed_input(&fixed, &pin, step) : to[-cells];
         }
     }
     return block;

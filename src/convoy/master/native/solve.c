@@ -24,14 +24,18 @@ static inline Number corrected(const Signal *signal, Number answer, double chang
     return signal->is_float ? (Number){.value = sum} : (Number){(int64_t)fmin(fmax(sum, signal->low), signal->high)};
 }
 
-static inline __attribute__((always_inline)) double deviation_of(const Solver *solver, const Pin *pin, Size step) {
-    if (!schedule_is_due(&pin->schedule, step)) return solver->deviations[pin - solver->pins];
-    if (!pin->tap) return SCHEDULE_MEAN(&pin->schedule, step, row, row > solver->front ? changes_at(solver, row)[pin->signal] : 0);
+static inline double crossing_deviation(const Solver *solver, const Pin *pin, Size step, Number input) {
     const Signal *signal = solver->signals + pin->signal;
-    Number input = guessed_input(solver, pin, step), *consumed = pin->consumed + slot_of(solver, step);
+    Number *consumed = pin->consumed + slot_of(solver, step);
     if (step > solver->members[pin->member].answered) *consumed = input;
     double deviation = pin->is_widened ? input.value - consumed->value : value_of(signal, input) - value_of(signal, *consumed);
     return isnan(deviation) && input.bits == consumed->bits ? 0 : deviation;
+}
+
+static __attribute__((noinline)) double deviation_of(const Solver *solver, const Pin *pin, Size step) {
+    if (!schedule_is_due(&pin->schedule, step)) return solver->deviations[pin - solver->pins];
+    if (pin->tap) return crossing_deviation(solver, pin, step, guessed_input(solver, pin, step));
+    return SCHEDULE_MEAN(&pin->schedule, step, row, row > solver->front ? changes_at(solver, row)[pin->signal] : 0);
 }
 
 void keep_as_spare(Signal *signal, const Model *model) {
@@ -91,7 +95,7 @@ static inline __attribute__((always_inline)) void guess_signal(const Solver *sol
 }
 
 /* A pin with no delay sees its signal's new guess within the step. */
-static void guess_in_order(const Solver *solver, Size step, bool is_new) {
+static __attribute__((noinline)) void guess_in_order(const Solver *solver, Size step, bool is_new) {
     for (Signal **signal = solver->in_order; signal < solver->in_order + solver->signal_count; signal++) {
         guess_signal(solver, *signal - solver->signals, step, is_new);
         for (int p = (*signal)->first_at_once; p >= 0; p = solver->pins[p].next_at_once)
@@ -112,7 +116,11 @@ static inline __attribute__((always_inline)) void solve_step(Solver *solver, Siz
     if ((step - 1) % BLOCK_STEPS == 0) use_models_of(solver, (step - 1) / BLOCK_STEPS);
     if (step % LINE_STEPS == 0) prefetch(solver, step + 2 * LINE_STEPS);
     const Solver fixed = *solver;
-    for (int p = 0; p < fixed.pin_count; p++) fixed.deviations[p] = deviation_of(&fixed, fixed.pins + p, step);
+    for (int p = 0; p < fixed.pin_count; p++) {
+        const Pin *pin = fixed.pins + p;
+        fixed.deviations[p] = reads_a_plain_guess(&fixed, pin, step) ? crossing_deviation(&fixed, pin, step, plain_guess(&fixed, pin, step))
+                                                                     : deviation_of(solver, pin, step);
+    }
     if (fixed.in_order) guess_in_order(solver, step, is_new);
     else for (int s = 0; s < fixed.signal_count; s++) guess_signal(&fixed, s, step, is_new);
 }

@@ -102,11 +102,18 @@ static inline Model *models_at(const Solver *solver, Size block) {
     return solver->models + (block & (solver->capacity / BLOCK_STEPS - 1)) * solver->signal_count;
 }
 
+static inline bool reads_a_plain_guess(const Solver *solver, const Pin *pin, Size step) {
+    return pin->is_plain && step - pin->schedule.delay > solver->front;
+}
+
+static inline Number plain_guess(const Solver *solver, const Pin *pin, Size step) {
+    return solver->signals[pin->signal].guesses[slot_of(solver, step - pin->schedule.delay)];
+}
+
 /* What a pin gets at this step, by the exact rows and then the guesses. */
-static inline Number guessed_input(const Solver *solver, const Pin *pin, Size step) {
+static inline __attribute__((always_inline)) Number guessed_input(const Solver *solver, const Pin *pin, Size step) {
+    if (reads_a_plain_guess(solver, pin, step)) return plain_guess(solver, pin, step);
     const Number *guesses = solver->signals[pin->signal].guesses;
-    Size delay = pin->schedule.delay;
-    if (pin->is_plain && step - delay > solver->front) return guesses[slot_of(solver, step - delay)];
     return (Number){
         DELIVERED(pin->tap, step, row, row <= solver->front ? cell_in(pin->tap, row) : guesses[slot_of(solver, row)].bits)};
 }

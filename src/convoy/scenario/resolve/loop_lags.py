@@ -42,8 +42,14 @@ def _lags(plan: Plan) -> Iterator[LoopLag]:
             cycles[(*cycle[first:], *cycle[:first])] = None
     for names in cycles:
         hops = [readers[a][b] for a, b in zip(names, (*names[1:], names[0]), strict=True)]
-        means_steps = sum((hop.stride - 1) / 2 for hop in hops if hop.average)
+        means_steps = sum(_mean_age_steps(hop) for hop in hops if hop.average)
         yield LoopLag(names, float(f"{(steps_per_lap(hops) + means_steps) * plan.step_s:.6g}"))
+
+
+def _mean_age_steps(schedule: Schedule) -> float:
+    """How much older the rows of a mean are than the newest of them, once the run is under way."""
+    rows = schedule.rows(schedule.history_steps * schedule.stride * schedule.producer_stride)
+    return sum(rows[-1] - row for row in rows) / len(rows)
 
 
 def _quickest_cycle(unit: str, readers: _Readers) -> list[str]:

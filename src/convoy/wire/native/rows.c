@@ -141,6 +141,7 @@ static PyObject *wiring_new(PyTypeObject *type, PyObject *args, PyObject *keywor
             break;
         change->scales = change->resolution != 0;
         tap.computes = change->scales || change->form != DOUBLE_FORM || tap.schedule.average;
+        tap.is_plain = schedule_is_plain(&tap.schedule) && !tap.computes;
         if (tap.cell < 0 || tap.cell >= tap.rows->cells || !schedule_is_sound(&tap.schedule)) {
             refuse(NULL, "no such tap");
             break;
@@ -176,7 +177,7 @@ static PyObject *wiring_matching(Wiring *wiring, PyObject *args) {
         return refuse(&view, "those rows are not held");
     for (const char *given = view.buf; same < count; same++)
         for (const Tap *tap = wiring->taps; tap < wiring->taps + wiring->cells; tap++, given += sizeof(Cell)) {
-            if (!schedule_is_due(&tap->schedule, first + same)) continue;
+            if (!tap->is_plain && !schedule_is_due(&tap->schedule, first + same)) continue;
             Cell wanted = tapped(tap, first + same);
             if (memcmp(given, &wanted, sizeof wanted)) goto differs;
         }

@@ -45,6 +45,7 @@ typedef struct {
     Size cell;
     Schedule schedule;
     bool computes; /* it widens, averages or rounds. Otherwise cells pass as they are, and any scaling is the host's work. */
+    bool is_plain; /* each step gets the cell of the row that lies its delay before it */
     Conversion conversion;
 } Tap;
 typedef struct {
@@ -65,7 +66,9 @@ static inline Cell cell_in(const Tap *tap, Size row) { return row_at(tap->rows, 
             : ({ Size row = schedule_row(&(tap)->schedule, step, 0); cell; });                                 \
     })
 
-static inline Cell tapped(const Tap *tap, Size step) { return DELIVERED(tap, step, row, cell_in(tap, row)); }
+static inline Cell tapped(const Tap *tap, Size step) {
+    return tap->is_plain ? cell_in(tap, Py_MAX(step - tap->schedule.delay, 0)) : DELIVERED(tap, step, row, cell_in(tap, row));
+}
 
 /* Whether none of the rows that this step reads has been forgotten. */
 static inline bool still_holds(const Tap *tap, Size step) {
@@ -83,8 +86,7 @@ static inline int can_tap(const Wiring *wiring, Size first, Size count) {
 /* Most of a range of steps reads consecutive rows as they are. Gives the first such step, and sets the end. */
 static inline Size plain_steps(const Tap *tap, Size first, Size *end) {
     Size from = Py_MIN(Py_MAX(first, tap->schedule.delay), *end);
-    int plain = schedule_is_plain(&tap->schedule) && !tap->computes;
-    *end = plain ? Py_MAX(Py_MIN(*end, tap->rows->end + tap->schedule.delay), from) : from;
+    *end = tap->is_plain ? Py_MAX(Py_MIN(*end, tap->rows->end + tap->schedule.delay), from) : from;
     return from;
 }
 
