@@ -11,8 +11,9 @@ import msgspec
 from support import toys
 
 from convoy.fmi.run.progress import Progress
+from convoy.fmi.runner.guard import Uncontained
 from convoy.host.agent import TICK_S, Agent
-from convoy.host.base.worker_messages import Create
+from convoy.host.base.worker_messages import Create, Opened
 from convoy.host.owner.config import HostConfig
 from convoy.host.owner.policy import least
 from convoy.host.workers.stepper import Stepper
@@ -91,6 +92,9 @@ class Worker:
             return
         try:
             action(*arguments)
+        except Uncontained as reason:
+            events, self.events = self.events, None
+            events.answered([Opened(str(reason))])
         except toys.Crash as crash:
             self.stuck = crash
             if not crash.hangs:
@@ -99,6 +103,7 @@ class Worker:
     def _receive(self, message):
         if isinstance(message, Create):
             group = self.host.make_group(message.spec)
+            group.has_images = message.models[0].is_contained
 
             def caught_up():
                 self.caught_up_step = group.step
@@ -145,6 +150,7 @@ class Host:
     """The agent's shell, and its library."""
 
     worker_type = Worker
+    has_images = False
     successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
     goodbye_s = 0.0  # that a worker's models take to end
     slice_s = 0.002  # the time that a worker takes between two slices of a block
@@ -268,7 +274,7 @@ class Host:
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
     def model(self, name, sha256, customer=None):
-        return None
+        return toys.ToyModel(self.has_images)
 
     def hang_timeout_s(self, name):
         return 3.0

@@ -11,6 +11,7 @@ from bisect import bisect_right
 from dataclasses import dataclass, field
 from graphlib import TopologicalSorter
 
+import msgspec
 from msgspec.structs import replace
 
 from convoy.fmi.run.group import ModelError
@@ -197,12 +198,16 @@ class Crash(BaseException):
         self.unit, self.step, self.hangs = unit, step, hangs
 
 
+class ToyModel(msgspec.Struct):
+    is_contained: bool
+
+
 class ToyGroup:
     """Stands in for fmi.group.Group. `flaw(what, step)` says whether a scout, restore or step goes wrong."""
 
     scouts_off = None
     awaited_scout = None
-    has_ended = False
+    has_ended = has_images = False
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw

@@ -274,7 +274,7 @@ class Agent:
     def _distrust_snapshots(self, builds: list[str]) -> None:
         self.unfaithful.update(builds)
         for tenant in self.tenants.values():
-            tenant.snapshotting.allowed &= self.trusts_snapshots(tenant.place.spec)
+            tenant.snapshotting.allowed &= self.trusts_snapshots(tenant.place.spec, tenant.has_images)
         self.shell.record("unfaithful", builds=builds)
         self.on_unfaithful()
 
@@ -283,8 +283,8 @@ class Agent:
             self.lost_scouts.update(builds)
             self.on_unfaithful()
 
-    def trusts_snapshots(self, spec: GroupSpec) -> bool:
-        vouched = all(chosen(self.config.exact_state, unit.model) for unit in spec.units)
+    def trusts_snapshots(self, spec: GroupSpec, are_images: bool) -> bool:
+        vouched = are_images or all(chosen(self.config.exact_state, unit.model) for unit in spec.units)
         return vouched and self.unfaithful.isdisjoint(unit.sha256 for unit in spec.units)
 
     def _admits(self, run: str, epoch: int) -> bool:

@@ -8,14 +8,15 @@ from typing import Literal, Protocol
 from msgspec.structs import replace
 
 from convoy.fmi.package.model import Model
+from convoy.fmi.package.symbols import UNBOUND_STATUS
 from convoy.host.admission.shedding import Burden
 from convoy.host.base.io_interface import DISK_FULL, Shell
 from convoy.host.base.worker_messages import (
-    CLASHED,
     Broke,
     Create,
     FromWorker,
     Initialised,
+    Opened,
     Restore,
     Saved,
     ToWorker,
@@ -40,6 +41,7 @@ from convoy.wire.messages.stepping import (
     Exchange,
     Guess,
     Inputs,
+    LossCause,
     Lost,
     Outlook,
     Outputs,
@@ -70,7 +72,7 @@ class Landlord(Protocol):
     unlike_scouts: set[str]
     disk_hangs: bool
 
-    def trusts_snapshots(self, spec: GroupSpec) -> bool: ...
+    def trusts_snapshots(self, spec: GroupSpec, are_images: bool) -> bool: ...
 
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
@@ -92,7 +94,10 @@ class Tenant:
         self.was_cut_off = False  # from its master, which may have given it up for lost
         self.epoch = place.epoch
         config = agent.config
-        self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec)
+        self.has_images = not start.is_open and all(model.is_contained for model in models)
+        if not self.has_images:
+            models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
+        self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
         self._worker = shell.start_worker(self)
         self._dues = Dues(agent.meter)
         self.standstill = Standstill(self._worker)
@@ -258,6 +263,9 @@ class Tenant:
             elif type(message) is Saved:
                 self.snapshotting.note_written(message)
                 continue
+            elif type(message) is Opened:
+                self._lose("open", f"the group starts again without images, as {message.reason}")
+                return
             elif type(message) is Initialised:
                 self._initialising_s, self._unreported_cpu_s = message.cpu_s, 0.0
                 continue
@@ -300,15 +308,15 @@ class Tenant:
             self._lose("unknown", "the workers' parent process died, or could not start another")
         elif exit_code == DISK_FULL:
             self._lose("disk_full", "the disk had no room for the worker's files")
-        elif exit_code == CLASHED:  # no fault of its model
-            self._lose("unknown", "the worker was ended, as another instance has a fixed port that it uses")
+        elif exit_code == UNBOUND_STATUS:
+            self._lose("unbound", "the loader refused its model")
         elif exit_code < 0:
             cause: Literal["killed", "crashed"] = "killed" if exit_code in _FROM_OUTSIDE else "crashed"
             self._lose(cause, f"the worker ended on signal {-exit_code} ({signal.strsignal(-exit_code)})")
         else:
             self._lose("crashed", f"the worker exited with status {exit_code}")
 
-    def _lose(self, cause: Literal["unknown", "killed", "crashed", "hung", "disk_full"], detail: str) -> None:
+    def _lose(self, cause: LossCause, detail: str) -> None:
         unit, step, calls = self._worker.progress()
         if not calls and cause == "crashed":
             cause = "unknown"  # it had not even loaded a model
@@ -337,7 +345,15 @@ class Tenant:
         recovery_s = round(self._initialising_s + cost.recovery_s, 2)
         crowded_s = round(crowd.shared_s(cost.replay_s) - cost.replay_s, 2)
         self._tell(
-            Outlook(self.place.copy, recovery_s, burden.gauge.cores, crowded_s, move_to, burden.move_s)
+            Outlook(
+                self.place.copy,
+                recovery_s,
+                burden.gauge.cores,
+                crowded_s,
+                move_to,
+                burden.move_s,
+                has_images=self.has_images,
+            )
         )
 
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:

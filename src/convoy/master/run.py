@@ -185,6 +185,8 @@ class Run:
     def receive(self, copy: Copy, message: FromCopy) -> None:
         if self._end_index is not None or copy.role is Role.RETIRED:
             return
+        if type(message) is Lost and message.cause == "open":
+            copy.slot.history.is_open = True
         if opening := self.opening:
             opening.receive(copy, message)
             self._follow(opening)
@@ -210,7 +212,7 @@ class Run:
         try:
             self._feeder.take(copy, outputs)
         except Diverged as error:
-            if not copy.from_snapshot:  # it may yet confirm the rows before that one
+            if not copy.needs_confirming:  # it may yet confirm the rows before that one
                 saver.warnings.take(marks.index, outputs, error.step - outputs.first_step)
             unit = unit_of_cell(self.job.plan, marks, error.cell)
             self._blame.note_mishap(copy, mishaps.of_difference(copy, unit, error.step, error.row))
@@ -222,7 +224,7 @@ class Run:
             self._differences.note(copy, outputs.first_step, outputs.first_step + outputs.count - 1)
             self.roster.attach(copy)  # it then sends the rows themselves
             return
-        if not copy.from_snapshot:
+        if not copy.needs_confirming:
             saver.warnings.take(marks.index, outputs, outputs.count)
         if repeated:
             self._blame.note_repeated(copy, saver.steps_per_s)

@@ -7,9 +7,9 @@ import struct
 import pytest
 
 from convoy.errors import Refused
-from convoy.fmi import _native
 from convoy.fmi.package.cell_layout import Batch
 from convoy.fmi.run.group import Group, ModelError
+from convoy.fmi.run.homes import ThisProcess
 from convoy.fmi.run.loop import Loop
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 
@@ -102,7 +102,7 @@ def test_a_random_spec_runs_or_is_refused(bench, version):
 )
 def test_the_native_loop_checks_a_batch_itself(bench, batch):
     model = bench.model("echo", 3)
-    loop = Loop(_native.Resident(), 4, 4, 4, 4)
+    loop = Loop(ThisProcess(bench.folder), 4, 4, 4, 4)
     library = f"{model.folder}/{model.binary.path}".encode()
     loop.add_unit(
         b"",

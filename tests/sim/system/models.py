@@ -7,6 +7,7 @@ from support import toys
 
 from convoy.errors import Refused
 from convoy.fmi.run.group import ModelError
+from convoy.fmi.runner.guard import Uncontained
 from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
 from convoy.scenario.model.plan import UNCONNECTED
 
@@ -99,7 +100,7 @@ class WatchedGroup(toys.ToyGroup):
             return True
         if step == self._wrong_step:
             return True
-        return what == "restore" and self._chance("restore wrongly")
+        return what == "restore" and not self.has_images and self._chance("restore wrongly")
 
     def read(self):
         for index, unit in enumerate(self.spec.units):
@@ -122,6 +123,8 @@ class WatchedGroup(toys.ToyGroup):
         self._real = what == "step"
         if self._real:
             count = min(count, self._slice_steps)
+            if self.has_images and self.step + count > self.spec.units[0].parameters["x0"] % 1000:
+                raise Uncontained("it calls socket")
         elif self._chance("scout fails"):
             count = self._cluster.random.randrange(count)
         elif self._chance("overlook"):
@@ -134,16 +137,19 @@ class WatchedGroup(toys.ToyGroup):
             raise toys.Crash(0, self.step, self._cluster.random.random() < 0.3)
         if self._chance("full disk"):
             raise OSError("no space left on device")
-        return super().save(path)
+        size_bytes = super().save(path)
+        self.files[path] += b"image" * self.has_images
+        return size_bytes
 
     def restore(self, path):
-        if self._chance("damaged snapshot"):
+        if self._chance("damaged snapshot") or self.files[path].endswith(b"image") != self.has_images:
             raise Refused("the snapshot is damaged")
         if self._chance("error in restoring"):
             raise ModelError(self.spec.units[0].name, 0, "error", "a secret")
         if self._chance("crash in restoring"):
             raise toys.Crash(0, 0, self._cluster.random.random() < 0.3)
         super().restore(path)
-        if self._chance("go wrong later"):  # in a step that no copy has taken, so only an audit can tell
+        # In a step that no copy has taken, so only an audit can tell.
+        if not self.has_images and self._chance("go wrong later"):
             furthest_step = self._cluster.checker.furthest_steps[self.spec.units[0].name]
             self._wrong_step = furthest_step + self._cluster.random.choice([1, 1, 2, 5, 20])

@@ -13,14 +13,19 @@ from sim.checker import Violation
 from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
-from sim.system.story import MIXED_FROM, Story
+from sim.system.story import IMAGES_FROM, MIXED_FROM, Story
 
 SEEDS = 200
 
 
 @pytest.mark.parametrize(
     "first",
-    [*range(0, SEEDS, 10), *range(WIDER_FROM, WIDER_FROM + 30, 10), *range(MIXED_FROM, MIXED_FROM + 30, 10)],
+    [
+        *range(0, SEEDS, 10),
+        *range(WIDER_FROM, WIDER_FROM + 30, 10),
+        *range(MIXED_FROM, MIXED_FROM + 30, 10),
+        *range(IMAGES_FROM, IMAGES_FROM + 30, 10),
+    ],
 )
 def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Story, seed))] == []

@@ -95,7 +95,7 @@ static bool is_read(const Probe *probe, const Scout *scout, size_t cell) {
 
 Probe *probe_new(const Scout *scout) {
     size_t size = sizeof(Probe) + scout->loop->input_cells * sizeof(Cell);
-    Probe *probe = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    Probe *probe = (void *)OWN_CALL(SYS_mmap, NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1);
     if (probe == MAP_FAILED) return NULL;
     probe->block = -1, probe->dice = 0x9E3779B97F4A7C15;
     for (size_t unit = 0; unit < scout->loop->unit_count; unit++) {

@@ -58,6 +58,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     forward: tuple[tuple[str, int], ...] = ()  # the hosts and ports of servers
     network: Network | None = None  # None is "own", but its owner has not said so
     unconfined: bool = False  # it may run where namespaces are refused
+    images: bool = False  # it lives in a runner if it is contained
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
@@ -84,6 +85,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     time_unit_s: float = 1.0  # of the times in its calls
     varies_steps: bool = False  # it can take a step in parts
     can_serialize: bool = False  # as declared; see qualify
+    is_contained: bool = False  # it is to live in a runner, where its probe continued from an image
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
     uses_events: bool = False

@@ -19,6 +19,7 @@ from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.probe.trial_processes import Processes
 from convoy.fmi.sandbox import confinement
 from convoy.fmi.sandbox.host_libraries import Conduct
+from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
@@ -40,6 +41,7 @@ class Probe(Struct, frozen=True):
     loadable: bool = True
     conduct: Conduct | None = None  # only what any probe on a like host would find
     misses_a_server: bool = False  # it called one that its own network lacks
+    images_problem: str | None = "it was not tried in a runner"  # why it can have none
 
 
 class Restore(Struct, frozen=True):
@@ -96,6 +98,8 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
                 first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
             )
             verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
+        if model.access.images:
+            verdict = trials.in_runner(first, verdict)
         return replace(verdict, start=start)
 
 
@@ -213,6 +217,16 @@ class _Trials:
             )
             for step, size in saving.saved.items()
         ]
+
+    def in_runner(self, first: Outcome, verdict: Probe) -> Probe:
+        """Adds whether it gives the same rows in a runner, and then from an image. Call it last."""
+        if is_python_model(Path(self._model.folder, "resources")):
+            return replace(verdict, images_problem="it runs in Python")
+        self._model = replace(self._model, is_contained=True)
+        (saving,) = self.run(Pass(max(first.rows), save_at=(50,), scouts=True))
+        problem = _difference(first, saving) or _restore_problem(first, saving, self.restores(first, saving))
+        scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
+        return replace(verdict, images_problem=problem, scouts_problem=scouts_problem)
 
     def run_later(self, *passes: Pass) -> list[Outcome]:
         """In another second than all trials so far, so that a model which is seeded by the clock differs."""

@@ -21,6 +21,7 @@ from convoy.errors import ConvoyError
 from convoy.fmi.package import cell_layout, symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
+from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
@@ -87,11 +88,15 @@ def main() -> None:
     (folder / "partial").rename(folder / PROGRESS)
     outcome, work_dir = Outcome(), folder
     try:
-        work_dir = _confine(folder, task.model)
+        work_dir = folder if task.model.is_contained else _confine(folder, task.model)
         isolate.dedicate_process()
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         outcome.problem = str(error)
+    except OSError as error:
+        if not task.model.is_contained:
+            raise
+        outcome.problem = f"this host has no runners: {error}"
         outcome.loadable = not (isinstance(error, ModelError) and error.kind == "library")
     has_own_network = work_dir != folder and confinement.has_own_network(task.model)
     outcome.missed_a_server = has_own_network and network.has_missed_a_server()
@@ -144,7 +149,9 @@ class _Life:
         spec = GroupSpec(task.step_s, (unit,), input_cells, sum(v.cells for v in model.outputs))
         self._resident_before, self._mapped_before = _resident_bytes(), symbols.mapped()
         care = Care(task.stop_step, (0,) * bool(task.stop_step), (0,) * task.late)
-        self._group = group = Group(spec, [model], work_dir, progress_fd, care)
+        self._group = group = (ContainedGroup if model.is_contained else Group)(
+            spec, [model], work_dir, progress_fd, care
+        )
         group.read()
         group.set(self._input_row(0))
         group.read()

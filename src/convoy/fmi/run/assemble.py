@@ -3,20 +3,17 @@
 import math
 import os
 from collections.abc import Collection, Iterable, Sequence
-from pathlib import Path
 
 from msgspec.structs import replace
 
-from convoy.fmi._native import Resident
 from convoy.fmi.package import cell_layout
 from convoy.fmi.package.cell_layout import Placed
 from convoy.fmi.package.model import Model, Pace
 from convoy.fmi.run import ranges
 from convoy.fmi.run.deferred_init import Member
+from convoy.fmi.run.homes import Home
 from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.progress import noting_full_disk
-from convoy.fmi.sandbox import python_models
-from convoy.fmi.sandbox.isolate import quarters
 from convoy.scenario.model import sized_variables
 from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Variable
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
@@ -26,7 +23,7 @@ from convoy.scenario.semantics.initialisation import Care
 
 
 def assemble(
-    spec: GroupSpec, models: Sequence[Model], work_dir: Path, progress_fd: int, care: Care, first_index: int
+    spec: GroupSpec, models: Sequence[Model], home: Home, progress_fd: int, care: Care, first_index: int
 ) -> tuple[Loop, list[Member]]:
     """The group's loop, with every unit in initialisation mode."""
     if [unit.sha256 for unit in spec.units] != [model.sha256 for model in models]:
@@ -42,9 +39,7 @@ def assemble(
     inputs, staged_cells = _place_each(_connected(u, m) for u, m in pairs)
     members = [Member(*pair, *placed) for pair, *placed in zip(pairs, inputs, kept, others, strict=True)]
 
-    loop = Loop(
-        Resident(), spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index
-    )
+    loop = Loop(home, spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index)
     for index, member in enumerate(members):
         for feed, placed in zip(member.unit.feeds, member.fed(), strict=True):
             _add_feed(loop, index, member, feed, placed)
@@ -52,7 +47,7 @@ def assemble(
         unit, model = member.unit, member.model
         pace = _pace(member, spec.step_s, care, index in care.told_stop)
         with noting_full_disk(progress_fd):
-            _instantiate(loop, unit, model, work_dir, pace)
+            _instantiate(loop, unit, model, home, pace)
         loop.set_rhythm(
             index, unit.stride, model.own_time(spec.step_s), _clocks(model, unit.stride * spec.step_s)
         )
@@ -178,13 +173,12 @@ def _add_feed(loop: Loop, index: int, member: Member, feed: Feed, placed: Placed
         loop.add_override(each.first_row, each.end_row, each.element * value_cells, each.adds, value)
 
 
-def _instantiate(loop: Loop, unit: UnitSpec, model: Model, work_dir: Path, pace: Pace) -> None:
-    own = quarters(model, work_dir)
+def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pace) -> None:
+    own = home.quarters(model)
     folder = own.resources
     resources: str | None = folder.as_uri()
     if model.major_version == 3:
-        resources = f"{folder}/" if folder.is_dir() else None
-    python_models.prepare(folder)
+        resources = f"{folder}/" if own.has_resources else None
     loop.add_unit(
         os.fsencode(own.folder), os.fsencode(own.library),
         model.binary.prefix, model.major_version, unit.instance_name,

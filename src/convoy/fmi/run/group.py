@@ -10,6 +10,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import state
 from convoy.fmi.run.assemble import assemble
 from convoy.fmi.run.deferred_init import Waking
+from convoy.fmi.run.homes import Home, ThisProcess
 from convoy.fmi.run.loop import Failure
 from convoy.fmi.run.loop import Rows as Rows
 from convoy.fmi.run.scout_process import ScoutProcess, Window
@@ -39,37 +40,28 @@ class ModelError(ConvoyError):
         return f"{self.unit} failed at step {self.step}: {self.detail}"
 
 
-class Clash(Refused):
-    """Another instance has a fixed port that a unit needs.
-
-    `kind` is "port" if that is another unit of the same run, and else "busy_port", which will pass.
-    """
-
-    def __init__(self, text: str, unit: str = "", kind: str = "busy_port") -> None:
-        super().__init__(text)
-        self.unit = unit
-        self.kind = kind
-
-
 class Group:
     """Call `read` and `set` in turn to initialise, then `start`, then any of the rest.
 
     After a failure the group takes no more steps. It is safe to drop one, or to exit, without `close`.
     """
 
+    has_images = False  # so what `restore` gives may be wrong
+
     def __init__(
         self,
         spec: GroupSpec,
         models: Sequence[Model],
-        work_dir: Path,
+        home: Home | Path,
         progress_fd: int | None = None,
         care: Care | None = None,
         first_index: int = 0,
     ) -> None:
-        """Its progress shows its units under numbers from `first_index` on."""
+        """With a folder for a `home`, it lives in this process. Its units show from `first_index` on."""
+        home = ThisProcess(home) if isinstance(home, Path) else home
         self.failure: ModelError | None = None
         self._spec = spec
-        self._watch = host_libraries.Watch(models)
+        self._watch = host_libraries.Watch(models, home.count_loads)
         self._reading: bytes | None = None
         self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
@@ -77,7 +69,7 @@ class Group:
         try:
             with self._naming_failures():
                 self._loop, members = assemble(
-                    spec, models, work_dir, -1 if progress_fd is None else progress_fd, care, first_index
+                    spec, models, home, -1 if progress_fd is None else progress_fd, care, first_index
                 )
                 self._waking = Waking(self._loop, members, care.asleep)
         except (ValueError, OverflowError) as error:

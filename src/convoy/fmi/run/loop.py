@@ -28,6 +28,8 @@ _ERRORS = (None, Failure, ValueError, RuntimeError, OSError)
 class Process(Protocol):
     """Where a loop lives."""
 
+    progress_address: int  # at which it maps the progress file, or 0 for any
+
     def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes: ...
 
 
@@ -79,8 +81,11 @@ class Loop:
         self._input_bytes = 8 * input_cells
         self._likely_steps = 0  # twice as many as a budget last allowed; 0 until one has been spent
         self.ask("create", input_cells, output_cells, reading_cells, staged_cells, first_index)
-        if progress_fd >= 0:
-            self.ask("share_progress", 0, fds=(progress_fd,))
+        self.share_progress(progress_fd)
+
+    def share_progress(self, fd: int) -> None:
+        if fd >= 0:
+            self.ask("share_progress", self.process.progress_address, fds=(fd,))
 
     def ask(self, name: str, *values: _Value, fds: tuple[int, ...] = ()) -> list[Any]:
         verdict, *reply = _decode(self.process.ask(_encode((name, *values)), name == "advance", *fds))

@@ -1,6 +1,5 @@
 """Where a worker is, in shared memory, so that its agent can name a crash and see a hang."""
 
-import ctypes
 import errno
 import os
 import struct
@@ -9,9 +8,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from convoy.fmi.runner.process import memory_file
+
 _LAYOUT = struct.Struct("<qqq")
-_LIBC = ctypes.CDLL(None, use_errno=True)
-_MFD_CLOEXEC = 1
 _DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
 
 
@@ -25,16 +24,8 @@ class Progress(NamedTuple):
 
 def create(file: Path | None = None) -> int:
     """A file descriptor to pass to a Group: of memory, or of a new file. The caller closes it."""
-    fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else _memory_file()
+    fd = os.open(file, os.O_RDWR | os.O_CREAT | os.O_EXCL) if file else memory_file(b"convoy-progress")
     os.write(fd, _LAYOUT.pack(-1, 0, 0))
-    return fd
-
-
-def _memory_file() -> int:
-    """Pythons built against an old glibc, as conda's are, have no `os.memfd_create`."""
-    fd: int = _LIBC.memfd_create(b"convoy-progress", _MFD_CLOEXEC)
-    if fd < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return fd
 
 

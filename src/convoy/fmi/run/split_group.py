@@ -87,6 +87,7 @@ class Ensemble:
     ) -> None:
         self.failure: ModelError | None = None
         self.step = 0
+        self.has_images = all(model.is_contained for model in models)
         self._spec = spec
         self._folder = work_dir
         self._players: list[_Player] = []

@@ -33,7 +33,7 @@ def save(loop: Loop, spec: GroupSpec, in_python: bool, path: Path) -> None:
     generators = [(loop.get_random48(at), random and random.getstate()) for at in range(len(spec.units))]
     with path.open("wb") as file:
         file.write(_MAGIC)
-        _write(file, _identity(spec))
+        _write(file, identity(spec))
         _write(file, loop.get_state())
         for index, unit in enumerate(spec.units):
             try:
@@ -64,7 +64,7 @@ def save_parts(spec: GroupSpec, parts: Sequence[bytes], path: Path) -> None:
     """For a group whose units each save their own state."""
     with path.open("wb") as file:
         file.write(_MAGIC_OF_PARTS)
-        for part in _identity(spec), *parts:
+        for part in identity(spec), *parts:
             _write(file, part)
 
 
@@ -75,11 +75,11 @@ def load_parts(spec: GroupSpec, count: int, path: Path) -> list[bytes]:
 
 
 def _read_header(file: BinaryIO, path: Path, spec: GroupSpec, magic: bytes) -> None:
-    if file.read(len(magic)) != magic or _read(file, path) != _identity(spec):
+    if file.read(len(magic)) != magic or _read(file, path) != identity(spec):
         raise Refused(f"{path}: this is not a saved state of this group")
 
 
-def _identity(spec: GroupSpec) -> bytes:
+def identity(spec: GroupSpec) -> bytes:
     return msgspec.msgpack.encode(spec, order="deterministic")
 
 

@@ -21,6 +21,7 @@ from typing import Any, NoReturn
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
+from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError, Rows
 from convoy.fmi.sandbox import confinement, isolate
 from convoy.scenario.model.plan import GroupSpec
@@ -38,8 +39,13 @@ class Household:
     """This process, and its children that have one unit each."""
 
     def __init__(self) -> None:
-        self.pids: list[int] = []
+        self._forked: list[int] = []
+        self._contained: list[ContainedGroup] = []
         self._vacant: dict[tuple[str, str], list[Remote]] = {}
+
+    @property
+    def pids(self) -> list[int]:
+        return self._forked + [group.pid for group in self._contained if group.pid]
 
     def settle(self, folder: Path, models: Sequence[Model]) -> None:
         """Forks the children, which confine themselves. `models` has one for each unit.
@@ -47,10 +53,10 @@ class Household:
         Call it before any model is loaded, and while there is one thread. Raises OSError.
         """
         for model in models:
-            if model.own_process:
-                remote = Remote(folder / f"process-{len(self.pids)}", model)
+            if model.own_process and not model.is_contained:
+                remote = Remote(folder / f"process-{len(self._forked)}", model)
                 self._vacant.setdefault((model.name, model.sha256), []).append(remote)
-                self.pids.append(remote.pid)
+                self._forked.append(remote.pid)
 
     def alone(
         self,
@@ -61,7 +67,10 @@ class Household:
         care: Care,
         index: int = 0,
     ) -> "Group | Remote":
-        """A group of one unit, whose progress shows under `index`."""
+        """A group of one unit, or of contained ones that may share a runner. It shows under `index`."""
+        if models[0].is_contained:
+            self._contained.append(ContainedGroup(spec, models, folder, progress_fd, care, index))
+            return self._contained[-1]
         (model,) = models
         if not model.own_process:
             return Group(spec, models, folder, progress_fd, care, index)
@@ -150,7 +159,7 @@ class Remote:
                     continue
             except ConnectionError:
                 pass
-            _end_with(os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1]))
+            end_with(os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1]))
 
     def _look(self) -> bool:
         """At a child that keeps this process waiting. False if it has ended."""
@@ -174,7 +183,7 @@ def _receive(chunks: Iterator[bytes]) -> Any:
     raise EOFError
 
 
-def _end_with(exit_code: int) -> NoReturn:
+def end_with(exit_code: int) -> NoReturn:
     if exit_code < 0:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         with suppress(OSError):  # SIGKILL has no handler

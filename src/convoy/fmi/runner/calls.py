@@ -12,13 +12,13 @@ _TABLE = """
     getdents64=217 set_tid_address=218 restart_syscall=219 clock_gettime=228 clock_getres=229
     clock_nanosleep=230 exit_group=231 tgkill=234 openat=257 newfstatat=262 set_robust_list=273 dup3=292
     pipe2=293 prlimit64=302 getcpu=309 seccomp=317 getrandom=318 memfd_create=319 statx=332 rseq=334
-    clone3=435 close_range=436
+    mkdirat=258 unlinkat=263 clone3=435 close_range=436
 """
 
 NUMBERS = {name: int(number) for name, number in (entry.split("=") for entry in _TABLE.split())}
 _NAMES = {number: name for name, number in NUMBERS.items()}
 
-OWN_CALL_MARK = 0x5C0A7ED  # in a call's sixth argument; see native/process.h
+OWN_CALL_MARK = 0x5C0A0000  # in a call's sixth argument; see native/process.h
 
 
 def name_of(number: int) -> str:

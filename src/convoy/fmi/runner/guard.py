@@ -39,8 +39,10 @@ _OF_THE_MACHINE = ("/proc/cpuinfo/", "/proc/meminfo/", "/proc/stat/", "/proc/sys
 
 _NOTE, _RESPONSE = struct.Struct("QI4xi12x6q"), struct.Struct("QqiI")
 _STAT = struct.Struct("3Q3I4x4q6q24x")
-_RECEIVE, _SEND, _SET_FLAGS, _SWITCH_AT_ONCE = 0xC0502100, 0xC0182101, 0x40082104, 1
+_RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 0x40082104
+_SWITCH_AT_ONCE = 1
 _WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
+_FROM_A_FOLDER = ("openat", "newfstatat", "unlinkat", "mkdirat")
 _NO_FOLLOW = 0x100
 _CHANGES = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 
@@ -85,34 +87,41 @@ class Guard:
         """A restored runner goes on knowing itself by its first pid, as a model may have kept that."""
         self.listener = listener
         self.known_pid = known_pid
+        self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
+        self._base = "cwd"  # in /proc, of the relative paths in the call that is being judged
         self._folder = f"{folder}/"
         with suppress(OSError):  # before Linux 6.6
             fcntl.ioctl(listener, _SET_FLAGS, _SWITCH_AT_ONCE)
 
     def answer(self) -> None:
         """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
-        with suppress(FileNotFoundError, ProcessLookupError):  # it has been killed, or stopped
+        with suppress(FileNotFoundError):  # it has been killed, or stopped
             fcntl.ioctl(self.listener, _RECEIVE, note := bytearray(_NOTE.size))
             key, self._caller, number, *arguments = _NOTE.unpack(note)
             name, result = name_of(number), None
             if self._caller == self._pid or name in ("fstat", "newfstatat"):  # others are sealing themselves
-                result = self._judge(name, *arguments[:4])
+                try:
+                    result = self._judge(name, *arguments[:4])
+                except OSError as error:
+                    fcntl.ioctl(self.listener, _STILL_WAITS, bytes(note[:8]))
+                    raise Uncontained(f"its call of {name} cannot be judged: {error}") from error
             fcntl.ioctl(self.listener, _SEND, _RESPONSE.pack(key, result or 0, 0, result is None))
 
     def _judge(self, name: str, a: int, b: int, c: int, d: int) -> int | None:
         """The call's result if it is answered here, or None to have the kernel make it."""
         fd = a % (1 << 32)
+        self._base = f"fd/{fd}" if name in _FROM_A_FOLDER and fd != _WORKING_FOLDER else "cwd"
         match name:
-            case "openat" if fd == _WORKING_FOLDER:
+            case "openat":
                 self._open(b, c)
             case "open":
                 self._open(a, b)
-            case "newfstatat" if fd == _WORKING_FOLDER:
+            case "newfstatat" if fd == _WORKING_FOLDER or self._text(b):
                 path = self._readable(b)
                 return None if d & _NO_FOLLOW and os.path.islink(path) else self._describe(path, c)
-            case "newfstatat" if not self._text(b):
+            case "newfstatat":
                 return self._describe(f"/proc/{self._caller}/fd/{fd}", c)
             case "fstat":
                 return self._describe(f"/proc/{self._caller}/fd/{fd}", b)
@@ -122,6 +131,8 @@ class Guard:
                 self._readable(a)
             case "creat" | "unlink" | "mkdir" | "rmdir" | "truncate" | "chmod" | "chdir":
                 self._require_own(a)
+            case "unlinkat" | "mkdirat":
+                self._require_own(b)
             case "rename":
                 self._require_own(a)
                 self._require_own(b)
@@ -164,7 +175,7 @@ class Guard:
         if f"{named}/".startswith(f"{script.FOLDER}/"):
             path = self._folder + named[len(script.FOLDER) :]
         elif not named.startswith("/"):
-            path = f"{os.readlink(f'/proc/{self._caller}/cwd')}/{named}"
+            path = f"{os.readlink(f'/proc/{self._caller}/{self._base}')}/{named}"
         else:
             return named, False
         if not f"{os.path.normpath(path)}/".startswith(self._folder):
@@ -188,6 +199,7 @@ class Guard:
         path = self._readable(address)
         if not path or path.startswith(self._folder) or path in (script.PROGRAM, *_DEVICES):
             return
+        self.opened_files += 1
         if flags & _CHANGES:
             raise Uncontained(f"it writes {path}")
         if os.path.exists(path) and not os.path.isfile(path):

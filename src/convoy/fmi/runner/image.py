@@ -199,7 +199,7 @@ def read(path: Path, checksums: Checksums) -> Contents:
 
 
 def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
-    """In a new `folder`, to which unchanged files are copied from `pristine`. Raises Refused and OSError."""
+    """In an empty `folder`, which gets its unchanged files from `pristine`. Raises Refused and OSError."""
     plan = Script(guard.FILTER)
     with path.open("rb") as file:
         unpack_folder(contents.folder, file, pristine, checksums, folder)

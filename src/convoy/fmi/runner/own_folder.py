@@ -88,7 +88,6 @@ def pack_folder(folder: Path, checksums: Checksums, out: Writer) -> list[Entry]:
 def unpack_folder(
     entries: Collection[Entry], image: BinaryIO, pristine: Path, checksums: Checksums, folder: Path
 ) -> None:
-    folder.mkdir(0o700)
     named = [(entry, os.fsdecode(entry.path)) for entry in entries]
     for entry, name in named:
         if entry.content is None:

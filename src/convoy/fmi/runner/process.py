@@ -14,6 +14,7 @@ from pathlib import Path
 from convoy.errors import ConvoyError
 from convoy.fmi.runner import calls, guard, script
 from convoy.fmi.sandbox import python_models
+from convoy.fmi.sandbox.isolate import OWN_FOLDERS
 
 PROGRAM, _LOADER = (Path(__file__).with_name(name + EXTENSION_SUFFIXES[0]) for name in ("_runner", "_loader"))
 
@@ -53,7 +54,11 @@ def _fixed_addresses() -> Iterator[None]:
 
 def start(folder: Path) -> "Runner":
     """A new runner. Its environment gets into its images, so the vault's keys are left out."""
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("AWS_") and name not in OWN_FOLDERS
+    }
     return Runner(
         folder, script.to_start(guard.FILTER, [*map(os.fsdecode, python_models.EXCEPTED_NAMES)], environment)
     )
@@ -103,11 +108,16 @@ class Runner:
                 setsigmask=(),
             )
 
+    @property
+    def opened_files(self) -> int:
+        """How often it has opened one of the host's."""
+        return self._guard.opened_files if self._guard else 0
+
     def shown(self, path: Path) -> Path:
         """The name by which the runner knows something in its folder."""
         return script.FOLDER / path.relative_to(self.folder)
 
-    def ask(self, command: bytes, takes_long: bool = False, /, *fds: int) -> bytes:
+    def ask(self, command: bytes, *fds: int) -> bytes:
         assert self._guard, "it has ended"
         self._guard.shares_memory = bool(fds)
         with self._ending_on_error():

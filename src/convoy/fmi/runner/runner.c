@@ -7,6 +7,7 @@
 #include <asm/prctl.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -19,7 +20,7 @@
 #include "../native/scout.h"
 #include "layout.h"
 
-enum { STACK_BYTES = 8 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
+enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 4 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
 
 static Loop loop;
 
@@ -71,6 +72,12 @@ static size_t await_command(int fds[MOST_FDS]) {
 
 static bool obey_there(void *call) { return obey(call), true; }
 
+/* What loading has left on the models' stack, such as the numbers of inodes, differs between instances. */
+static void obey_before_step_1(Call *call) {
+    call_on_stack(call, obey_there, models_stack);
+    if (loop.phase == STEPPING) madvise(models_stack - WIPED_BYTES, WIPED_BYTES, MADV_DONTNEED);
+}
+
 static void resume(void);
 
 static bool serve(void *unused) {
@@ -84,10 +91,11 @@ static bool serve(void *unused) {
             continue;
         }
         if (!resize((char *)COMMAND_AT, &command_room, size) || !read_all(CONTROL_FD, (char *)COMMAND_AT, size)) _exit(1);
+        if (!resize((char *)ROW_AT, &row_room, loop.input_cells * sizeof(Cell))) _exit(1);
         call.end = call.next + size, call.room_bytes = reply_room;
         if (loop.phase == STEPPING) obey(&call); /* each step goes to the models' stack by itself */
-        else call_on_stack(&call, obey_there, models_stack);
-        if (!resize((char *)ROW_AT, &row_room, loop.input_cells * sizeof(Cell))) _exit(1);
+        else obey_before_step_1(&call);
+        if (loop.failure.kind || loop.phase == CLOSED) fflush(stdout);
         for (int i = 0; i < MOST_FDS && call.fds[i] >= 0; i++) close(call.fds[i]);
         send_reply(call.reply, call.reply_bytes);
         reply_room = call.room_bytes;

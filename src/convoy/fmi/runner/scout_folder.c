@@ -69,6 +69,7 @@ static bool hold(File *file) {
 
 static bool read_disk(const File *file, char *to, size_t size, off_t from) {
     struct stat now;
+    memset(to, 0, size); /* the kernel cannot write to a page that rewind.c has protected */
     int fd = OWN_CALL(SYS_openat, FOLDER_FD, file->name, O_RDONLY);
     bool ok = OWN_CALL(SYS_pread64, fd, to, size, from) == (long)size && !OWN_CALL(SYS_fstat, fd, &now);
     OWN_CALL(SYS_close, fd);
@@ -125,6 +126,8 @@ bool logs_note(int fd) {
     } else if (fd < MOST_OPEN && !OWN_CALL(SYS_fstat, fd, &found) && !S_ISFIFO(found.st_mode)) { /* pipes are ours */
         int flags = fcntl(fd, F_GETFL);
         File *file = S_ISREG(found.st_mode) && !(flags & O_PATH) ? with_inode(found) : NULL;
+        bool is_small_and_deleted = file && !found.st_nlink && found.st_size <= SMALL_BYTES;
+        if (is_small_and_deleted && hold(file) && pread(fd, file->bytes, found.st_size, 0) != found.st_size) file->bytes = NULL;
         view.opens[fd] = (Open){true, file, flags, lseek(fd, 0, SEEK_CUR)};
     }
     return fd == FOLDER_FD;
@@ -179,7 +182,7 @@ static long open_file(Path path, int flags, mode_t mode) {
 static long remove_file(Path path) { return unless_plain(&path) ?: (*path.file->name = 0, forget_if_unreachable(path.file), 0); }
 
 static long rename_file(Path from, Path to) {
-    long error = unless_plain(&from) ?: to.error ?: to.file && to.file != from.file ? remove_file(to) : 0;
+    long error = from.error ?: to.error ?: unless_plain(&from) ?: to.file && to.file != from.file ? remove_file(to) : 0;
     if (!error && from.file->is_on_disk) leave_disk(from.file, from.file->found.st_size);
     return error ?: (strcpy(from.file->name, to.name), 0);
 }
@@ -200,7 +203,7 @@ static long read_at(const Open *open, char *to, size_t size, off_t *at) {
     if ((open->flags & O_ACCMODE) == O_WRONLY || *at < 0) return UNKNOWN;
     if (!(size = MIN(size, (size_t)MAX(file->found.st_size - *at, 0)))) return 0;
     if (file->bytes) memcpy(to, file->bytes + *at, size);
-    else if (!file->is_on_disk || !read_disk(file, memset(to, 0, size), size, *at)) return UNKNOWN; /* rewind.c must see the write */
+    else if (!file->is_on_disk || !read_disk(file, to, size, *at)) return UNKNOWN;
     return *at += size, size;
 }
 
@@ -249,6 +252,9 @@ static long carry_out(int call, long a, long b, long c, long d) {
     case SYS_mkdir: return path = follow((char *)a), create(&path, S_IFDIR | (b & 0777));
     case SYS_access: return path = follow((char *)a), b & X_OK ? UNKNOWN : path.error ?: path.file ? 0 : -ENOENT;
     case SYS_stat: return describe_path(follow((char *)a), (void *)b);
+    case SYS_close:
+        if ((int)a < 0) return -EBADF;
+        break;
     case SYS_newfstatat:
         if ((int)a == AT_FDCWD) return describe_path(follow((char *)b), (void *)c);
     }

@@ -5,7 +5,7 @@ import os
 import re
 import sysconfig
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -70,9 +70,10 @@ class Footing(Struct, frozen=True):
 class Watch:
     """Raises pristine.Damaged once this process may have loaded a library that no probe of its models saw."""
 
-    def __init__(self, models: Iterable[Model]) -> None:
+    def __init__(self, models: Iterable[Model], count_loads: Callable[[], int] = _native.count_loads) -> None:
         self._stamps = {path: stamp for model in models for path, stamp in model.host_libraries.items()}
-        self._loads = _native.count_loads()
+        self._count_loads = count_loads
+        self._loads = count_loads()
 
     def check_before_confinement(self) -> None:
         """That may hide files, so only now does it tell that one is gone."""
@@ -80,7 +81,7 @@ class Watch:
 
     def check(self, has_failed: bool) -> None:
         """After calls of the models, and before anyone hears what came of them."""
-        if self._stamps and ((loads := _native.count_loads()) != self._loads or has_failed):
+        if self._stamps and ((loads := self._count_loads()) != self._loads or has_failed):
             self._loads = loads
             _require_none(list(filter(os.path.isfile, _changed(self._stamps))))
 

@@ -18,6 +18,7 @@ HOME_TEMPLATE = "CONVOY_MODEL_HOME"  # names a folder of which each unit's home 
 
 _SHARED_FOLDERS = ("PWD", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME")
 _NAMED_FOLDERS = {"home": ("HOME",), "tmp": ("TMPDIR", "TMP", "TEMP")}
+OWN_FOLDERS = {name for names in _NAMED_FOLDERS.values() for name in names}  # variables that each unit has
 _numbers = count(1)  # none comes twice, as the loader knows a library by its path
 _loaded: set[str] = set()
 _newest: dict[str, int] = {}  # a descriptor for each of those folders, of the unit that was made last
@@ -29,6 +30,7 @@ class Quarters(NamedTuple):
     folder: Path  # holds work/, home/, tmp/ and fmu/
     resources: Path
     library: Path
+    has_resources: bool
 
 
 def dedicate_process() -> None:
@@ -56,8 +58,8 @@ def dedicate_process() -> None:
 def quarters(model: Model, work_dir: Path) -> Quarters:
     """All that one more unit needs on the disk, in a new folder. Raises pristine.Damaged and OSError."""
     folder = next(each for n in _numbers if not (each := work_dir.absolute() / f"unit-{n}").exists())
-    for each in (folder, folder / "work", folder / "home", folder / "tmp"):
-        each.mkdir(0o700)
+    own = furnish(model, folder, has_company=bool(_loaded))
+    _loaded.add(model.folder)
     for name, fd in _newest.items():
         os.dup2(opened := os.open(folder / name, os.O_PATH), fd, inheritable=False)
         os.close(opened)
@@ -65,13 +67,19 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
         os.environ.update(
             {name: str(folder / own) for own, names in _NAMED_FOLDERS.items() for name in names}
         )
+    return own
+
+
+def furnish(model: Model, folder: Path, has_company: bool) -> Quarters:
+    """Makes that folder. A unit `has_company` if its process has loaded another already."""
+    for each in (folder, folder / "work", folder / "home", folder / "tmp"):
+        each.mkdir(0o700)
     if template := os.environ.get(HOME_TEMPLATE):
         shutil.copytree(template, folder / "home", dirs_exist_ok=True)
     root = folder / "fmu"
     instance_files.lay_out(model, root)
     for path in model.binary.allocators:
         library_copies.drop_allocator(root / path)
-    if model.binary.has_unique_symbols and _loaded:
+    if model.binary.has_unique_symbols and has_company:
         library_copies.set_apart(root / model.binary.path)
-    _loaded.add(model.folder)
-    return Quarters(folder, root / "resources", root / model.binary.path)
+    return Quarters(folder, root / "resources", root / model.binary.path, (root / "resources").is_dir())

@@ -23,7 +23,6 @@ from convoy.wire.messages.stepping import (
 
 OUTPUT = "output.log"  # in a worker's folder: all that its models print
 TRANSIT = "transit"  # beside the folder of all workers: snapshots on their way to or from the vault
-CLASHED = 257  # in place of an exit code: the worker was killed, as another instance had its port
 
 _LENGTH = struct.Struct("<I")
 encode = msgspec.msgpack.Encoder().encode
@@ -82,8 +81,14 @@ class WarningText(Message):
     detail: str
 
 
+class Opened(Message):
+    """A model was about to reach outside its runner, which has been ended."""
+
+    reason: str
+
+
 ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save
-FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | WarningText
+FromWorker = Reading | Initialised | Attached | Outputs | Scouted | Saved | Broke | Opened | WarningText
 
 
 def frame(message: Message) -> bytes:

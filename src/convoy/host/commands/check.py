@@ -271,6 +271,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         f"recovers {'from snapshots' if interface.exact_state else 'by replay'}; "
         f"scouts {'on' if interface.scouts else 'off'}",
     )
+    if prepared.model.access.images and prepared.images_problem:
+        yield Finding("note", name, f"it has no images: {prepared.images_problem}")
     if chosen(config.exact_state, name) and not interface.exact_state:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     if chosen(config.scouts, name) and prepared.scouts_problem:

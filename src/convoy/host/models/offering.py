@@ -12,6 +12,7 @@ from convoy.wire.messages.hosting import Offered
 def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, current: bool) -> Offered:
     """Raises Refused if the rules' patterns are past a limit."""
     model = prepared.model
+    is_vouched_for = chosen(config.exact_state, name) and prepared.restores
     interface = Interface(
         supplier=config.supplier,
         name=name,
@@ -26,7 +27,7 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
         timing=model.timing,
         scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
         scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
-        exact_state=chosen(config.exact_state, name) and prepared.restores and prepared.repeatable,
+        exact_state=(model.is_contained or is_vouched_for) and prepared.repeatable,
         repeatable=prepared.repeatable,
         loadable=prepared.loadable,
         own_process=bool(model.own_process),

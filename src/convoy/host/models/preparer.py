@@ -88,7 +88,7 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
             f'{confinement.network_advice(model.name)}. If it needs none, add `network = "own"` there'
         )
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
-    facts = asdict(found)
+    model, facts = replace(model, is_contained=not found.images_problem), asdict(found)
     del facts["conduct"]
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 

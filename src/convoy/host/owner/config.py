@@ -60,12 +60,18 @@ class Policy(Struct, frozen=True):
     # for a model that uses no fixed path, port or key. See journal/own-namespaces.md.
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
+    # A contained model then recovers in seconds from an exact image, and keeps its scouts although it writes
+    # files. Off, as each exchange costs one more hop, and an image does not yet name the inputs that led to
+    # it. Set it for costly models, and those with logs. See journal/runner.md.
+    images: bool | None = None
 
     def access(self) -> Access:
         if len(self.forward or ()) > _MOST_FORWARDED:
             raise ValueError(f"forward: list at most {_MOST_FORWARDED} addresses")
         forward = tuple(map(_server, self.forward or ()))
-        return Access(self.shared_paths or (), forward, self.network, bool(self.unconfined))
+        return Access(
+            self.shared_paths or (), forward, self.network, bool(self.unconfined), bool(self.images)
+        )
 
     def __post_init__(self) -> None:
         self.access()

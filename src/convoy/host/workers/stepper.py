@@ -7,7 +7,7 @@ from itertools import zip_longest
 from pathlib import Path
 
 from convoy.errors import Refused
-from convoy.fmi.run.group import Clash, Group, ModelError
+from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.split_group import Ensemble
 from convoy.fmi.run.state import Unsaved
 from convoy.host.base.worker_messages import (
@@ -59,7 +59,7 @@ class Stepper:
         self._cpu_s, self._children_cpu_s = cpu_s, children_cpu_s
         self._queue: deque[Inputs | Guess] = deque()
         self._rounds: Rounds | None = None  # once it has had a guess
-        self._restored_step = 0
+        self._restored_step, self._has_images = 0, False
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
@@ -80,8 +80,6 @@ class Stepper:
             yield
         except ModelError as error:
             self._fail(error, b"")
-        except Clash as clash:
-            self._fail(ModelError(clash.unit, 0, clash.kind, str(clash)), b"")
         except Refused as error:
             self._fail(ModelError(self._spec.units[0].name, 0, "load", str(error)), b"")
 
@@ -121,7 +119,7 @@ class Stepper:
             if path:
                 self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
                 self.group.restore(Path(path))
-                self._restored_step = self.group.step
+                self._restored_step, self._has_images = self.group.step, self.group.has_images
                 self._keep_from(self.group.step + 1)
             self._begin_turn(self._turn, self.group.step)
 
@@ -168,7 +166,11 @@ class Stepper:
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
         window_steps = self._rounds.windows.window_steps if self._rounds else 0
-        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps))
+        self._send(
+            Attached(
+                self._copy, turn, first - 1, end - 1, self._restored_step, window_steps, self._has_images
+            )
+        )
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
             # A block is checked only whole, so small ones first let saving go on while other groups catch up.

@@ -10,6 +10,7 @@ import time
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import cast
 
 import msgspec
 
@@ -19,12 +20,15 @@ from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
 from convoy.fmi.run.split_group import Ensemble
-from convoy.fmi.run.unit_process import Household
+from convoy.fmi.run.unit_process import Household, end_with
+from convoy.fmi.runner.guard import Uncontained
+from convoy.fmi.runner.process import Died
 from convoy.fmi.sandbox import confinement, host_libraries, isolate
 from convoy.host._native import relay
-from convoy.host.base.worker_messages import TRANSIT, Create, Reader, ToWorker, encode, frame
+from convoy.host.base.worker_messages import TRANSIT, Create, Opened, Reader, ToWorker, encode, frame
 from convoy.host.workers.stepper import Stepper
 from convoy.scenario.semantics.initialisation import Care
+from convoy.text import printable
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
@@ -54,6 +58,13 @@ def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     isolate.dedicate_process()
     try:
         _serve(agent, progress_fd, folder)
+    except Died as died:
+        end_with(died.exit_code)
+    except Uncontained as reason:
+        with suppress(ConnectionError):
+            agent.sendall(frame(Opened(printable(str(reason)))))
+            while agent.recv(_READ_BYTES):
+                pass
     except (checksums.Damaged, OSError) as error:
         with suppress(OSError):
             print(error, file=sys.stderr, flush=True)
@@ -91,6 +102,8 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
         if len(models) > 1 and any(model.own_process for model in models):
             household.settle(folder, models)
             return Ensemble(message.spec, models, folder, progress_fd, care, household)
+        if models[0].is_contained:
+            return cast(Group, household.alone(message.spec, models, folder, progress_fd, care))
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
     return Group(message.spec, models, work_dir, progress_fd, care)
 

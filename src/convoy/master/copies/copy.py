@@ -44,6 +44,7 @@ class Copy:
     outlook: Outlook | None = None  # its host's latest word on its cost
     may_restore: bool = False
     restored_step: int | None = None  # None until it has been created
+    from_image: bool = False
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
     has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
     is_queued: bool = False  # of a second copy: its host has not granted its place yet
@@ -53,6 +54,11 @@ class Copy:
     def from_snapshot(self) -> bool:
         """Whether its state comes from a snapshot, or may."""
         return self.may_restore if self.restored_step is None else self.restored_step > 0
+
+    @property
+    def needs_confirming(self) -> bool:
+        """Whether its new rows may be wrong. A model's saved state can lack something; an image cannot."""
+        return self.from_snapshot and not self.from_image
 
     @property
     def trails(self) -> bool:
@@ -108,6 +114,7 @@ class History:
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
     restored_until_step: int = 0  # rows up to here may stem from a restored copy that is gone
     replays: bool = False  # its next copy must begin at step 0, until one has caught up
+    is_open: bool = False  # it has tried to reach outside its runner, so its copies get none
     suspicion: Suspicion | None = None
     trouble: str | None = None  # why its last replay could not be done, until one has caught up
 

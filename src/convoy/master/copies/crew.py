@@ -61,7 +61,9 @@ def expected_recovery_s(copy: Copy) -> float | None:
     begun_s = _SUSPECT_S if _merits_standby(copy) else DEAD_S
     rebuilt_s = max(begun_s + copy.outlook.recovery_s + copy.outlook.crowded_s, DEAD_S)
     # The replay from step 0 is the longer only if a snapshot would be restored. An audit then follows.
-    audit_s = copy.outlook.move_s if copy.outlook.move_s > copy.outlook.recovery_s else 0.0
+    audit_s = copy.outlook.move_s * (
+        copy.outlook.move_s > copy.outlook.recovery_s and not copy.outlook.has_images
+    )
     return round(rebuilt_s + audit_s + _RESUME_S, 2)
 
 

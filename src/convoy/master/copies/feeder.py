@@ -60,6 +60,7 @@ class Feeder:
         if second and attached.step > exact.saved_step:  # it was working under an earlier master
             return False
         copy.restored_step, stream.taken = attached.restored_step, attached.step
+        copy.from_image = attached.from_image
         self._ceiling = max(self._ceiling, attached.step)
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
         stream.bulk = second or stream.sent == stream.done < marks.real - _BULK_STEPS
@@ -91,7 +92,7 @@ class Feeder:
             slot.timed_steps += count
         if first > marks.real:
             copy.repeats = False
-            exact.take(marks, count, rows, outputs.digest, copy.from_snapshot)
+            exact.take(marks, count, rows, outputs.digest, copy.needs_confirming)
             slot.ageing.note(marks.real, self._clock.now_s)
         else:
             if not outputs.brief:

@@ -341,4 +341,4 @@ def reached_step(slot: Slot) -> int:
 
 def _is_level(slot: Slot) -> bool:
     """A group that is being rebuilt has better uses for its supplier's CPU."""
-    return slot.history.lost_at is None and bool(slot.working and not slot.working.from_snapshot)
+    return slot.history.lost_at is None and bool(slot.working and not slot.working.needs_confirming)

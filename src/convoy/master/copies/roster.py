@@ -57,6 +57,8 @@ class Roster:
         self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
 
     def send(self, copy: Copy, message: Message) -> None:
+        if isinstance(message, Start):
+            message.is_open = copy.slot.history.is_open
         for part in in_parts(message) if isinstance(message, Start) else [message]:
             self._around.send(copy.host.name, part)
 

@@ -100,7 +100,8 @@ class Scouting:
     def _rests_on_snapshot(self) -> bool:
         """A proof from rows that no audit has confirmed would be none."""
         return any(
-            member.marks.confirmed != UNLIMITED or (member.slot.working and member.slot.working.from_snapshot)
+            member.marks.confirmed != UNLIMITED
+            or (member.slot.working and member.slot.working.needs_confirming)
             for member in self._all
         )
 

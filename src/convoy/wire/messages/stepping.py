@@ -94,6 +94,7 @@ class Start(ForCopy):
     cores: Amount = 0.0  # that the group's other copy wants
     moving: bool = False  # that one is at work, so no run waits for this one to catch up
     care: Care = Care()  # of a new run's copy
+    is_open: bool = False  # an earlier copy has shown that no runner can contain it
 
 
 class StartPart(ForCopy):
@@ -231,6 +232,7 @@ class Attached(ForCopy):
     step: int
     restored_step: Count
     window_steps: Count = 0  # of its last Guess, from which a new master goes on
+    from_image: bool = False  # what it was restored from is exact
 
 
 class Outputs(ForCopy):
@@ -275,10 +277,14 @@ class Failed(ForCopy):
     nan_outputs: tuple[str, ...] | None = None  # its agent leaves out those that the owner does not publish
 
 
+# "open": a model was about to reach outside its runner.
+LossCause = Literal["unknown", "killed", "crashed", "hung", "saving", "disk_full", "unbound", "open"]
+
+
 class Lost(ForCopy):
     """The copy is gone. If it ended inside a model's code, `unit` and `step` say where."""
 
-    cause: Literal["unknown", "killed", "crashed", "hung", "saving", "disk_full"] = "unknown"
+    cause: LossCause = "unknown"
     unit: int = -1
     step: int = -1
     reference: str = ""
@@ -292,6 +298,7 @@ class Outlook(ForCopy):
     crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
     move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
     move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
+    has_images: bool = False  # so no replay from step 0 would follow a restore
 
 
 class Strays(Message):

@@ -1,0 +1,98 @@
+"""The two places in which a group's models can live: this process, or a runner."""
+
+import shutil
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
+
+from convoy.fmi import _native
+from convoy.fmi.package import checksums
+from convoy.fmi.package.model import Model
+from convoy.fmi.run import progress
+from convoy.fmi.run.loop import Process
+from convoy.fmi.runner import image, process, script
+from convoy.fmi.runner.own_folder import Checksums
+from convoy.fmi.sandbox import isolate, python_models
+from convoy.fmi.sandbox.isolate import Quarters
+
+
+class Home(Process, Protocol):
+    """Where a loop lives, and the files of its units."""
+
+    def quarters(self, model: Model) -> Quarters:
+        """Lays out one more unit's files, and gives them the names by which its process knows them."""
+
+    def count_loads(self) -> int:
+        """It grows whenever a library of the host's may have been loaded."""
+
+
+class ThisProcess:
+    """Its caller confines it first, unless the models can reach nothing."""
+
+    progress_address = 0
+
+    def __init__(self, work_dir: Path) -> None:
+        self._work_dir = work_dir
+        self.ask: Callable[..., bytes] = _native.Resident().ask
+
+    def quarters(self, model: Model) -> Quarters:
+        own = isolate.quarters(model, self._work_dir)
+        python_models.prepare(own.resources)
+        return own
+
+    def count_loads(self) -> int:
+        return _native.count_loads()
+
+
+class InRunner:
+    """It needs no confinement, as the guard allows nothing by which it could reach another instance."""
+
+    progress_address = script.PROGRESS_AT
+
+    def __init__(self, work_dir: Path, progress_fd: int) -> None:
+        self._work_dir = work_dir
+        self._progress_fd = progress_fd
+        self._checksums = Checksums()
+        self._unit_count = 0
+        self.runner = process.start(self._new_folder())
+
+    def _new_folder(self) -> Path:
+        return Path(tempfile.mkdtemp(prefix="runner-", dir=self._work_dir))
+
+    def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes:
+        """The agent watches whichever of the two processes is at work."""
+        if self._progress_fd < 0:
+            return self.runner.ask(command, *fds)
+        progress.sign(self._progress_fd, self.runner.pid)
+        reply = self.runner.ask(command, *fds)
+        progress.sign(self._progress_fd)
+        return reply
+
+    def quarters(self, model: Model) -> Quarters:
+        self._unit_count += 1
+        runner, name = self.runner, Path(f"unit-{self._unit_count}")
+        own = isolate.furnish(model, runner.folder / name, has_company=self._unit_count > 1)
+        for file in model.stock.files:
+            path, known = name / "fmu" / file.path, (file.size_bytes, file.checksum)
+            if not checksums.is_stamped(found := (runner.folder / path).stat(), file):  # an edited library
+                known = found.st_size, checksums.checksum(runner.folder / path)
+            self._checksums.pristine[path] = known
+        folder, resources, library = map(runner.shown, (own.folder, own.resources, own.library))
+        return own._replace(folder=folder, resources=resources, library=library)
+
+    def count_loads(self) -> int:
+        return self.runner.opened_files
+
+    def write_image(self, note: bytes, path: Path) -> None:
+        image.write(self.runner, self._checksums, note, path)
+
+    def read_image(self, path: Path) -> image.Contents:
+        return image.read(path, self._checksums)
+
+    def restore(self, path: Path, contents: image.Contents) -> None:
+        """Another runner takes this one's place."""
+        old = self.runner
+        self.runner = image.restore(path, contents, old.folder, self._checksums, self._new_folder())
+        old.close()
+        shutil.rmtree(old.folder, ignore_errors=True)

@@ -1,0 +1,36 @@
+"""With `images`, a contained model recovers from one though it cannot save its state, and others replay."""
+
+from fmi.runner.conftest import _where_runners_work  # noqa: F401
+from support.lab import GAIN, U, Y
+
+SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.images = true\ndefaults.seats = 4"
+LOGS = """
+    FILE *log = fopen("log", "a"); fprintf(log, "%g,", R[2]); R[2] += 1e-9 * ftell(log) + h * (1 - R[1]);
+    fclose(log); for (volatile int i = 0; i < 60000; i++) {}
+"""
+
+
+def test_a_late_death_costs_no_replay_from_step_0(lab):
+    lab.fmu("logger", [U, Y], xml={"saves": False}, step=LOGS)
+    lab.up(hosts=2, more=SETTINGS)
+    wires = [("a.y", "b.u"), ("b.y", "a.u")]
+    run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger"}, wires, step=0.001, stop=8))
+    host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 4000)["units"]["a"]["host"]
+    lab.fleet("kill", host)
+    assert lab.columns(run) == lab.reference()
+    status = lab.status(run)
+    assert [each["from_step"] > 0 for each in status["recoveries"]] == [True, True]
+    assert status["moves"] == []  # a replay from step 0 would have taken over
+
+
+def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
+    step = 'R[2] += h; if (R[3] > 1 && t > 50) R[2] += !fclose(fopen("/tmp/convoy-test-state", "w"));'
+    lab.fmu("late", [U, Y, GAIN], step=step)
+    lab.fmu("early", [U, Y], step='system("true");')
+    lab.up(more=SETTINGS)
+    rows = lab.run({"a": ("late", "parameters = { gain = 2 }")}, stop=100)
+    assert rows == lab.reference() and rows["a.y"][-1] > 500
+    node = lab.dir / "nodes/s-1"
+    assert "without images, as it looks at /tmp/convoy-test-state" in next(node.rglob("*.jsonl")).read_text()
+    said = lab.convoy("host", "check", "--config", node / "host.toml").stdout
+    assert said.count("it has no images") == said.count("it has no images: it calls clone") == 1
