@@ -4,7 +4,9 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from support import fmus, tiny
+from support.fmi import interface
 from support.scenario import plans, refusal, vehicle, wire
 from support.tiny import U, Y, var
 
@@ -14,6 +16,8 @@ from convoy.fmi.run.group import ModelError
 from convoy.scenario.model.schedule import Schedule
 from convoy.scenario.resolve import grouping
 from convoy.scenario.resolve.loop_lags import loop_lags
+from convoy.scenario.resolve.resolver import resolve
+from convoy.scenario.resolve.unresolve import pinned
 
 
 def wired(keys, **more):
@@ -193,7 +197,10 @@ def test_a_model_that_declares_one_fixed_step_gets_no_other_unless_the_unit_says
     for step, advice in (0.1, "step = 0.2, or add any_step"), (1, "the scenario a step that divides it"):
         with pytest.raises(Refused, match=advice):
             lab.plan({"a": "fixed"}, step=step)
-    assert lab.plan({"a": "fixed\nstep = 0.2", "b": "fixed\nany_step = true"}).stated.any_step == ("b",)
+    plan = lab.plan({"a": "fixed\nstep = 0.2", "b": "fixed\nany_step = true"})
+    earlier = replace(plan, stated=replace(plan.stated, any_step=()))  # as 0.5.0 stored such a run
+    for again in pinned(plan, current_models=True), pinned(earlier):
+        assert resolve(again, [interface(lab.models["fixed"], "s")]).groups == plan.groups
 
 
 @pytest.mark.xfail(strict=True, raises=ModelError, reason="journal/bugs/a-slow-unit-misses-its-stop-time.md")

@@ -13,6 +13,7 @@ const short = (text) => (text.length > LONGEST_NAME ? `${text.slice(0, LONGEST_N
 
 function timing({ delay_steps, sample_steps }) {
   return [
+    delay_steps === 0 && "same step",
     delay_steps > 1 && `delay ${whole(delay_steps)}`,
     sample_steps > 1 && `every ${whole(sample_steps)}`,
   ]
@@ -21,7 +22,7 @@ function timing({ delay_steps, sample_steps }) {
 }
 
 function brief({ delay_steps, sample_steps }) {
-  return sample_steps > 1 ? `${delay_steps} / ${sample_steps}` : delay_steps > 1 ? `${delay_steps}` : "";
+  return sample_steps > 1 ? `${delay_steps} / ${sample_steps}` : delay_steps !== 1 ? `${delay_steps}` : "";
 }
 
 function build(outline) {
