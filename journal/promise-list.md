@@ -25,7 +25,7 @@ Neither the independent checker nor the scripts are part of the project.
 | B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to N); scripts 7 (A, B) |
 | B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to N); chaos (C, D, E) |
 | B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to N); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 481, 487, 488, 741 | their tests: a lock on a file of the host, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 487, 741 | their tests: a lock on a file of the host, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only |
 | B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B). Namespaces fixed 475, by the project's own tests only |
 | B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E) |
 | B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | held in part | Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed. Namespaces fixed 461, 462, by the project's own tests only |
@@ -66,7 +66,7 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651, 652, 700 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651, 652 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only |
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C) |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E) |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
@@ -100,7 +100,7 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 481, 487, 488, 625, 700 | their tests: a name is bound otherwise than in a plain loop, a model gets the host's library for its own, a model is ended over a library that it loads. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 487 | its test: a name is bound otherwise than in a plain loop, in a library of the host's that the model opens by itself. 481, 488, 625, 700 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
 | R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | 147, 213, 294, 375, 508 and 716 are closed by R20, and only their author has tested that. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |

@@ -38,7 +38,7 @@ such a function from libc. The start-up hook of Python models now serves all mod
 
 Two gaps in this rule were closed later: [576](576-environ-that-was-only-read.md) and [577](577-timezone-set-by-another-library.md).
 
-**Still open.** A variable stays the model's if the only library that calls libc's function is loaded later. Rebinding it then would change a variable that may be in use, and was not built.
+**Closed in 0.6.0.** A variable stayed the model's if the only library that calls libc's function was loaded later. Rebinding it then would change a variable that may be in use, so such a model is [refused](../refusing-names.md).
 A library without start-up code is put right only if it is loaded with the model, and after its constructors. For one that has none, see [700](700-intels-runtime-was-refused.md).
 
-**Test.** `tests/fmi/sandbox/test_libc_names.py`, with an expected failure for a library that is loaded later.
+**Test.** `tests/fmi/sandbox/test_libc_names.py`.

@@ -30,13 +30,13 @@ for libm's names that ISO C leaves to programs, and for `step` and `advance`. No
 Of 62 small models with installed libraries, 11 became right, and two that were wrong or crashed are now refused. None became worse.
 What a model loads by itself has since come under the rule of Python models, wherever it lies ([622](622-a-plugin-shared-nothing.md)).
 
-**Still open.** An installed library that the model is linked to only through another still loses its own `connect`, `getline` or `exp2`, and its own `signgam` or `daylight`.
+**Closed in 0.6.0.** An installed library that the model is linked to only through another lost its own `connect`, `getline` or `exp2`, and its own `signgam` or `daylight`. Such a model is now [refused](../refusing-names.md).
 
 **Tried.** Putting it first for all but standard functions and libc's variables. That mended three more of those models, but broke two that had been right. One crashed ([621](621-a-wrapper-that-asks-for-a-version.md)).
 In the other, one library had its own `rand` and `srand`, and a second was linked to libc's `srand`. They no longer shared a seed, and the run finished with 1 for 6.
 
 From reading the code: a library that takes such a name from one that it does not need does not keep that one open.
 
-**Test.** `tests/fmi/sandbox/test_libc_names.py` puts 481's libraries, and others, behind libc: 22 of those 39 tests fail without the fix. It has an expected failure for an installed library's `connect`.
+**Test.** `tests/fmi/sandbox/test_libc_names.py` puts 481's libraries, and others, behind libc: 22 of those 39 tests fail without the fix.
 
-A further tester (a model) found a sibling with Intel's `libimf.so` installed on the host: a solver read 0 from `signgam` after `lgamma`, where a plain program has 1. It is right if the FMU brings the library. That was not traced, and has no test of its own.
+A further tester (a model) found a sibling with Intel's `libimf.so` installed on the host: a solver read 0 from `signgam` after `lgamma`, where a plain program has 1. It is right if the FMU brings the library. That is refused too.

@@ -157,7 +157,10 @@ _CHECKS = {
     "winding_cool": {"signal": "motor.winding", "max": "170 degC"},
     "chips_cool": {"signal": "inverter.junction", "max": "150 degC"},
 }
+_SPEED_ERROR = {"signal": "chassis.speed", "minus": "cycle.speed"}
+_ON_DRY_ROADS = {"follows": _SPEED_ERROR | {"min": "-5 km/h", "max": "5 km/h"}}
 _FIGURES = {
+    "speed_error": _SPEED_ERROR | {"take": "rms", "unit": "km/h"},
     "energy": {"signal": "pack.power", "take": "integral", "unit": "kWh"},
     "distance": {"signal": "chassis.distance", "take": "final", "unit": "km"},
     "soc_left": {"signal": "pack.soc", "take": "final", "unit": "%"},
@@ -190,9 +193,6 @@ def _vehicle(seed: int, run: int) -> Scenario:
     units = {name: Unit(*model, parameters.get(name, {})) for name, model in MODELS.items()}
     if is_costly := run % COSTLY_EVERY == COSTLY_EVERY - 1:
         units["pack"].model = "FinePack"
-    margin_kmh = 50 if family.route.is_icy else 5  # on ice it can neither pull away nor stop as it is told
-    follows = {"signal": "chassis.speed", "minus": "cycle.speed"}
-    follows |= {"min": f"-{margin_kmh} km/h", "max": f"{margin_kmh} km/h"}
     sun = dice.randint(0, 400 + 12 * int(ambient_c))
     label = "held-out-" * family.is_held_out + family.name
     return Scenario(
@@ -211,7 +211,7 @@ def _vehicle(seed: int, run: int) -> Scenario:
         sections={
             "tables": {"cycle": {"file": f"../tables/{_cycle(run)}.csv"}},
             "constants": {"ambient": f"{ambient_c} degC", "sun": f"{sun} W/m2"},
-            "checks": {"follows": follows, **_CHECKS},
+            "checks": _CHECKS if family.route.is_icy else _CHECKS | _ON_DRY_ROADS,
             "figures": _FIGURES,
         },
     )

@@ -231,6 +231,21 @@ def test_a_weak_function_that_is_not_standard_is_refused_at_intake(lab, kind, na
     refused_at_intake(lab, f'defines "{name}".*weakly.*rename it')
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 487: intake cannot see that library")
+def test_a_stand_in_is_not_used_in_a_library_of_the_hosts_that_the_model_opens(lab):
+    text = (
+        "__attribute__((weak)) int getpagesize(void) { return 0; } int six() { return 6 * !!getpagesize(); }"
+    )
+    installed = lab.write("installed/a.so", lab.compile(text, "a.so"))
+    step = f'R[2] = ((int (*)(void))dlsym(dlopen("{installed}", RTLD_NOW), "six"))();'
+    lab.fmu("m", [Y], top="#include <dlfcn.h>", step=step)
+    lab.scenario("run", {"a": "m"})
+    done = lab.convoy(
+        "reference", "run.toml", "--models", "models", "-o", "o.csv", "--shared-path", lab.folder
+    )
+    assert done.returncode or lab.read("o.csv")["a.y"][-1] == 6
+
+
 def test_but_not_if_nothing_calls_it_or_libc_no_longer_offers_it(lab):
     weak = "__attribute__((weak)) int getpagesize(void) {} __attribute__((weak)) int step(void) { return 6; }"
     model(lab, "C", weak + "int six(void) { return step(); }")

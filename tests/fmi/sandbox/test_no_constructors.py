@@ -4,7 +4,7 @@ import pytest
 from fmi.sandbox.test_ctypes import B_FIRST, NEEDS_B, build
 from fmi.sandbox.test_ctypes import lab as lab
 from fmi.sandbox.test_libc_names import SIGN, refusal
-from support.lab import Y
+from support.lab import GAIN, Y
 
 BARE = "-nostartfiles"
 GAMMA = "double gamma(double x) { return 6; } int six(void) { return gamma(1); }"
@@ -63,3 +63,14 @@ def test_a_model_that_loads_it_ahead_of_its_user_is_not_offered(lab):
     said = " ".join(lab.up().split())
     assert "its resources/b.so uses gamma" in said
     assert lab.convoy("submit", "run.toml").returncode == 2
+
+
+def test_a_run_fails_if_the_probe_could_not_get_that_far(lab):
+    load = 'if (R[3] == 1) return 3; dlopen("b.so", RTLD_NOW);'
+    files = {"binaries/linux64/b.so": lab.compile(GAMMA, "b.so", "-O0", "-fno-builtin", BARE)}
+    lab.fmu("m", [Y, GAIN], top="#include <dlfcn.h>", leave=load, link=["-Wl,-rpath,$ORIGIN"], files=files)
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}))
+    status = lab.wait(run, lambda status: status["state"] == "stalled")
+    assert status["state"] == "failed"
+    assert "cannot be told from its host's" in status["error"]
