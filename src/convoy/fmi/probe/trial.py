@@ -93,11 +93,11 @@ def main() -> None:
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         outcome.problem = str(error)
+        outcome.loadable = not (isinstance(error, ModelError) and error.kind == "library")
     except OSError as error:
         if not task.model.is_contained:
             raise
         outcome.problem = f"this host has no runners: {error}"
-        outcome.loadable = not (isinstance(error, ModelError) and error.kind == "library")
     has_own_network = work_dir != folder and confinement.has_own_network(task.model)
     outcome.missed_a_server = has_own_network and network.has_missed_a_server()
     child_programs.end(family)  # its parent would too, but may be gone
