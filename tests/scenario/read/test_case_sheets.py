@@ -30,7 +30,7 @@ def swept(folder, csv, rest="", units=INPUTS):
      "name,pack.T0 [-]\na,20"],
 )  # fmt: skip
 def test_a_cases_number_states_its_unit(tmp_path, csv):  # bugs 375 and 716
-    assert 'add units = { "pack.T0" = "K" } to [sweep]' in refusal(tmp_path, swept(tmp_path, csv, units=""))
+    assert 'add units."pack.T0" = "K" to [sweep]' in refusal(tmp_path, swept(tmp_path, csv, units=""))
     for units, kelvin in ('units = { "pack.T0" = "degC" }', 293.15), (INPUTS, 20):
         [plan] = plans(tmp_path, swept(tmp_path, csv, units=units))
         assert unit(plan, "pack").parameters == {"T0": kelvin}
@@ -240,3 +240,15 @@ def test_a_sheet_of_cases_gives_units_in_the_same_ways(tmp_path, top):
 def test_a_sheet_of_cases_refuses_the_rest(tmp_path, top):
     (tmp_path / "cases.csv").write_text(top + "\ncold;20", encoding="utf-8")
     assert "cases.csv" in refusal(tmp_path, vehicle('[sweep]\ncases = "cases.csv"'))
+
+
+@pytest.mark.parametrize("csv", [",°C,enum\nname,pack.T0,note\na,20,", "°C\npack.T0\n20"])
+def test_inputs_does_not_overrule_a_unit_above_a_heading(tmp_path, csv):  # bug 800
+    assert '"°C" in line 1 may be its unit' in refusal(tmp_path, swept(tmp_path, csv))
+
+
+def test_a_row_of_units_may_hold_one_that_only_the_model_knows(tmp_path):
+    model = interface("acme/m", parameters=(Variable("T", unit="K"), Variable("k", unit="N/mm")))
+    (tmp_path / "n.toml").write_text('step = 1\nstop = 1\nunits.a.model = "acme/m"\n' + CASES)
+    (tmp_path / "cases.csv").write_text("name,a.T,a.k\n,degC,N/mm\nsoft,20,5")
+    assert unit(resolve_all(load(tmp_path / "n.toml"), [model])[0], "a").parameters == {"T": 293.15, "k": 5}

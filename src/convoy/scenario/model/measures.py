@@ -100,6 +100,11 @@ for _spelling, _name in (*zip(COMMON, COMMON, strict=True), *_SHORT.items()):
     _SPELLINGS.setdefault(_squashed(_spelling).casefold(), []).append((_squashed(_spelling), _name))
 
 
+def is_spelling(text: str) -> bool:
+    """Whether `spelled_as` may know it, for some quantity."""
+    return _squashed(text).casefold() in _SPELLINGS
+
+
 def spelled_as(text: str, target: Variable) -> str | None:
     """The unit of the target's quantity that the text spells, however loosely: for a speed, `ms` is m/s."""
     wanted, squashed = likely(target), _squashed(text)

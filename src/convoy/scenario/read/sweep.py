@@ -278,6 +278,9 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                 with at(f"column {quoted(sheet.header.cells[place])}"):
                     require_all_or_no_units(values)
                     _allow_plain(whole, key, columns, entry.units)
+                if entry.units == "inputs" and not unit:
+                    text = stated_units.unread(stated_units.over(sheet), place)
+                    stated_units.refuse_inputs(sheet.header.cells[place], _spelled(key), text)
     return found
 
 
@@ -312,16 +315,15 @@ def _allow_plain(sheet: spreadsheet.Sheet, key: Key, columns: _Settings, units: 
     if key.kind == "resolution" and units != "inputs":
         raise Refused('a resolution is in its input\'s unit; if these are, add units = "inputs" to [sweep]')
     if key.kind in ("step", "stop") and (named := time_columns.other_unit_named(sheet, columns)):
-        raise Refused(
-            f'{named} may be its unit; state that, as with units = {{ {key.kind} = "s" }} in [sweep]'
-        )
+        raise Refused(f'{named} may be its unit; state that, as with units.{key.kind} = "s" in [sweep]')
 
 
 def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) -> bool:
     """Whether a row states units. Unlike a case it has no name, for `A` or `K` could be a value."""
     cells = [row.cells[place] for place in places if row.cells[place]]
     nameless = not measures.bare(row.cells[name_place]).strip("-")
-    return nameless and bool(cells) and all(measures.usual(cell) and cell != "1" for cell in cells)
+    has_value = spreadsheet.holds_number(row._replace(cells=cells))
+    return nameless and not has_value and any(map(measures.usual, cells))
 
 
 def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], path: Path) -> _Columns:

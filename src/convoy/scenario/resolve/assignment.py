@@ -13,6 +13,7 @@ from convoy.scenario.model import elements, measures, parameters
 from convoy.scenario.model.definition import Origin, Unit, at, placed
 from convoy.scenario.model.elements import Index, Part
 from convoy.scenario.model.interface import Value
+from convoy.scenario.resolve import unit_words
 from convoy.scenario.resolve.catalogue import Entry
 from convoy.text import quoted
 
@@ -110,7 +111,7 @@ def _require_unit(unit: str, given: _Given) -> None:
     if not (is_ratio and isinstance(given.value, str)):  # which is in "-"
         raise Refused(
             f"parameter {given.key}: is in {quoted(variable.unit)}, but its column states no unit; add "
-            f"units = {{ {quoted(f'{unit}.{given.key}')} = {quoted(variable.unit)} }} to [sweep], with the "
+            f"{unit_words.line_to_add(f'{unit}.{given.key}', variable.unit or '')} to [sweep], with the "
             'unit that its values are in, or units = "inputs" if each column is in its model\'s'
         )
 

@@ -4,7 +4,6 @@ They are never saved: their cells are computed, and follow a saved row's. A colu
 """
 
 import math
-import re
 from collections.abc import Iterator
 from itertools import zip_longest
 
@@ -15,7 +14,7 @@ from convoy.scenario.model import measures
 from convoy.scenario.model.definition import CONSTANTS, Series
 from convoy.scenario.model.interface import FLOATS, Variable
 from convoy.scenario.model.plan import Column, Heading, Plan
-from convoy.scenario.resolve import earlier_names
+from convoy.scenario.resolve import earlier_names, unit_words
 from convoy.text import quoted
 
 _ROUNDING = 2e-3  # of a typed factor, such as 0.278 for 1/3.6
@@ -66,10 +65,8 @@ def advice(table: str, column: str, unit: str) -> str:
     """How to state a column's unit."""
     if table == CONSTANTS:
         return f"write each of its values with the unit that it is in, as in {quoted(f'20 {unit}')}"
-    key = column if re.fullmatch(r"[\w-]+", column, re.ASCII) else quoted(column)
-    return (
-        f"add units = {{ {key} = {quoted(unit)} }} to [tables.{table}], with the unit that its values are in"
-    )
+    line = unit_words.line_to_add(column, unit)
+    return f"add {line} to [tables.{table}], with the unit that its values are in"
 
 
 def compared(plan: Plan, signal: str, column: Variable, other: Variable) -> Variable:

@@ -4,6 +4,7 @@ import itertools
 import re
 
 from convoy.scenario.model import measures
+from convoy.text import quoted
 
 _PREFIXES = "kMGmuμnh"
 _PREFIXED = ("W", "V", "A", "N", "Nm", "J", "Wh", "Ah", "Pa", "bar", "Ohm", "Hz", "s")
@@ -32,6 +33,18 @@ def quantity(word: str) -> tuple[int, ...] | None:
     """The exponents of what the word measures, if it is a unit."""
     base = measures.usual(word) or measures.usual(_WITH_PREFIX.get(word) or _ALIKE.get(word.casefold(), ""))
     return base.exponents if base else None
+
+
+def is_unit(text: str) -> bool:
+    """However loosely it is spelled. A dash or a 1 may be anything."""
+    word = measures.bare(text)
+    return word not in ("-", "1") and (measures.is_spelling(word) or quantity(word) is not None)
+
+
+def line_to_add(column: str, unit: str) -> str:
+    """A dotted key, since TOML lets a table have any number of those, but only one `units = {...}`."""
+    key = column if re.fullmatch(r"[\w-]+", column, re.ASCII) else quoted(column)
+    return f"units.{key} = {quoted(unit)}"
 
 
 def is_torque(unit: str) -> bool:

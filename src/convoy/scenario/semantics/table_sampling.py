@@ -141,7 +141,7 @@ def _check_cover(
 
 
 def _check_unreached(empty_from_s: float, step_s: float, steps: int) -> None:
-    if empty_from_s <= (steps - 1 + _SAME_INSTANT_STEPS) * step_s:
+    if empty_from_s <= (steps + _SAME_INSTANT_STEPS) * step_s:
         raise Refused(
             f"is empty from {empty_from_s:g} s, but the run stops at {steps * step_s:g} s; "
             "stop earlier, or add extend = true to hold its last sample"

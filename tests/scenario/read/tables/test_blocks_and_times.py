@@ -205,3 +205,48 @@ def test_a_row_of_sums_is_no_sample(tmp_path, label):  # bug 497
     assert "line 5" in refusal(tmp_path, driven(tmp_path, csv))
     assert plans(tmp_path, driven(tmp_path, csv.replace("road", label)))
     assert plans(tmp_path, driven(tmp_path, csv.replace(",30,35", ",,")))
+
+
+@pytest.mark.parametrize(
+    ("csv", "options"),
+    [("time [s],w,Route time,v\n0,0,0,1\n9,5,2,3", {"range": "A1:D3"}),
+     ("time [s],w,x,v\n0,0,0,1\n9,5,2,3\n10,5,,", {})],
+)  # fmt: skip
+def test_a_second_table_is_noticed_within_a_range_or_by_its_length(tmp_path, csv, options):  # bug 801
+    with pytest.raises(Refused, match="may hold the times"):
+        read(tmp_path, csv, **options)
+    assert read(tmp_path, csv, time="time [s]", **options)[0] == [0, 9]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 294")
+@pytest.mark.parametrize(("header", "time"), [("time,w,x,v", None), ("tw [s],w,tv [s],v", "tw")])
+def test_so_is_one_of_the_same_length_whatever_the_headings(tmp_path, header, time):
+    with pytest.raises(Refused):
+        read(tmp_path, f"{header}\n0,0,0,1\n9,5,2,3", time=time)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 804")
+def test_a_row_of_maxima_is_no_sample(tmp_path):
+    with pytest.raises(Refused):
+        read(tmp_path, "phase,time,v\ntown,0,7\nroad,2,3\nMax,2,7")
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bugs 370, 386 and 448")
+@pytest.mark.parametrize(
+    "csv",
+    ["Duration: 30 min\ntime,v" + ROWS, "time [s],w,cpu_time [s],v\n0,0,0,1\n2,0,0.01,3",
+     "wall_time,time,v\n0,0,1\n0.01,2,3"],
+)  # fmt: skip
+def test_a_duration_or_a_simulators_clock_needs_no_line(tmp_path, csv):
+    assert read(tmp_path, csv) == ([0, 2], [1, 3])
+
+
+def test_a_plain_time_is_refused_above_a_text_that_may_be_its_unit(tmp_path):  # bug 800
+    with pytest.raises(Refused, match='"ticks" in line 2 may be its unit; add time_unit'):
+        read(tmp_path, "time,v\nticks,km/h" + ROWS)
+
+
+def test_a_run_reaches_an_empty_cell_in_its_last_row(tmp_path):  # bug 802
+    assert "is empty from 1 s" in refusal(
+        tmp_path, driven(tmp_path, "time,speed\n0,2\n1,", 'interpolation = "hold"')
+    )

@@ -391,3 +391,10 @@ def test_a_stale_line_prints_nothing(tmp_path, capsys):  # bug 507
 def test_a_j1939_switchs_unnamed_error_is_not_fed(tmp_path):
     with pytest.raises(Refused):
         truck(tmp_path, 0xFEF100, [(0xFEF100, 2)], "0|2@1+ (1,0) [0|3]")
+
+
+def test_max_gap_bounds_the_gaps_of_j1939_too(tmp_path):  # bug 802
+    sent = [(0xFEF100, code) for code in (10, 255, 255, 40)]
+    assert truck(tmp_path, 0xFEF100, sent, max_gap=3) == {0: 10, 3: 40}
+    with pytest.raises(Refused, match="leaves 3 s"):
+        truck(tmp_path, 0xFEF100, sent, max_gap=2)

@@ -59,7 +59,7 @@ def test_a_column_without_a_unit_is_refused_with_the_line_to_paste(tmp_path, tit
     for use in wire(f"c.{name}", "a.u"), check(f"c.{name}"), check("a.y", f"c.{name}"):
         with pytest.raises(Refused, match="states no unit") as refused:
             planned(tmp_path, measure, table(tmp_path, f"{title}\ntime,{name}") + use)
-        line = re.search(r"units = \{.*\}", str(refused.value))[0]
+        line = re.search(r"units\..*(?= to \[)", str(refused.value))[0]
         plan = planned(tmp_path, measure, table(tmp_path, f"{title}\ntime,{name}", line) + use)
         assert plan.stated.column_units == {f"c.{name}": measure}
 
@@ -252,3 +252,42 @@ def test_a_stored_case_keeps_the_unit_of_its_title_on_current_models(tmp_path): 
     plan = planned(tmp_path, "degC", "parameters.T = 40.0")
     stored = replace(plan, edition=1, stated=replace(plan.stated, mentions={"a": {"T": (Mention("°C", 1),)}}))
     assert unit(resolve(pinned(stored, current_models=True), [model("K")]), "a").parameters == {"T": 313.15}
+
+
+@pytest.mark.parametrize(
+    ("top", "options"),
+    [("time,v,fuel\n,km/h,l/100km", ""), ("time,v,gear\nUnit,km/h,enum", ""), ("time,v\n,in kmh", ""),
+     (",km/h,l/h\ntime,v,fuel", ""), ("s,km/h\ntime,v", 'range = "A2:B"\n')],
+)  # fmt: skip
+def test_inputs_does_not_overrule_what_may_be_a_row_of_units(tmp_path, top, options):  # bug 800
+    with pytest.raises(Refused, match=r'may be its unit.*units\.v = "UNIT"'):
+        planned(tmp_path, "m/s", table(tmp_path, top, options + INPUTS) + wire("c.v", "a.u"))
+    assert planned(tmp_path, "km/h", table(tmp_path, top, options + 'units.v = "km/h"') + wire("c.v", "a.u"))
+
+
+@pytest.mark.parametrize(
+    "top",
+    ["Driver,unknown\ntime,v", "Mass,1500,kg\ntime,v", "time,v\nTown,", "time,v\n# dry, warm", "time,v\n,-"],
+)
+def test_other_text_leaves_inputs_in_force(tmp_path, top):
+    assert planned(tmp_path, "1", table(tmp_path, top, INPUTS) + wire("c.v", "a.u"))
+
+
+@pytest.mark.parametrize(
+    ("top", "name"),
+    [("s,km/h,l/100km\ntime,v,fuel", "v"), ("# units: s, km/h, l/h\ntime,v,fuel", "v"),
+     ("time,v,fuel\nhh:mm:ss,km/h,l/h", "v"), ("time,v (kmh)", "v (kmh)")],
+)  # fmt: skip
+def test_a_stated_unit_counts_beside_an_unknown_one_or_in_a_loose_spelling(tmp_path, top, name):  # bug 800
+    with pytest.raises(Refused, match='is in "km/h", but'):
+        planned(tmp_path, "m/s", table(tmp_path, top, INPUTS + 'time_unit = "s"') + wire(f"c.{name}", "a.u"))
+
+
+def test_the_lines_for_several_columns_can_be_pasted_one_after_another(tmp_path):
+    (tmp_path / "c.csv").write_text("time,v,v max\n0,1,2\n2,3,4\n")
+    text = wire("c.v", "a.u") + check("c.v max") + '[tables.c]\nfile = "c.csv"\n'
+    for _ in range(2):
+        with pytest.raises(Refused, match="states no unit") as refused:
+            planned(tmp_path, "m/s", text)
+        text += re.search(r"add (.*) to \[", str(refused.value))[1] + "\n"
+    assert planned(tmp_path, "m/s", text).stated.column_units == {"c.v": "m/s", "c.v max": "m/s"}

@@ -126,7 +126,7 @@ def test_a_logger_may_have_its_own_names(tmp_path, names):  # bug 371
 def test_a_table_may_say_that_a_named_code_is_a_value(tmp_path, scale, right):  # bug 381
     conversion = {"val_0": 100, "text_0": b"Full"} | ({"default_addr": from_dict(scale)} if scale else {})
     text = recorded(tmp_path, [50, 100], "u1", conversion, unit="%")
-    assert 'add named_values = ["Full"]' in refusal(tmp_path, text)
+    assert 'add named_values = [0, 1, 2, 10, 20, "Full"]' in refusal(tmp_path, text)
     [plan] = plans(tmp_path, text.replace(CODES, 'named_values = ["Full"]\n'))
     assert floats(plan.tables[0].values) == right
 

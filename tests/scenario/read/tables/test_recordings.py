@@ -1,6 +1,8 @@
 """MDF files as loggers leave them, their named codes, and MATLAB files."""
 
 import struct
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -137,3 +139,51 @@ def test_a_mat_file_that_leaves_a_doubt_is_refused(tmp_path, content, message):
     path.write_bytes(content) if isinstance(content, bytes) else savemat(path, content)
     with pytest.raises(Refused, match=message):
         read(path)
+
+
+def test_with_max_gap_a_held_channel_does_not_last_into_its_gaps(tmp_path):  # bug 802
+    record(tmp_path, channel([10, 255, 255], {255: b"SNA"}))
+    text = vehicle(wire("c.v", "inverter.demand") + '[tables.c]\nfile = "c.mf4"\ninterpolation = "hold"\n')
+    text += 'named_gaps = ["SNA"]\nmax_gap = 0.5\n'
+    assert "add extend = true" in refusal(tmp_path, text)
+    assert plans(tmp_path, text + "extend = true")
+
+
+def test_a_gap_that_is_no_named_code_is_not_fed(tmp_path):  # bug 802
+    (tmp_path / "c.csv").write_text("time,v\n0,1\n1,255")
+    for path in tmp_path / "c.csv", record(tmp_path, channel([1, 255])):
+        assert read(path, named_gaps=(254,)) == {0: 1, 1: 255}
+        with pytest.raises(Refused, match="255 occurs, but as no named code"):
+            read(path, named_gaps=(255,))
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 499")
+def test_lists_of_uncounted_records_are_read(tmp_path):
+    path = record(tmp_path, channel(range(50)), write_fragment_size=100)
+    assert len(read(unfinalised(path, path.read_bytes(), 0x11))) == 50
+
+
+@pytest.mark.parametrize("others", [{"T": 300}, {"T": [300, 301]}, {"V": 400}, {"time": [0, 2], "t": 2}])
+def test_a_workspace_may_hold_other_variables_with_like_names(tmp_path, others):  # bug 803
+    savemat(tmp_path / "c.mat", others | {"t": [0, 2], "v": [1, 3]} | others)
+    assert read(tmp_path / "c.mat") == {0: 1, 2: 3}
+
+
+def test_a_struct_does_not_run_on_the_times_beside_it(tmp_path):  # bug 803
+    savemat(tmp_path / "c.mat", {"time": [0, 2], "gps": {"time": [0, 20], "v": [1, 3]}})
+    with pytest.raises(Refused, match="which times its structs have"):
+        table_file.read(TableEntry(tmp_path / "c.mat"), ("gps.v",))
+
+
+def test_only_a_mat_file_imports_scipy(tmp_path):
+    (tmp_path / "c.csv").write_text("time,v\n0,1")
+    record(tmp_path, channel([1]))
+    savemat(tmp_path / "c.mat", {"time": 0, "v": 1})
+    script = """
+import pathlib, sys
+from convoy.scenario.read.tables import table_file
+for name in "c.csv", "c.mf4", "c.mat":
+    table_file.read(table_file.TableEntry(pathlib.Path(name)), ("v",))
+    assert ("scipy" in sys.modules) == (name == "c.mat"), name
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)

@@ -60,8 +60,8 @@ def of_message(frames: Frames, database: Any, message: Any) -> Frames:
 
 def samples(
     frames: Frames, message: Any, signal: Any, j1939: bool, entry: TableEntry
-) -> tuple[NDArray[Any], NDArray[Any]]:
-    """The times and codes of those of a message's frames that hold a value of the signal."""
+) -> tuple[NDArray[Any], NDArray[Any], NDArray[np.bool_]]:
+    """The times and codes of those of a message's frames that hold the signal, and which are J1939's gaps."""
     if signal.size > 64 or "CanTpFcFrameId" in message.attributes:
         raise Refused(f"is longer than 64 bits, or spread over several frames; {ADVICE}")
     own = message.arbitration_id
@@ -73,10 +73,12 @@ def samples(
         frames = frames.where(named)
     frames = _holding(frames, message, signal, depth=len(message.signals))
     if j1939:
-        frames = _of_one_sender(
+        sent = _of_one_sender(
             frames.where(~_are_gaps(_codes(frames, signal), signal, entry)), own, signal, entry
         )
-    return frames.times_s, _codes(frames, signal)
+        frames = frames.where(np.isin(frames.ids & _ROUTE, sent.ids[:1] & _ROUTE))
+    codes = _codes(frames, signal)
+    return frames.times_s, codes, _are_gaps(codes, signal, entry) if j1939 else np.zeros(len(codes), bool)
 
 
 def _holding(frames: Frames, message: Any, signal: Any, depth: int) -> Frames:

@@ -1,6 +1,6 @@
 """Whether a recorded code is a value or a gap. Only the scenario can say: "No target" may be either."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from convoy.errors import Refused
 from convoy.scenario.read.tables.entry import TableEntry
@@ -11,6 +11,16 @@ _LISTED_CODES = 64
 
 def is_gap(entry: TableEntry, code: float, name: str) -> bool:
     return code in entry.named_gaps or name in entry.named_gaps
+
+
+def refuse_stray_gaps(entry: TableEntry, is_stray: Callable[[int], bool]) -> None:
+    """A stray number occurs in the used columns, but is a code of none, so it would be fed."""
+    for number in entry.named_gaps:
+        if isinstance(number, int) and is_stray(number):
+            raise Refused(
+                f"named_gaps: {number} occurs, but as no named code, so it cannot be left out; empty its "
+                "cells or mark its samples invalid, or if it is a value here, remove it from the list"
+            )
 
 
 def gaps(entry: TableEntry, names: Mapping[float, str], kind: str = "named codes") -> list[float]:
@@ -24,9 +34,13 @@ def gaps(entry: TableEntry, names: Mapping[float, str], kind: str = "named codes
             undeclared[code] = name
     if undeclared:
         found = (f"{code} = {quoted(name)}" if name else str(code) for code, name in undeclared.items())
-        words = dict.fromkeys(quoted(name or code) for code, name in undeclared.items())
+        more = [name or code for code, name in undeclared.items()][:_LISTED_CODES]
+        words = ", ".join(dict.fromkeys(map(quoted, (*entry.named_values, *more))))
+        advice = (
+            f"add named_values = [{words}] to the table" + bool(entry.named_values) * " in place of its list"
+        )
         raise Refused(
-            f"holds {kind} that may be values or gaps: {listed(found, _LISTED_CODES)}; add named_values = "
-            f"[{listed(words, _LISTED_CODES)}] to the table, and move any that means no sample to named_gaps"
+            f"holds {kind} that may be values or gaps: {listed(found, _LISTED_CODES)}; {advice}, "
+            "and move any that means no sample to named_gaps"
         )
     return [code for code, name in names.items() if is_gap(entry, code, name)]

@@ -2,8 +2,7 @@
 
 import io
 import math
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import numpy as np
@@ -12,16 +11,19 @@ import scipy.io
 from convoy.errors import Refused
 from convoy.scenario.model import limits, toml_file
 from convoy.scenario.model.definition import at
+from convoy.scenario.read.tables import time_columns
+from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.scenario.read.tables.spreadsheet import Row, Sheet
 from convoy.text import listed, printable, quoted
 
 
-def read(path: Path, is_wanted: Callable[[str], bool], columns: tuple[str, ...]) -> Sheet:
+def read(entry: TableEntry, columns: tuple[str, ...]) -> Sheet:
     """The wanted vectors, with the times before the `columns`. A row's line is its index. NaN is empty."""
-    data = toml_file.read_bytes(path, limits.CSV_BYTES)
-    with at(str(path)):
+    data = toml_file.read_bytes(entry.file, limits.CSV_BYTES)
+    with at(str(entry.file)):
         arrays = _arrays(data)
-        names = sorted(filter(is_wanted, arrays), key=columns.__contains__)
+        wanted = (each for name in (*columns, *by_name(entry.units)) for each in _matches(name, arrays))
+        names = list(dict.fromkeys([*_times(entry, columns, arrays), *wanted]))
         if len(names) < 2:
             raise Refused(
                 f"needs vectors for the time and for {listed(map(quoted, columns))}, but has "
@@ -43,6 +45,19 @@ def read(path: Path, is_wanted: Callable[[str], bool], columns: tuple[str, ...])
         (quoted(name), text) for name, each in texts.items() for text in each.flat if isinstance(text, str)
     )
     return Sheet(",", Row(0, names), rows, [], False, tuple(notes))
+
+
+def _matches(name: str, names: Collection[str]) -> list[str]:
+    """MATLAB tells `t` from `T`, so another letter case counts only where the name itself is missing."""
+    return [name] if name in names else [each for each in names if each.lower() == name.lower()]
+
+
+def _times(entry: TableEntry, columns: tuple[str, ...], names: Collection[str]) -> list[str]:
+    if entry.time:
+        return _matches(entry.time, names)
+    if any("." in name for name in columns):  # each struct may have times of its own
+        raise Refused(f'add time = "NAME" to say which times its structs have; it has {listed(names)}')
+    return next(filter(None, (_matches(name, names) for name in time_columns.NAMES)), [])
 
 
 def _arrays(data: bytes) -> dict[str, Any]:

@@ -36,6 +36,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
                 buses = mdf_buses.Buses(mdf, entry)
                 channels = {name: _channel(mdf, buses, name, entry) for name in columns}
                 known = [*columns, *mdf.channels_db, *buses.names()]
+                if not buses.names():  # J1939 has codes without names
+                    declared.refuse_stray_gaps(entry, lambda code: _is_stray(mdf, columns, code))
         except Refused:
             raise
         except OSError as error:
@@ -44,7 +46,17 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
             raise Refused(f"cannot be read as MDF: {printable(str(error))}") from None
         if strange := sorted(by_name(entry.units).keys() - known):
             raise Refused(f"units: has no channel {quoted(strange[0])}{suggestion(strange[0], known)}")
-        return samples.series(entry, channels, ends_count=False)
+        return samples.series(entry, channels, ends_count=entry.max_gap is not None)
+
+
+def _is_stray(mdf: Any, columns: tuple[str, ...], code: int) -> bool:
+    """Whether it occurs in these channels, though none has a name for it or leaves it outside its scale."""
+    places = [place for name in columns for place in mdf.channels_db[name]]
+    for conversion in (mdf.groups[group].channels[index].conversion for group, index in places):
+        [meaning] = mdf_conversions.meanings(conversion, np.array([code]))
+        if isinstance(meaning, bytes) and (meaning.strip(b"\0 ") or mdf_conversions.scales(conversion)):
+            return False
+    return any(code in mdf_records.read(mdf, *place).samples for place in places)
 
 
 def _channel(mdf: Any, buses: mdf_buses.Buses, name: str, entry: TableEntry) -> Samples:

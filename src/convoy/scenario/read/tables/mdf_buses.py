@@ -81,20 +81,22 @@ class Buses:
             names = [f"{start}{owner}.{signal.name}" for start in (f"{bus}.", "") for owner in owners]
             if name in (signal.name, *names):
                 own = bus_frames.of_message(frames, database, message)
-                times_s, codes = (
-                    bus_frames.samples(own, message, signal, j1939, self._entry) if len(own.ids) else ((), ())
-                )
+                if not len(own.ids):
+                    continue
+                times_s, codes, gaps = bus_frames.samples(own, message, signal, j1939, self._entry)
                 if len(codes):
-                    yield Decoded(group, _signal(signal, times_s, codes), names[0])
+                    yield Decoded(group, _signal(signal, times_s, codes, gaps), names[0])
 
 
-def _signal(signal: Any, times_s: Any, codes: Any) -> Signal:
+def _signal(signal: Any, times_s: Any, codes: Any, gaps: Any) -> Signal:
     if signal.is_signed and not signal.is_float:  # a database may name the code -1 of a byte as 255
         half = 1 << signal.size - 1
         signal.values = {
             code - 2 * half * (half <= code < 2 * half): name for code, name in signal.values.items()
         }
-    return Signal(codes, times_s, signal.unit or "", signal.name, get_conversion(signal))
+    return Signal(
+        codes, times_s, signal.unit or "", signal.name, get_conversion(signal), invalidation_bits=gaps
+    )
 
 
 def _logs(mdf: Any) -> Iterator[tuple[int, str, str, Any]]:

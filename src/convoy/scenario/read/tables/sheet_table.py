@@ -9,7 +9,15 @@ import numpy as np
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures
 from convoy.scenario.model.definition import Series
-from convoy.scenario.read.tables import cell_range, numerals, samples, stated_units, table_block, time_columns
+from convoy.scenario.read.tables import (
+    cell_range,
+    codes,
+    numerals,
+    samples,
+    stated_units,
+    table_block,
+    time_columns,
+)
 from convoy.scenario.read.tables.entry import Mark, TableEntry
 from convoy.scenario.read.tables.samples import Samples
 from convoy.scenario.read.tables.spreadsheet import COMMENT, Row, Sheet
@@ -33,13 +41,17 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     times_s, time_unit = _times(whole, block, entry.time_unit, mark)
     if not entry.range:
         _refuse_change_of_unit(sheet, block)
-        if not entry.time:
-            _refuse_second_times(sheet, block, mark, times_s)
+    if not entry.time:
+        _refuse_second_times(sheet, block, mark, times_s)
     units = block.units | {block.time: block.units[block.time] or time_unit}
+    for name, place in zip(names, block.used, strict=True):
+        if entry.units == "inputs" and not units[place]:
+            stated_units.refuse_inputs(sheet.header.cells[place], name, block.unread[place])
     columns = {
         name: _column(sheet, place, times_s, units[place], mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
+    codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     return samples.series(entry, columns, ends_count=True)
 
 
@@ -76,7 +88,7 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
             )
         times_s.append(time_s)
     if not unit:
-        if named := time_columns.other_unit_named(whole, {place, *block.used}, place):
+        if named := time_columns.other_unit_named(whole, {place, *block.used}, place) or block.unread[place]:
             raise Refused(f"column {quoted(heading)}: {named} may be its unit; {time_columns.ADVICE}")
         for other in sorted({*block.columns} - {place, *block.used}):
             if time_columns.runs_apart(sheet, other, block.units[other], mark, times_s):
@@ -91,9 +103,13 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
     """Two tables with no empty column between them look like one, but the second has times of its own."""
     cells, used = sheet.header.cells, set(block.used)
     last_before = max((place for place in used if place < block.time), default=0)
+    last = sheet.rows[-1].cells
     for place in (*range(block.columns.start, last_before), *range(block.time + 2, max(used))):
-        if place not in used and time_columns.may_start_table(
-            sheet, place, block.units[place], mark, times_s
+        is_shorter = not last[place] and not all(last[each] for each in used if each > place)
+        if (
+            place not in used
+            and cells[place]
+            and time_columns.may_start_table(sheet, place, block.units[place], mark, times_s, is_shorter)
         ):
             second = cell_range.line_to_add(range(place, block.columns.stop), sheet.header.line)
             raise Refused(

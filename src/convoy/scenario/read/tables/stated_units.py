@@ -5,7 +5,9 @@ from collections.abc import Iterable
 
 from convoy.errors import Refused
 from convoy.scenario.model import measures
+from convoy.scenario.read.tables.spreadsheet import Row, Sheet, holds_number
 from convoy.scenario.read.tables.workbook import Stored
+from convoy.scenario.resolve import unit_words
 from convoy.text import quoted
 
 _WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")
@@ -41,11 +43,33 @@ def in_row(cells: list[str], columns: range, time: int | None = None) -> dict[in
     """
     filled = {p: text for p in columns if p < len(cells) and (text := _LABEL.sub("", cells[p]))}
     units = {place: measures.bare(text) for place, text in filled.items()}
-    if time in units and measures.of_time(units[time]):
+    if time in units and (measures.of_time(units[time]) or "mm:ss" in units[time].lower()):
         return units
     are_units = all(measures.usual(text) or text != units[place] for place, text in filled.items())
     is_known = any(measures.usual(unit) for unit in units.values() if unit != "1")
     return units if are_units and is_known and list(units) != [0] else {}
+
+
+def over(sheet: Sheet) -> list[Row]:
+    """The row right above the header, if it may be one of units."""
+    return [row for row in sheet.over if not holds_number(row) and any(map(unit_words.is_unit, row.cells))]
+
+
+def unread(rows: Iterable[Row], place: int) -> str | None:
+    """A column's text in rows that stand where one of units would, in words."""
+    for line, cells in rows:
+        if text := _LABEL.sub("", "".join(cells[place : place + 1])).strip("-"):
+            return f"{quoted(text)} in line {line}"
+    return None
+
+
+def refuse_inputs(heading: str, name: str, text: str | None) -> None:
+    """Of a column without a unit, with its `unread` text. No blanket statement may overrule that."""
+    if text:
+        raise Refused(
+            f'column {quoted(heading)}: {text} may be its unit; replace units = "inputs" by a line for each '
+            f"column, as in {unit_words.line_to_add(name, 'UNIT')}"
+        )
 
 
 def after_values(cells: Iterable[str], heading: str, stated: str | None) -> tuple[str | None, list[str]]:

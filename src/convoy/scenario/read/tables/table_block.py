@@ -13,6 +13,7 @@ from convoy.scenario.read.tables import cell_range, numerals, spreadsheet, state
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.scenario.read.tables.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.read.tables.workbook import Banner, clear
+from convoy.scenario.resolve import unit_words
 from convoy.text import listed, quoted, suggestion
 
 _TOTAL = re.compile(r"(?i)((grand )?totals?|sum|summe|gesamt(summe|ergebnis)?):?")
@@ -27,6 +28,7 @@ class Block(NamedTuple):
     rows: list[Row]  # of samples
     remarks: list[Row]  # between two of those
     units: dict[int, str | None]  # of the time and the used columns, and of the others if they state one
+    unread: dict[int, str | None]  # of the time and the used columns, as `stated_units.unread` gives it
 
 
 def heading_test(entry: TableEntry, names: tuple[str, ...]) -> Callable[[str], bool]:
@@ -53,7 +55,10 @@ def find(sheet: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Block:
         if place == time and {name, stated_units.split(sheet.header.cells[place])[0]} == {"t", "T"}:
             raise Refused(f"line {sheet.header.line}: has no column {quoted(name)} beside that of the times")
     rows, texts = _samples_and_texts(sheet, columns, time, used)
-    unit_rows = [stated_units.in_row(row.cells, columns) for row in sheet.above]
+    unit_rows = [
+        stated_units.in_row(row.cells, columns, time if _has_units_in(row, sheet, {*used} - {time}) else None)
+        for row in sheet.above
+    ]
     unit_rows += [
         stated_units.in_row(cells, columns, time if line < rows[0].line else None) for line, cells in texts
     ]
@@ -68,15 +73,32 @@ def find(sheet: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Block:
         heading = sheet.header.cells[place]
         own = stated_units.split(heading)[1]
         is_named_whole = _folded(named.get(place, "")) == _folded(heading)
-        if own and is_named_whole and not measures.usual(own) and (heading[-1] != "]" or place in declared):
+        may_be_name = place in declared or not (heading.endswith("]") or unit_words.is_unit(own or ""))
+        if own and is_named_whole and may_be_name and not measures.usual(own):
             own = None  # as in "speed (front)"
         stated = [own, *(row.get(place) for row in unit_rows), declared.get(place)]
         units[place] = (
             stated_units.one(heading, *stated) if place in named else next(filter(None, stated), None)
         )
-    return Block(
-        columns, time, used, rows, [row for row in texts if rows[0].line < row.line < rows[-1].line], units
-    )
+    remarks = [row for row in texts if rows[0].line < row.line < rows[-1].line]
+    under = [row for row in texts if row.line < rows[0].line and _speaks_of_columns(row, time, used)]
+    unread = {place: stated_units.unread([*under, *stated_units.over(sheet)], place) for place in used}
+    unread[time] = stated_units.unread(under, time)
+    return Block(columns, time, used, rows, remarks, units, unread)
+
+
+def _has_units_in(row: Row, sheet: Sheet, used: set[int]) -> bool:
+    """Above the header, `Min` or `h` in the column of the times is no proof of a row of units by itself."""
+    return row in sheet.over and any(unit_words.is_unit(row.cells[p]) for p in used if p < len(row.cells))
+
+
+def _speaks_of_columns(row: Row, time: int, used: list[int]) -> bool:
+    """Unlike a comment or a section's title."""
+    return not _is_aside(row, time) and any(row.cells[place] for place in used if place != time)
+
+
+def _is_aside(row: Row, time: int) -> bool:
+    return bool(COMMENT.match(row.cells[0])) or isinstance(row.cells[time], Banner)
 
 
 def _samples_and_texts(
@@ -86,7 +108,7 @@ def _samples_and_texts(
     rows: list[Row] = []
     texts: list[Row] = []
     for before, row in itertools.pairwise([sheet.header, *sheet.rows]):
-        if COMMENT.match(row.cells[0]) or isinstance(row.cells[time], Banner):
+        if _is_aside(row, time):
             is_text = True
         elif numerals.starts_number(clear(row.cells[time])):
             is_text = False

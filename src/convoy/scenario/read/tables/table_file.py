@@ -15,7 +15,6 @@ from convoy.scenario.model.interface import Value
 from convoy.scenario.model.parameters import SPACED_QUANTITY
 from convoy.scenario.read.tables import spreadsheet, table_block
 from convoy.scenario.read.tables.entry import TableEntry as TableEntry
-from convoy.scenario.read.tables.entry import by_name
 from convoy.text import quoted
 
 _MDF_SUFFIXES = (".mf4", ".mdf")
@@ -36,8 +35,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     if is_mat:
         from convoy.scenario.read.tables import mat_file  # imports scipy
 
-        is_wanted = table_block.heading_test(entry, (*columns, *by_name(entry.units)))
-        sheet, entry = mat_file.read(entry.file, is_wanted, columns), replace(entry, decimal=".")
+        sheet, entry = mat_file.read(entry, columns), replace(entry, decimal=".")
     else:
         sheet = spreadsheet.read(
             entry.file, table_block.heading_test(entry, columns), entry.sheet, entry.range

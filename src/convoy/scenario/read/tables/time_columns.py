@@ -97,9 +97,14 @@ def _units_in(text: str) -> Iterator[str]:
             yield found["unit"]
 
 
-def may_start_table(sheet: Sheet, place: int, unit: str | None, mark: Mark, times_s: Sequence[float]) -> bool:
-    """Whether an unused column may hold a second table's times. One headed like `time` must start alike."""
-    is_namesake = bool(_LIKE_TIME.match(sheet.header.cells[place]))
+def may_start_table(
+    sheet: Sheet, place: int, unit: str | None, mark: Mark, times_s: Sequence[float], is_shorter: bool
+) -> bool:
+    """Whether an unused column may hold a second table's times. One headed like `time` must start alike.
+
+    So must one that `is_shorter` than the table, together with a used column, whatever its heading.
+    """
+    is_namesake = is_shorter or bool(_LIKE_TIME.match(sheet.header.cells[place]))
     return runs_apart(sheet, place, unit, mark, times_s, is_namesake)
 
 
