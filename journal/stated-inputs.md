@@ -95,3 +95,10 @@ empty cells, MATLAB files and unfinalised MDF files among them. SciPy is a new d
 
 The tests of the guesses went with them, so older entries in `bugs` name test files that are gone. What still holds of those is in
 `test_column_units.py`, `test_blocks_and_times.py`, `test_recordings.py`, `test_case_sheets.py` and `test_connector_units.py`, under `tests/scenario/read`.
+
+## What a tester found
+
+Two new liberties caused most misreads: any text around a header, and empty cells (bugs 800 to 803). The comparison with 0.5.0 had not shown them, since it had only that release's own test files.
+
+More deletions were weighed. Without `earlier_names`, `units = "inputs"` would change the verdicts that 0.5.0 gave for `T_degC` or `P_kW`. Of 54 such names, each that 0.5.0 converted is refused.
+`unit_words` keeps a mistyped setting from passing as a label, and serves `compare`. Vulture finds no dead code in the package.

@@ -23,5 +23,7 @@ such as `GPS time [s]`, with no empty column before it. The manual states the ru
 `test_the_same_bytes_are_also_ordinary_files` in `tests/scenario/read/tables/test_everyday_files.py` has the ordinary reading of such a file, which any
 fix would have to break.
 
-**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). A table is one block, and uses that block's times; `range` names any other. `time,speed,x,grade` is one block, and so by definition one table.
+**Narrowed in 0.6.0,** by [stated inputs](../stated-inputs.md). A table is one block, and uses that block's times; `range` names any other. `time,speed,x,grade` is one block, and so by definition one table.
 The test is now in `tests/scenario/read/tables/test_blocks_and_times.py`.
+
+**Still open.** Two tables of one length are misread if the second's times have a heading that shows none, or if `time` is given. So is a MAT-file's vector with times of its own of that length. That has a test which is expected to fail.

@@ -17,5 +17,7 @@ says what to add, and nothing runs wrongly.
 **Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number. The last in `tests/scenario/read/tables/test_everyday_files.py`
 shows what remains, and is expected to fail.
 
-**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). Titles are not read for columns' units. One that names a unit of time above a plain `time` still needs `time_unit`, by rule.
+**Narrowed in 0.6.0,** by [stated inputs](../stated-inputs.md). Titles are not read for columns' units. One that names a unit of time above a plain `time` still needs `time_unit`, by rule.
 The test is now in `tests/scenario/read/tables/test_column_units.py`.
+
+**Still open.** A title such as "Duration: 30 min", which 0.5.0 passed over, now needs `time_unit`. That has a test which is expected to fail.

@@ -17,5 +17,7 @@ that feeds metres.
 
 **Test.** In `tests/scenario/read/tables/test_margins.py`, by this bug's number.
 
-**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). Every constant states its unit, so no name is treated otherwise than the rest. A `cpu_time` before a used column, or settings beyond an empty column, need `time` or `range` again.
+**Changed in 0.6.0,** by [stated inputs](../stated-inputs.md). Every constant states its unit, so no name is treated otherwise than the rest. A `cpu_time` before a used column, or settings beyond an empty column, need `time` or `range` again.
 The test is now in `tests/scenario/read/tables/test_column_units.py`.
+
+**Still open.** A `cpu_time` column, which 0.5.0 passed over, needs a line again. That has a test which is expected to fail.

@@ -13,5 +13,7 @@ the library's repair of such lists can loop for ever. That has a test which is e
 
 **Test.** In `tests/scenario/read/tables/test_mdf_conversions.py`, by this bug's number.
 
-**Closed in 0.6.0,** by [stated inputs](../stated-inputs.md). A private copy of an unfinalised file is read. Plain blocks end at the next block or with the file. Lists are not repaired, and must hold all the counted records; with no count, they are refused.
+**Narrowed in 0.6.0,** by [stated inputs](../stated-inputs.md). A private copy of an unfinalised file is read. Plain blocks end at the next block or with the file. Lists are not repaired, and must hold all the counted records; with no count, they are refused.
 The test is now in `tests/scenario/read/tables/test_recordings.py`.
+
+**Still open.** Uncounted records in lists or compressed blocks are refused. That has a test which is expected to fail.

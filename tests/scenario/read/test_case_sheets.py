@@ -252,3 +252,11 @@ def test_a_row_of_units_may_hold_one_that_only_the_model_knows(tmp_path):
     (tmp_path / "n.toml").write_text('step = 1\nstop = 1\nunits.a.model = "acme/m"\n' + CASES)
     (tmp_path / "cases.csv").write_text("name,a.T,a.k\n,degC,N/mm\nsoft,20,5")
     assert unit(resolve_all(load(tmp_path / "n.toml"), [model])[0], "a").parameters == {"T": 293.15, "k": 5}
+
+
+def test_a_factor_for_a_plain_constant_does_not_serve_one_with_a_unit(tmp_path):  # bug 805
+    csv, scaled = "name,constants.v [mph]\na,9", wire("constants.v", "inverter.speed", "factor = 1")
+    assert "write it in [constants]" in refusal(
+        tmp_path, swept(tmp_path, csv, f"[constants]\nv = 3\n{scaled}")
+    )
+    assert plans(tmp_path, swept(tmp_path, csv, f'[constants]\nv = "3 mph"\n{scaled}'))

@@ -312,11 +312,8 @@ class _Vehicle:
             ):
                 continue
             seen: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
-            if (
-                producer not in self._columns
-                and wire.has_factor
-                and (own := table_file.unit_of_constant(self.constants[column]))
-            ):
+            scales_constant = producer not in self._columns and wire.has_factor
+            if own := scales_constant and table_file.unit_of_constant(self.constants[column]):
                 seen[self._units[consumer].model, self._units[consumer].version] = own
             place = cases[0].tables[producer].columns.index(column)
             plain = [case for case in cases if not case.tables[producer].column_units[place]]
@@ -327,6 +324,11 @@ class _Vehicle:
                 )
             for case in cases:
                 if unit := case.tables[producer].column_units[place]:
+                    if scales_constant and not own and unit not in connectors.NO_UNITS:
+                        raise Refused(
+                            f"{case.origin}: {wire.source} is in {quoted(unit)} here; write it in "
+                            f"[{CONSTANTS}] with the unit that its connection's factor or offset is meant for"
+                        )
                     other = seen.setdefault((case.units[consumer].model, case.units[consumer].version), unit)
                     if unit != other and connectors.differ(unit, other):
                         raise Refused(

@@ -1,0 +1,7 @@
+# 804: A row of maxima is a sample
+
+**How it showed.** In `phase,time,v`, a last row `Max,2,7` makes a jump at the last time, which `extend` then holds. Release 0.5.0 does the same. Found by a tester (a model) of [stated inputs](../stated-inputs.md).
+
+**Open.** By its structure it is a jump into a phase called Max. Only a longer list of words would tell them apart.
+
+**Test.** Under `tests/scenario/read`, by this bug's number.
