@@ -103,7 +103,7 @@ Neither the independent checker nor the scripts are part of the project.
 | R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 487 | its test: a name is bound otherwise than in a plain loop, in a library of the host's that the model opens by itself. 481, 488, 625, 700 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | 147, 213, 294, 375, 508 and 716 are closed by R20, and only their author has tested that. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | Broken by 804, and by what is left of 294. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A) |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N) |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H) |
@@ -119,7 +119,7 @@ Neither the independent checker nor the scripts are part of the project.
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | held in part | script 114 (H), and script 50 (A, B) |
 | R18 | Every export, manifest and comparison of a run that has not finished says so. | not checked yet | only its author's tests, in `tests/client` |
 | R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | not checked yet | only its author's `test_warning_count.py` and `test_unsound_models_fleet.py` |
-| R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author |
+| R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
 | R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | not checked yet | only [its author's tests](ways-of-coupling.md#how-it-was-checked) |
 
 ## Scouts, snapshots and seats
