@@ -57,7 +57,7 @@ Neither the independent checker nor the scripts are part of the project.
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B) |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C) |
 | G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | By that bug's fix, a rerun that gets other bits, after the update of a library that no probe saw, fails and says so. Held in records (A to N) and script 53 (L) |
-| G17 | Retention deletes a batch only that many days after its last run ended, and never once it is off. | held | records `clocks` (H, J, M, N) and script 4 (H); a lone broker's retention across a reboot |
+| G17 | Retention deletes a batch only that many days after its last run ended, whatever any wall clocks say, and never once it is off. | held | records `clocks` (H, J, M, N) and script 4 (H). A slow clock on a machine with most brokers broke it in 0.5.0. [Running time](running-time.md) fixed that, by its script and `sim.operations` |
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
 | G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
@@ -66,13 +66,13 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651, 652 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only |
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C) |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E) |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
-| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | **broken**: 653 | test 653 (N): after a backup from an undone history, runs are not refilled for two minutes. 402 and 643 are fixed. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N) |
+| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | **broken**: 761 | its test, after three restores. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N). 402 and 643 are fixed, and so is 653, by the project's own tests only |
 | F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M, N) and scripts 8 and 85 (H) |
-| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | **broken**: 652 | test 652 (N), and a script after M: an undone history's write-offs stay, so a second restore can have no majority. No row was lost. 540, 542, 543, 640 and 645 are fixed. Held in records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B). 723 and 724 were shown at O, and are fixed |
+| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B). 540, 542, 543, 640, 645, 723 and 724 are fixed, and so is 652, by the project's own tests only |
 | F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` (G, J, M) and `io` (G, J, M, N) |
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
@@ -83,15 +83,16 @@ Neither the independent checker nor the scripts are part of the project.
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
-| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | **broken**: 652, 653 | their tests (N), and scripts after M: once a restore has undone part of the history, adding a broker on its old disk writes off a live one, and a replacement can halt the cluster. No row was lost. 646 is fixed. Held in records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C) |
+| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C). 646 is fixed, and so are 652 and 653, by the project's own tests only |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | held | records (A, B) |
 | F20 | A drained host's units move with no change of result, and it takes no new ones. | held in part | A stall beyond a lowered `seats` was shown at M, and is fixed: script 647 passes (N). Held in records (A to N). Namespaces fixed 629, by the project's own tests only |
 | F21 | A changed round trip costs time only: no promise depends on clocks or timing. | held | records, for round trips; records `clocks` (H, M, N); scripts 4 and 74 (H) |
 | F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M, N); scripts 9 and 231 (C) |
-| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 652, 653 | their tests (N): a backup from an undone history writes off a live broker, or holds up its peers. No row was lost. Held in the records of F5, and scripts 8 and 74 (H) |
+| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 761 | its test: a sound store is set aside, though its file stays. Held in the records of F5, and scripts 8 and 74 (H). 652 and 653 are fixed, by the project's own tests only |
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
+| F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | held | `sim.operations` and tests on a fleet, by the project's own tests only |
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author |
 | F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites, by the code's author |

@@ -23,3 +23,5 @@ stepped together. A broker whose clock is set now beats at once.
 It saves the count every hundredth of the retention, or hourly, with the batches that it has seen ended. A batch goes only once that count too has grown by the retention.
 So deletion is late by the time that the broker was off, and batches that are there at the upgrade, or when a retention is first set, stay for one more period.
 That is why clusters with several clocks do not count: their disks would need room for two periods. The directory grows by at most 24 small entries a day.
+
+**Since 0.6.0,** [running time](../running-time.md) has replaced the rules for expiry.

@@ -22,3 +22,5 @@ If a majority gets such backups, the brokers halt. They then also wait for the b
 
 **Tests.** `test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out` and `test_a_backup_from_before_an_override_keeps_the_moves_that_stand` in `tests/broker/restore/test_timelines.py`.
 `test_a_backup_with_an_undone_removal_shuts_no_broker_out` in `tests/promises/test_restores.py` is on a fleet.
+
+**Since 0.6.0,** [generations](../generations.md) have replaced this fix.

@@ -10,6 +10,7 @@
 
 **What failed.** Having each broker remember all that it had found itself mended only one seed, as a broker can find a loss after the override that only a peer had seen before.
 
-**Not chosen.** Excusing every set of the brokers that were named: that could hide a second restore.
+**Second fix.** One seed failed again, with a set that nobody had found before the override. Every set of the brokers that were named is now excused. We had feared that this could hide a second restore.
+But a broker that is restored again has forgotten the excuse, and notes the loss itself, as a test in `tests/log/test_losses.py` shows.
 
 **Test.** `test_one_override_covers_the_losses_of_many_sets_of_brokers` in `tests/sim/operations/test_seeds.py`.

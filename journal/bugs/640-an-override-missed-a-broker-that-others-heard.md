@@ -12,4 +12,4 @@ The acceptance reached broker-2 through the other two, and made its copy the bes
 
 **Cost.** No loss can be accepted while no broker hears all those that are up.
 
-**Test.** `test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss` in `tests/promises/test_restores.py`, on a fleet. The simulated cluster does not model who dials whom, and did not show it.
+**Test.** `test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss` in `tests/broker/restore/test_generations.py`. On a fleet, those later backups are now [set aside](../generations.md).

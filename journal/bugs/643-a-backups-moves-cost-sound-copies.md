@@ -22,3 +22,5 @@ That record now goes too. A few copies still stay awake, in 3 of 80 histories, w
 No test fails without the two guards for the moment before the present directory arrives: 18 tried timings all passed without either. They are there by reasoning alone.
 
 **Test.** `test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy` in `tests/broker/restore/test_timelines.py`. The tester's script passes on a fleet.
+
+**Since 0.6.0,** [generations](../generations.md) have replaced this fix.

@@ -12,3 +12,5 @@ As it started, the two sound brokers stopped serving, and the dead one could not
 **Cost.** None. Stored lives are read as before.
 
 **Test.** `test_a_newcomers_disk_of_an_undone_history_costs_no_majority` in `tests/broker/restore/test_timelines.py`. The tester's script passes on a fleet.
+
+**Since 0.6.0,** [generations](../generations.md) have replaced this fix.

@@ -1,4 +1,4 @@
-# 652. An undone history's write-offs outlive it (open)
+# 652. An undone history's write-offs outlive it
 
 **How it shows.** Found by a tester (a model) of the fix of 643. Both forms take a removal, a restore with an accepted loss, and a second restore to before that removal.
 
@@ -9,7 +9,6 @@ A further tester (a model) showed that one restore is enough, if a broker that i
 
 **Cause.** Every override also writes off the brokers that were removed, as the best copy of a log may still name them. A write-off is for good: its notice lies beside the credentials, which a restore keeps, and every envelope spreads it.
 
-**Not built.** Taking no write-off from a peer that knows of fewer acceptances. Brokers that were apart may rightly have had different overrides, and eras are numbered by their union. That peer would also go on shutting the live broker out.
-Keeping the write-offs of removed brokers apart, and dropping them with an undone directory, should work. It changes how eras are counted, which decides what saved records a master may undo. We did not risk that for a stall.
+**Fix.** Such a store is [set aside](../generations.md), and no lasting notice names a broker that was only removed. Notices that 0.5.0 wrote stay.
 
-**Test.** `test_a_backup_of_an_undone_history_writes_off_no_live_broker` in `tests/broker/restore/test_timelines.py` is expected to fail.
+**Test.** `test_a_backup_of_an_undone_history_writes_off_no_live_broker` in `tests/broker/restore/test_timelines.py`.

@@ -1,4 +1,4 @@
-# 653. A backup of an undone history holds up its peers (open)
+# 653. A backup of an undone history holds up its peers
 
 **How it shows.** Found by a tester (a model) of the fix of 643. A fourth broker was added and a batch ran, and all were restored from before that. One broker later got a backup with that batch.
 For two minutes, a peer that rebooted stayed `starting`, and replacing the restored broker halted the cluster for the undone runs. Nothing that the cluster had kept was lost.
@@ -8,6 +8,6 @@ Some of the nine may come from the simulator, which does not model who dials who
 
 **Cause.** Of the form on the fleet: peers take on the backup's summaries of the undone runs. Those name a member that the cluster never had, so nobody refills them until the sweeper deletes them.
 
-**Not built.** Having the backup drop at once the batches that the present directory lacks. That deletes data on one broker's reading of the directory, to save two minutes.
+**Fix.** Such a store is [set aside](../generations.md), and nothing that it says is believed.
 
-**Test.** `test_a_backup_with_an_undone_batch_holds_up_no_peer` in `tests/broker/restore/test_timelines.py` is expected to fail.
+**Test.** `test_a_backup_with_an_undone_batch_holds_up_no_peer` in `tests/broker/restore/test_timelines.py`.

@@ -303,3 +303,4 @@ def test_a_restore_brings_a_removed_broker_back_though_a_loss_was_accepted_in_be
         assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
         cluster.finish()
     assert until(lambda: cluster.broker_states() == dict.fromkeys(BROKERS, "up"), 60)
+    assert not list(lab.dir.rglob("written-off")), "such a notice has broker-3 turn callers away"

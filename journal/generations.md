@@ -1,0 +1,50 @@
+# Generations of stores
+
+## The problem
+
+A restore undoes part of a cluster's history, but disks and backups from that part still exist. Each kind of thing that such a store can say had become a bug with a rule of its own:
+deletions and ends ([394](bugs/394-a-backup-spread-an-undone-deletion.md)), removals ([402](bugs/402-a-backup-revived-an-undone-removal.md)), moves ([643](bugs/643-a-backups-moves-cost-sound-copies.md)) and incarnations (646).
+Write-offs (652) and batches (653) were still open. The list had no end in sight.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Two more rules | Rejected: the rule for moves already needed a sentence that no newcomer could read. |
+| Set a store aside as soon as a peer has accepted more losses | Rejected on paper. The broker that was down for the override may hold the best copy. |
+| Use the count of acceptances as the generation | Rejected. Two restores of the same backups both reach 1. |
+| Set it aside, and never read it again | The simulator loses finished runs: with one replica, or a restored majority, an older backup has their last copies. 394 had rejected setting aside for that reason. |
+| Keep it out until the others prove that they hold every log, and otherwise let it in | Rejected on paper. Letting it in needs all the old rules again. |
+| **Set it aside once the generation is closed, and copy records from it for logs that are left empty** | Chosen. |
+
+A generation is a number and 24 random bytes, of which 16 come fresh from the kernel, since a machine that is restored with its memory repeats a seeded generator.
+It is closed by the directory's entry that says that every broker has told what it holds, and only once each has it on disk. So a broker that lags or is down never loses its store.
+
+Copying takes a run's job, rows and end as new records. Those are true in every history that has the run, but for a cancellation, which is taken only if the directory has it.
+
+A write-off begins a generation only if it puts the directory at risk. Any other undoes no deletion or removal, and a newer disk must still be able to win after it (404).
+
+## What generations alone did not mend
+
+- Every override also writes off the brokers that were removed, and signed notices of that lie beside everyone's credentials, out of any restore's reach. Notices now name only brokers that an operator named.
+- An empty store that has merged from an undone one carries its claims. So a store counts as blank, and may join any generation, only while it has heard from none but blank ones.
+- An undone store may have all its peers as removed, and admit none. So the greeting carries the generation too.
+
+## What we got wrong
+
+- The override first named every broker that had a store set aside. A test with backups that were merely behind showed that as a false alarm. It now compares their directories with the best.
+- Copying was first tried only for an empty log. A master that died after the job left a finished run to be computed again, by models that may be gone. Any master now goes on with a log that is the start of such a copy.
+- We first let the higher number always win. If whole machines are restored twice and no receipt tells of the first time, the undone history can have the higher one. A store that serves now yields to none that does not. [The rest is open](bugs/761-an-undone-generation-with-a-higher-number.md).
+
+## Cost
+
+After an accepted loss, every older backup is refilled in full, and its file takes room until an operator removes it. Heartbeats carry about 30 bytes for each generation.
+While any broker has such a file, a takeover first asks it one question. The rules for undone deletions, moves, removals and incarnations are gone, but the source has grown, mostly by the copying.
+
+Stores of 0.5.0 only counted acceptances, so two of its histories with one count, or one that only a write-off undid, cannot be told apart.
+
+## Evidence
+
+`undo_time` in `sim.operations` restores all brokers once or twice, past removals, additions and deletions. It then adds undone brokers again on their disks, and gives others stores from any of those times.
+It fails if generations are never closed, and if stores that were set aside are never read. `sim.disaster` ends by putting in a disk from before the disaster.
+All of 180 seeds of that act alone passed, as did 200 new seeds of `sim.disaster`.
