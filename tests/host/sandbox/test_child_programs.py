@@ -1,11 +1,15 @@
 """The programs that a model starts end with the process that ran the model, however that ends."""
 
+import subprocess
 from contextlib import suppress
 
 import psutil
 import pytest
 from support.lab import GAIN, Y
+from support.solvers import needs_namespaces
 from support.trust import wait_for
+
+from convoy.fmi.sandbox import landlock
 
 # The solver leaves its parent, its session and its environment behind. The line names the worker and it.
 START = """int told[2], solver; pipe(told);
@@ -80,6 +84,16 @@ def test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once(lab, solve
     assert solvers.alive()
     lab.fleet(*command)
     wait_for(lambda: not solvers.alive())
+
+
+@needs_namespaces
+@pytest.mark.skipif(landlock.version() < landlock.KNOWS_SIGNALS, reason="Landlock is too old")
+def test_a_model_that_tidies_up_as_pkill_does_ends_no_solver_but_its_own(lab):  # bug 825
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as others:
+        lab.fmu("m", [Y], top="#include <signal.h>", leave=f"kill({others.pid}, SIGTERM);")
+        lab.scenario("run", {"a": "m"})
+        lab.reference()
+    assert others.returncode == 0
 
 
 def test_a_model_can_interrupt_its_solver(lab):  # bug 600

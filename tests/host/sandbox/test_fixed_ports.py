@@ -1,5 +1,6 @@
 """No instance talks to the solver of another, and each reaches the servers that its owner has listed."""
 
+import ctypes
 import socket
 import socketserver
 import struct
@@ -133,7 +134,7 @@ def test_a_model_that_misses_its_server_is_not_offered_until_that_is_forwarded(l
     with licence_server() as (tcp, udp, asked):
         licensed(lab, "localhost", tcp, udp)
         lab.fmu("other", [Y])
-        lab.up()
+        lab.up(more=f'defaults.forward = ["localhost:{udp}"]')
         assert lab.convoy("submit", "run.toml").returncode == 2
         for said in findings(lab), lab.convoy("qualify", "models/s/m.fmu", "--steps", 100).stdout:
             assert 'forward = ["HOST:PORT"]' in " ".join(said.split())
@@ -158,7 +159,7 @@ def test_a_server_on_another_machine_keeps_its_name_and_its_address(lab):
             licensed(lab, host, tcp, udp)
             found = lab.reference("--forward", f"licences.test:{tcp}", "--forward", f"{host}:{udp}")
             assert set(found["a.y"][1:]) == {6}
-        assert set(lab.reference("--forward", f"licences.test:{udp}")["a.y"][1:]) == {4}
+        assert set(lab.reference("--forward", f"licences.test:{udp}", "--network", "own")["a.y"][1:]) == {4}
     for command in ("qualify", "models/s/m.fmu"), ("reference", "run.toml", "-o", "out.csv"):
         done = lab.convoy(*command, "--forward", "misspelt.test:1")
         said = " ".join((done.stdout + done.stderr).split())
@@ -189,6 +190,35 @@ def test_a_call_of_a_server_that_is_down_fails(lab, port):
 def test_a_model_that_waits_for_its_own_solver_misses_no_server(lab, start, misses):
     vacant = "at.in = (struct sockaddr_in){AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}}, size = 16;"
     assert probe(unpack(model(lab, vacant + start), lab.folder / "unpacked")).misses_a_server == misses
+
+
+@needs_namespaces
+def test_a_run_and_the_reference_fail_if_a_model_misses_a_server_that_no_probe_called(lab):  # bug 820
+    step = 'if (R[3] > 1 && m->s.k == 10) R[2] = dial("localhost", "5053", SOCK_STREAM);'
+    lab.fmu("m", [U, Y, GAIN], top=CLIENT, step=step)
+    lab.up()
+    for wires in [], [("a.y", "b.u"), ("b.y", "a.u")]:
+        status = lab.wait(
+            lab.submit(lab.scenario("run", {"a": "m", "b": ("m", "parameters.gain = 2")}, wires))
+        )
+        assert status["state"] == "failed" and status["saved_step"] < 10
+        assert '"b" (s/m) called a server' in status["error"]
+    with pytest.raises(AssertionError, match="b failed, as it calls a server"):
+        lab.reference()
+    assert lab.reference("--network", "own")["b.y"][-1] == -1
+
+
+@needs_namespaces
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 821: one answered call excuses all others")
+def test_a_missed_server_is_noticed_beside_one_that_answers(lab):
+    start = "on_port(5000, 1), at.in.sin_port++, ask(R), at.in.sin_port--;"
+    assert probe(unpack(model(lab, start), lab.folder / "unpacked")).misses_a_server
+
+
+def test_a_licence_that_is_tied_to_the_machine_finds_its_host_id(lab):  # bug 824
+    lab.fmu("m", [Y], step="R[2] = (int)gethostid();")
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference()["a.y"][-1] == ctypes.CDLL(None).gethostid()
 
 
 @pytest.mark.parametrize(

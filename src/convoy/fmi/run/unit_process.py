@@ -23,7 +23,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError, Rows
-from convoy.fmi.sandbox import confinement, isolate
+from convoy.fmi.sandbox import confinement, isolate, network
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
 
@@ -42,6 +42,7 @@ class Household:
         self._forked: list[int] = []
         self._contained: list[ContainedGroup] = []
         self._vacant: dict[tuple[str, str], list[Remote]] = {}
+        self._callers: list[tuple[str, Model, int]] = []
 
     @property
     def pids(self) -> list[int]:
@@ -76,7 +77,20 @@ class Household:
             return Group(spec, models, folder, progress_fd, care, index)
         remote = self._vacant[model.name, model.sha256].pop()
         remote.create(spec, progress_fd, care, index)
+        self.watch_calls(spec.units[0].name, model, remote.pid)
         return remote
+
+    def watch_calls(self, unit: str, model: Model, pid: int) -> None:
+        """Legal once that process has confined itself."""
+        if confinement.has_own_network(model) and not model.access.network:
+            self._callers.append((unit, model, pid))
+
+    def missed_server(self, step: int) -> ModelError | None:
+        """Ask before giving out the rows from `step` on: a model may go on without its server."""
+        for unit, model, pid in self._callers:
+            if network.has_missed_a_server(pid):
+                return ModelError(unit, step, "server", confinement.missed_server_advice(model.name))
+        return None
 
     def cpu_s(self) -> float:
         """Of all its processes."""

@@ -81,6 +81,13 @@ def network_advice(name: str) -> str:
     )
 
 
+def missed_server_advice(name: str) -> str:
+    return (
+        f"it calls a server that is not forwarded to its own network. {network_advice(name)}. "
+        'If it can do without, add `network = "own"` there'
+    )
+
+
 def _in_policy(name: str) -> str:
     return f"under [policy.{json.dumps(name, ensure_ascii=False)}] in host.toml"
 

@@ -3,8 +3,10 @@
 It stays in the host's network, and serves sockets that were opened in the instance's.
 """
 
+import fcntl
 import gc
 import os
+import resource
 import selectors
 import signal
 import socket
@@ -24,18 +26,21 @@ _CONNECT_S = 10.0  # for each of a server's addresses, so that several fit in a 
 _PARTING_S = 2  # after its instance has ended, for the last words, which may give a licence back
 _MOST_CONNECTIONS = 1024  # further ones are reset
 _MOST_SENDERS = 256  # of datagrams. The one that has been silent for longest gets no more answers.
+_MOST_FILES = 4096  # enough for those, and for 256 servers
 _READ_BYTES = 64 << 10
+_RESET_AT_CLOSE = socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
 
 
 def start(servers: Servers) -> socket.socket:
     """Send the sockets to serve through the one that this gives, and close it. Raises OSError."""
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     instance = os.pidfd_open(os.getpid())
+    lifeline, held = os.pipe()
     if not (between := os.fork()):
         try:
             child_programs.spare()
             if not os.fork():  # a model that waits for all its children must not find this one
-                _keep_only(theirs.fileno(), instance)
+                _keep_only(theirs.fileno(), instance, _as_last_file(held))
                 _Forwarder(servers, theirs).serve_until_end_of(instance)
             os._exit(0)
         except Exception:
@@ -44,9 +49,22 @@ def start(servers: Servers) -> socket.socket:
             os._exit(1)
     theirs.close()
     os.close(instance)
+    os.close(held)
     if os.waitpid(between, 0)[1]:
         raise OSError("no process could be started to forward its addresses")
+    _die_at_end_of(lifeline)  # or the model would go on as if its server were down, with other rows
     return ours
+
+
+def _die_at_end_of(pipe: int) -> None:
+    fcntl.fcntl(pipe, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(pipe, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(pipe, fcntl.F_SETFL, os.O_ASYNC)
+
+
+def _as_last_file(fd: int) -> int:
+    """Linux releases a dead process's files from the last down, so this one ends before any connection."""
+    return os.dup2(fd, min(_MOST_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0]) - 1)
 
 
 def _keep_only(*kept: int) -> None:
@@ -125,23 +143,34 @@ def _connect(inner: socket.socket, addresses: list[str], port: int) -> None:
             continue
         with inner, outer:
             outer.settimeout(None)
-            (back := threading.Thread(target=_carry, args=(outer, inner))).start()
-            _carry(inner, outer)
+            (back := threading.Thread(target=_carry_back, args=(outer, inner))).start()
+            with suppress(OSError):
+                _carry(inner, outer)
+            with suppress(OSError):
+                outer.shutdown(socket.SHUT_WR)
             back.join()
         return
     _reset(inner, problem)
 
 
 def _carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while data := source.recv(_READ_BYTES):
-            sink.sendall(data)
-    with suppress(OSError):
-        sink.shutdown(socket.SHUT_WR)
+    sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    while data := source.recv(_READ_BYTES):
+        sink.sendall(data)
+
+
+def _carry_back(outer: socket.socket, inner: socket.socket) -> None:
+    """An answer that breaks off ends in a reset, lest the model take it for whole."""
+    try:
+        _carry(outer, inner)
+        inner.shutdown(socket.SHUT_WR)
+    except OSError:
+        inner.setsockopt(*_RESET_AT_CLOSE)
+        with suppress(OSError):
+            inner.shutdown(socket.SHUT_RD)  # wakes the other thread, which closes it
 
 
 def _reset(inner: socket.socket, why: str) -> None:
     with inner:
-        inner.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        inner.setsockopt(*_RESET_AT_CLOSE)
         print(f"a connection of the model was not forwarded: {why}", file=sys.stderr, flush=True)

@@ -1,4 +1,4 @@
-"""Stops what read-only mounts let through: the host's named pipes, its socket files and its later mounts."""
+"""Stops what namespaces let through: signals, and the host's named pipes, socket files and later mounts."""
 
 import os
 import struct
@@ -8,11 +8,13 @@ from contextlib import suppress
 from convoy.fmi.sandbox.namespaces import call
 
 USABLE = 2  # the version of Linux 5.19. The first forbids every move between folders.
+KNOWS_SIGNALS = 6  # Linux 6.12
 KNOWS_SOCKETS = 9
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446
 _ASK_VERSION, _PATH_BENEATH, _PR_SET_NO_NEW_PRIVS = 1, 1, 38
 _WRITE_FILE, _REMOVE_OR_MAKE, _MOVE, _TRUNCATE, _REACH_SOCKET = 1 << 1, 0x1FF0, 1 << 13, 1 << 14, 1 << 16
+_SIGNALS_STAY_INSIDE = 1 << 1
 _NOT_FILES = ("/dev", "/proc")  # what is there already can be written, as /dev/null must
 _OUTPUTS = ("/dev/stdout", "/dev/stderr")
 
@@ -31,7 +33,8 @@ def restrict(writable: Iterable[str]) -> None:
     writing = _WRITE_FILE | (_TRUNCATE if known >= 3 else 0)
     on_files = writing | (_REACH_SOCKET if known >= KNOWS_SOCKETS else 0)
     on_folders = on_files | _REMOVE_OR_MAKE | _MOVE
-    ruleset = call("syscall", _CREATE_RULESET, struct.pack("Q", on_folders), 8, 0)
+    handled = struct.pack("Q8xQ", on_folders, _SIGNALS_STAY_INSIDE if known >= KNOWS_SIGNALS else 0)
+    ruleset = call("syscall", _CREATE_RULESET, handled, len(handled), 0)
     for path in _NOT_FILES:
         _allow(ruleset, path, writing)
     for path in _OUTPUTS:

@@ -4,6 +4,7 @@ import os
 import socket
 from collections import Counter
 from collections.abc import Iterable
+from functools import cache, lru_cache
 from pathlib import Path
 
 from convoy.fmi.sandbox import forwarder, namespaces
@@ -17,7 +18,8 @@ class OwnNetwork:
     """Make it in the host's network, and call `set_up` in the new one. Both raise OSError."""
 
     def __init__(self, forward: Iterable[tuple[str, int]]) -> None:
-        self._names = {socket.gethostname().lower(): [_MACHINE], "localhost": ["127.0.0.1", "::1"]}
+        self._names = {"localhost": ["127.0.0.1", "::1"]}
+        self._machine = machine()
         self._servers: forwarder.Servers = {}
         for host, port in forward:
             self._names[host.lower()] = addresses = addresses_of(host)
@@ -25,8 +27,10 @@ class OwnNetwork:
         self._line = forwarder.start(self._servers) if self._servers else None
 
     def set_up(self) -> None:
-        namespaces.add_address(socket.AF_INET, _MACHINE)
-        lines = (f"{address} {name}\n" for name, addresses in self._names.items() for address in addresses)
+        for address in _MACHINE, *self._machine[1]:
+            namespaces.add_address(socket.AF_INET, address)
+        names = *self._names.items(), self._machine
+        lines = (f"{address} {name}\n" for name, addresses in names for address in addresses)
         Path(_OWN_NAMES).write_text("".join(lines))
         if os.path.exists(_NAMES):
             namespaces.cover(_NAMES, _OWN_NAMES)
@@ -34,6 +38,17 @@ class OwnNetwork:
             with self._line:
                 for address, port in self._servers:
                     _stand_in(address, port, self._line)
+
+
+@cache
+def machine() -> tuple[str, list[str]]:
+    """Its names and IPv4 addresses, as in the host's network. `gethostid` makes its answer of the first."""
+    name = socket.gethostname()
+    try:
+        full_name, _, addresses = socket.gethostbyname_ex(name)
+    except (OSError, UnicodeError):
+        return name, [_MACHINE]
+    return f"{full_name} {name}", addresses
 
 
 def addresses_of(host: str) -> list[str]:
@@ -48,7 +63,7 @@ def addresses_of(host: str) -> list[str]:
 def _stand_in(address: str, port: int, line: socket.socket) -> None:
     """Opens a server's address here, and hands the sockets to the forwarder."""
     family = socket.AF_INET6 if ":" in address else socket.AF_INET
-    if family == socket.AF_INET6 and not _words("if_inet6"):  # it is switched off
+    if family == socket.AF_INET6 and not _table("if_inet6"):  # it is switched off
         return
     namespaces.add_address(family, address)
     with (
@@ -59,13 +74,19 @@ def _stand_in(address: str, port: int, line: socket.socket) -> None:
         socket.send_fds(line, [b"\0"], [stream.fileno(), datagrams.fileno()])
 
 
-def has_missed_a_server() -> bool:
-    """Whether anything in this process's network has called an address outside it, or only vacant ports.
+def has_missed_a_server(pid: int | str = "self") -> bool:
+    """Whether anything in that process's network has called an address outside it, or only vacant ports.
 
     A model that waits for its own solver calls a vacant port too, but is answered in the end.
     """
-    counts = Counter({name.replace("6", ":", 1): int(count) for name, count in _words("snmp6")})
-    lines = _words("snmp")
+    return _show_a_miss(_table("snmp", pid), _table("snmp6", pid))
+
+
+@lru_cache(maxsize=16)  # most instances' counters never change
+def _show_a_miss(ipv4: str, ipv6: str) -> bool:
+    pairs = map(str.split, ipv6.splitlines())
+    counts = Counter({name.replace("6", ":", 1): int(count) for name, count in pairs})
+    lines = [line.split() for line in ipv4.splitlines()]
     for (protocol, *names), (_, *numbers) in zip(lines[::2], lines[1::2], strict=True):
         counts.update({protocol + name: int(count) for name, count in zip(names, numbers, strict=True)})
     return bool(
@@ -75,6 +96,9 @@ def has_missed_a_server() -> bool:
     )
 
 
-def _words(table: str) -> list[list[str]]:
-    path = Path("/proc/net", table)
-    return [line.split() for line in path.read_text().splitlines()] if path.exists() else []
+def _table(name: str, pid: int | str = "self") -> str:
+    try:
+        with open(f"/proc/{pid}/net/{name}", "rb", buffering=0) as file:
+            return file.readall().decode()
+    except FileNotFoundError:
+        return ""

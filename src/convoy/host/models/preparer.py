@@ -81,12 +81,9 @@ def prepare(order: Order) -> Answer:
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     model = replace(model, access=order.access)
     found = probe(model, order.hang_timeout_s, order.seats)
-    if found.misses_a_server and not (order.access.forward or order.access.network):
+    if found.misses_a_server and not order.access.network:
         # It may go on with other results, as in a mode for demonstrations.
-        raise Refused(
-            f"it calls a server, but each instance has a network of its own. "
-            f'{confinement.network_advice(model.name)}. If it needs none, add `network = "own"` there'
-        )
+        raise Refused(confinement.missed_server_advice(model.name))
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
     model, facts = replace(model, is_contained=not found.images_problem), asdict(found)
     del facts["conduct"]

@@ -20,7 +20,7 @@ from typing import NoReturn
 import msgspec
 
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, namespaces
+from convoy.fmi.sandbox import child_programs, namespaces, network
 from convoy.host.base.worker_messages import OUTPUT
 from convoy.host.workers import worker
 
@@ -64,6 +64,7 @@ def _serve(family: int) -> None:
     endings: dict[tuple[int, int], set[int]] = {}  # by number and exit code: the processes killed with it
     me = os.getpid()
     namespaces.refusal()  # once for all workers
+    network.machine()  # likewise
     child_programs.adopt_orphans()
     gc.freeze()  # or a collection would copy every shared page into each worker
     while True:

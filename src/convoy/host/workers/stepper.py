@@ -52,10 +52,11 @@ class Stepper:
         cpu_s: Callable[[], float],
         caught_up: Callable[[], None] = lambda: None,
         children_cpu_s: Callable[[], float] = lambda: 0.0,
+        missed_server: Callable[[int], ModelError | None] = lambda step: None,
     ) -> None:
         """`caught_up` is called once: when no run waits for its replay any longer, and before any scout."""
         self._copy, self._turn, self._spec = create.start.copy, create.start.turn, create.spec
-        self._send = send
+        self._send, self._missed_server = send, missed_server
         self._cpu_s, self._children_cpu_s = cpu_s, children_cpu_s
         self._queue: deque[Inputs | Guess] = deque()
         self._rounds: Rounds | None = None  # once it has had a guess
@@ -241,6 +242,9 @@ class Stepper:
         began_s = self._cpu_s()
         count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
         cpu_s = self._cpu_s() - began_s
+        if missed := self._missed_server(first):  # in any step of this slice, so none of its rows counts
+            self._fail(missed, bytes(inputs[:row_bytes]))
+            return
         if count:
             self._step_cost_s = cpu_s / count
             consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])

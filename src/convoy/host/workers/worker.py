@@ -105,6 +105,7 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
         if models[0].is_contained:
             return cast(Group, household.alone(message.spec, models, folder, progress_fd, care))
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
+    household.watch_calls(message.spec.units[0].name, models[0], os.getpid())
     return Group(message.spec, models, work_dir, progress_fd, care)
 
 
@@ -122,6 +123,7 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
             household.cpu_s,
             lambda: _give_way(household),
             lambda: sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]),
+            household.missed_server,
         )
 
     def send() -> None:

@@ -18,6 +18,7 @@ _DEEDS = {
     "library": "could not be loaded, as its binary is faulty or needs a library that its host lacks,",
     "load": "could not be loaded or instantiated",
     "unbound": "has a name or a library that cannot be told from its host's, as was found",
+    "server": "called a server that its owner has not listed, near or",
     "path": "was given a text that could name a file, which its owner does not allow",
     "range": "was given, by a connection, a parameter value outside the range that its model declares",
     "crashed": "crashed, and did so again when rebuilt,",
