@@ -15,15 +15,15 @@ from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search
 
 ORDER_FILE, ERROR_FILE, PROGRESS_FOLDER = "order", "error", "progress"
-SEARCH_FILE, STOP_FILE = "search", "stop"
+SEARCH_FILE, STOP_FILE, WARNINGS_FILE = "search", "stop", "warnings"
 AGAIN_FILE = "again"  # the next attempt at initialising needs new processes
 
 
 def _compute(scratch: Path) -> None:
     pipe = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    plan, models, search = msgspec.msgpack.decode(
-        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search]
+    plan, models, search, last_counted_step = msgspec.msgpack.decode(
+        (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search, int]
     )
     isolate.dedicate_process()
     household = Household()
@@ -38,6 +38,7 @@ def _compute(scratch: Path) -> None:
             sys.exit()
 
     attempts, has_stepped = Attempts(plan, search, note_attempt), False
+    attempts.last_counted_step = last_counted_step
     with pipe:
         try:
             for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, household.alone):
@@ -47,6 +48,9 @@ def _compute(scratch: Path) -> None:
                 has_stepped = True  # row 0 comes alone, perhaps before a model's own solver has answered
                 if attempts.lookout.stop:  # now, as a model may block while it is closed
                     (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
+                if attempts.warnings:  # before their rows, after which the parent may end this process
+                    (draft := scratch / "draft").write_bytes(msgspec.msgpack.encode(attempts.warnings))
+                    draft.replace(scratch / WARNINGS_FILE)
                 pipe.write(rows)
                 pipe.flush()
         except ConvoyError as error:

@@ -34,6 +34,7 @@ from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.scenario.semantics.initialisation import Care, Gaps, Moment, Rounds, Treatments
 from convoy.scenario.semantics.stop_watch import Lookout
 from convoy.scenario.semantics.table_sampling import table_rows
+from convoy.wire.messages.status import Warnings
 
 BLOCK_BYTES = 1 << 20
 
@@ -123,6 +124,13 @@ class Attempts:
         self.search = search or Search()
         self.on_each = on_each  # attempt at initialising
         self.lookout = Lookout(plan)
+        self.last_counted_step = plan.steps
+        self.warnings: dict[str, Warnings] = {}  # by unit, up to that step
+
+    def note_warning(self, unit: str, step: int) -> None:
+        if step <= self.last_counted_step:
+            before = self.warnings.get(unit, Warnings(0, step))
+            self.warnings[unit] = Warnings(before.steps + 1, before.first_step)
 
 
 def run(
@@ -148,7 +156,8 @@ def run(
                 system.instantiate(models, Path(folder), progress_folder, make)
                 row = system.initialise()
                 attempts.lookout = Lookout(plan)
-                blocks = _loop(plan, system.units, system.wiring, row, attempts.lookout)
+                attempts.warnings = {u.name: Warnings(0, 0) for u in system.units if u.group.warning_texts()}
+                blocks = _loop(plan, system.units, system.wiring, row, attempts)
                 system.moment = "stepping"
                 first = list(islice(blocks, 2 * search.takes_step))  # rows 0 and 1
                 if search.note_success(Random()) == "go":
@@ -307,7 +316,9 @@ class _Wiring:
         return int(np.float64(value).view(np.uint64))
 
 
-def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: Lookout) -> Iterator[bytes]:
+def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, attempts: Attempts) -> Iterator[bytes]:
+    lookout = attempts.lookout
+
     def stops(row: bytes) -> bool:
         if plan.endings:
             lookout.take(row)
@@ -322,7 +333,7 @@ def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: 
         for step, (places, tables) in enumerate(wiring.prepare(first, end - first), first):
             inputs = wiring.inputs(step, places)
             outputs: list[bytes] = []
-            for group, own, _, reads_same_step in units:
+            for group, own, name, reads_same_step in units:
                 if reads_same_step:
                     wiring.store(step, b"".join(outputs).ljust(len(row), b"\0") + tables)
                 given = wiring.inputs(step, places, own) if reads_same_step else inputs
@@ -331,6 +342,8 @@ def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, lookout: 
                     if rows:
                         yield b"".join(rows)
                     raise group.failure
+                if group.warned:
+                    attempts.note_warning(name, step)
             rows.append(b"".join(outputs))
             if stops(rows[-1]):
                 yield b"".join(rows)

@@ -25,11 +25,13 @@ from convoy.reference.child import (
     PROGRESS_FOLDER,
     SEARCH_FILE,
     STOP_FILE,
+    WARNINGS_FILE,
 )
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.scenario.semantics.stop_watch import Stop
+from convoy.wire.messages.status import Warnings
 
 _READ_BYTES = 1 << 20
 HANG_TIMEOUT_S = 60.0
@@ -50,6 +52,20 @@ class _Again(Exception):
         self.search = search
 
 
+class Counted:
+    """The units' warnings up to a step. They are complete once that step's row has been read."""
+
+    def __init__(self, last_step: int) -> None:
+        self.last_step = last_step
+        self.warnings: dict[str, Warnings] = {}
+
+    def read(self, plan: Plan, scratch: str) -> None:
+        self.warnings.clear()
+        if (file := Path(scratch, WARNINGS_FILE)).exists():
+            found = msgspec.msgpack.decode(file.read_bytes(), type=dict[str, Warnings])
+            self.warnings.update((name, found[name]) for name in plan.units if name in found)
+
+
 def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) -> Stop | None:
     """Runs a plan that can end early. None if it fails or reaches its stop time."""
     try:
@@ -63,13 +79,17 @@ def find_stop(plan: Plan, models: Mapping[str, Model], hang_timeout_s: float) ->
 
 
 def blocks(
-    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, _first_wanted: int
+    plan: Plan,
+    models: Mapping[str, Model],
+    hang_timeout_s: float,
+    _first_wanted: int,
+    counted: Counted | None = None,
 ) -> Iterator[tuple[int, int, bytes]]:
     """All the plan's rows, as `client.result.Blocks`. `models` is keyed by SHA-256."""
     search, given, row_bytes = Search(), 0, plan.row_cells * CELL_BYTES
     while True:
         try:
-            for step, count, rows in _attempt(plan, models, hang_timeout_s, search):
+            for step, count, rows in _attempt(plan, models, hang_timeout_s, search, counted or Counted(0)):
                 if step + count > given:  # an earlier attempt may have got further
                     yield given, step + count - given, rows[(given - step) * row_bytes :]
                     given = step + count
@@ -79,11 +99,13 @@ def blocks(
 
 
 def _attempt(
-    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search
+    plan: Plan, models: Mapping[str, Model], hang_timeout_s: float, search: Search, counted: Counted
 ) -> Iterator[tuple[int, int, bytes]]:
     row_bytes = plan.row_cells * CELL_BYTES
     with tempfile.TemporaryDirectory(prefix="convoy-reference-") as scratch:
-        Path(scratch, ORDER_FILE).write_bytes(msgspec.msgpack.encode((plan, models, search)))
+        Path(scratch, ORDER_FILE).write_bytes(
+            msgspec.msgpack.encode((plan, models, search, counted.last_step))
+        )
         Path(scratch, PROGRESS_FOLDER).mkdir()
         child = subprocess.Popen(
             [sys.executable, "-P", "-m", "convoy.reference.child", scratch],
@@ -101,6 +123,7 @@ def _attempt(
                     rows = child.stdout.read(wanted * row_bytes)
                     if not (count := len(rows) // row_bytes):
                         break
+                    counted.read(plan, scratch)
                     yield step, count, rows[: count * row_bytes]
                     step += count
                 status = child.wait()
@@ -127,6 +150,7 @@ def _attempt(
                     raise _Again(search)
                 raise ConvoyError(f"{plan.name}: {plan.units[call.unit_index]} {deed} at step {call.step}")
             raise ConvoyError(f"{plan.name}: a model {deed} at step {step} or later")
+        counted.read(plan, scratch)
         yield 0, plan.steps + 1, b""  # no unit has an output
 
 

@@ -18,7 +18,7 @@ from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.sandbox import confinement
-from convoy.reference.process import HANG_TIMEOUT_S, blocks, find_stop
+from convoy.reference.process import HANG_TIMEOUT_S, Counted, blocks, find_stop
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Plan
@@ -62,12 +62,19 @@ def reference_results(
                 except Refused:  # no row has that much room, so those runs fail and say why
                     break
         yield [
-            Result(
-                plan, partial(blocks, plan, by_hash, hang_timeout_s), last_step, selection, stopped_by=reason
-            )
+            _result(plan, by_hash, hang_timeout_s, selection, stop)
             for plan, (stop, _) in zip(plans, tried, strict=True)
-            for last_step, reason in [stop or (plan.steps, None)]
         ]
+
+
+def _result(
+    plan: Plan, models: dict[str, Model], hang_timeout_s: float, selection: Selection, stop: Stop | None
+) -> Result:
+    """It is computed only as far as its last selected row, so its warnings are counted up to there."""
+    last_step, reason = stop or (plan.steps, None)
+    counted = Counted(max(selection.steps(plan, last_step)[-1:], default=0))
+    computed = partial(blocks, plan, models, hang_timeout_s, counted=counted)
+    return Result(plan, computed, last_step, selection, stopped_by=reason, warnings=counted.warnings.copy)
 
 
 def _resolved(

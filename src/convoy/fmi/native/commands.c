@@ -80,7 +80,7 @@ static bool advance(Call *call) {
            (!loop->first_warned_step || loop->step + 1 - loop->first_warned_step < MOST_WARNED_STEPS))
         done += loop_step(loop, inputs + done * input_bytes, rows + done * output_bytes);
     give_less(call, rows, done * output_bytes);
-    return give(call, "n", done);
+    return give(call, "n", done) && give_warned_steps(call);
 }
 
 static bool deserialize(Call *call) {

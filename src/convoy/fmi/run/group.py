@@ -1,5 +1,6 @@
 """Steps one group's units, exactly as the contract's loop would with each in a process of its own."""
 
+import math
 from array import array
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -20,13 +21,14 @@ from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
+from convoy.text import listed
 
 
 class ModelError(ConvoyError):
     """A unit failed. `detail` may quote the model's log, so it is for the model's owner alone.
 
-    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range" or "load".
-    Step 0 is initialisation.
+    `kind` is "error", "discard", "terminate", "nan", "drifted", "too_long", "path", "range",
+    "library" or "load". Step 0 is initialisation.
     """
 
     def __init__(self, unit: str, step: int, kind: str, detail: str) -> None:
@@ -35,6 +37,7 @@ class ModelError(ConvoyError):
         self.step = step
         self.kind = kind
         self.detail = detail
+        self.nan_outputs: tuple[str, ...] | None = None
 
     def __str__(self) -> str:
         return f"{self.unit} failed at step {self.step}: {self.detail}"
@@ -68,10 +71,10 @@ class Group:
         other_threads, care = thread_ids(), care or Care()
         try:
             with self._naming_failures():
-                self._loop, members = assemble(
+                self._loop, self._members = assemble(
                     spec, models, home, -1 if progress_fd is None else progress_fd, care, first_index
                 )
-                self._waking = Waking(self._loop, members, care.asleep)
+                self._waking = Waking(self._loop, self._members, care.asleep)
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error
@@ -103,6 +106,15 @@ class Group:
     def has_ended(self) -> bool:
         """A unit has asked to end, as it may. It is called no more: its outputs stay, and it is not saved."""
         return self._loop.has_ended
+
+    @property
+    def warned(self) -> dict[int, int]:
+        """By unit: the steps of the last `advance` in which it answered Warning, as bits from the lowest."""
+        return self._loop.warned
+
+    def warning_texts(self) -> list[tuple[int, int, str]]:
+        """The unit, step and text of new warnings, which are for the model's owner alone."""
+        return self._loop.warning_texts()
 
     def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Of the last reading: the output cells with no value yet, and the units with a NaN or infinity."""
@@ -194,7 +206,13 @@ class Group:
         return rows
 
     def _fail(self, unit_index: int, step: int, kind: str, detail: str) -> ModelError:
+        names = None
+        if kind == "nan":
+            outputs = self._members[unit_index].floats(self._loop.last_reading())
+            names = tuple(name for name, values in outputs if any(map(math.isnan, values)))
+            detail += f" ({listed(names)})"
         self.failure = ModelError(self._spec.units[unit_index].name, step, kind, detail)
+        self.failure.nan_outputs = names
         return self.failure
 
     @contextmanager

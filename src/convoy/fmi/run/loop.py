@@ -78,6 +78,9 @@ class Loop:
     ) -> None:
         self.process = process
         self.step = 0  # the last finished one
+        self.warned: dict[
+            int, int
+        ] = {}  # by unit: a bit for each step of the last `advance`, from the lowest
         self._input_bytes = 8 * input_cells
         self._likely_steps = 0  # twice as many as a budget last allowed; 0 until one has been spent
         self.ask("create", input_cells, output_cells, reading_cells, staged_cells, first_index)
@@ -169,11 +172,24 @@ class Loop:
         if self._likely_steps and len(inputs) > _FEW_INPUT_BYTES and budget_s < math.inf:
             count = min(count, max(self._likely_steps, _FEW_INPUT_BYTES // self._input_bytes))
             inputs = inputs[: count * self._input_bytes]
-        rows, done = self.ask("advance", inputs, count, budget_s)
+        rows, done, *warned = self.ask("advance", inputs, count, budget_s)
+        self.warned = {}
+        while warned:
+            unit, first_step, bits, *warned = warned
+            self.warned[unit] = int.from_bytes(bits, "little") << (first_step - self.step - 1)
         if done < count or 0 < self._likely_steps < 2 * done:
             self._likely_steps = 2 * done
         self.step += done
         return done, rows
+
+    def warning_texts(self) -> list[tuple[int, int, str]]:
+        """Those that it has not given yet, each after its unit's index and its step."""
+        values = _with_texts(self.ask("warning_texts"))
+        return list(zip(values[::3], values[1::3], values[2::3], strict=True))
+
+    def last_reading(self) -> bytes:
+        """As `read` gives it, but with no call of a model, and after a failure too."""
+        return self._bytes("last_reading")
 
     def failure(self) -> tuple[int, int, str, str] | None:
         """The unit's index, the step, the kind and the detail."""

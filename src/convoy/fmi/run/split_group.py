@@ -87,6 +87,7 @@ class Ensemble:
     ) -> None:
         self.failure: ModelError | None = None
         self.step = 0
+        self.warned: dict[int, int] = {}
         self.has_images = all(model.is_contained for model in models)
         self._spec = spec
         self._folder = work_dir
@@ -118,6 +119,10 @@ class Ensemble:
             unsound += [index] * len(units)
         return tuple(unread), tuple(unsound)
 
+    def warning_texts(self) -> list[tuple[int, int, str]]:
+        texts = enumerate(player.group.warning_texts() for player in self._players)
+        return [(index, step, text) for index, own in texts for _, step, text in own]
+
     def read(self) -> tuple[bytes, bool]:
         rows, changes = zip(*(player.group.read() for player in self._players), strict=True)
         return self._remember(rows), any(changes)
@@ -137,6 +142,7 @@ class Ensemble:
     def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
         size, deadline_s = self._spec.input_cells * CELL_BYTES, time.monotonic() + budget_s
         rows: list[bytes] = []
+        self.warned = {}
         while len(rows) < count and not self.failure and (not rows or time.monotonic() < deadline_s):
             given, outputs = inputs[len(rows) * size : (len(rows) + 1) * size], list[bytes]()
             for group, taps, _ in self._players:
@@ -147,6 +153,9 @@ class Ensemble:
                     self.failure = group.failure
                     break
             else:
+                for index, player in enumerate(self._players):
+                    if player.group.warned:
+                        self.warned[index] = self.warned.get(index, 0) | 1 << len(rows)
                 self.step += 1
                 rows.append(self._remember(outputs))
         return len(rows), b"".join(rows)

@@ -107,6 +107,7 @@ class Remote:
         self.folder = folder  # both processes can write here
         self.failure: ModelError | None = None
         self.has_ended = False
+        self.warned: dict[int, int] = {}
         self._progress_fd = -1  # until `create`
         folder.mkdir()
         self._socket, theirs = socket.socketpair()
@@ -129,6 +130,9 @@ class Remote:
 
     def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         return self._call("doubts")  # type: ignore[no-any-return]
+
+    def warning_texts(self) -> list[tuple[int, int, str]]:
+        return self._call("warning_texts")  # type: ignore[no-any-return]
 
     def set(self, inputs: Rows, gaps: Gaps | None = None) -> None:
         self._call("set", bytes(inputs), gaps)
@@ -157,7 +161,7 @@ class Remote:
                 except BlockingIOError:
                     if not self._look():
                         break
-        result, self.failure, self.has_ended = _receive(self._chunks())
+        result, self.failure, self.has_ended, self.warned = _receive(self._chunks())
         if isinstance(result, Exception):
             raise result
         return result
@@ -246,4 +250,5 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
         if not group or group.failure or method == "close":
             _LIBC.fflush(None)  # what the model has printed
         progress.sign(fds[0], os.getppid())
-        channel.sendall(_frame((result, group and group.failure, bool(group and group.has_ended))))
+        state = (group.failure, group.has_ended, group.warned) if group else (None, False, {})
+        channel.sendall(_frame((result, *state)))

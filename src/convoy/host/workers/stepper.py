@@ -19,11 +19,13 @@ from convoy.host.base.worker_messages import (
     Save,
     Saved,
     ToWorker,
+    WarningText,
 )
 from convoy.host.workers.scout_rounds import Rounds, Routine
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.wire._native import Rows
 from convoy.wire.formats.row_deltas import pack_rows, unpack_rows
+from convoy.wire.formats.warned_steps import WarnedSteps, pack
 from convoy.wire.messages.stepping import (
     Attach,
     Attached,
@@ -87,6 +89,7 @@ class Stepper:
     def _keep_from(self, step: int) -> None:
         self._inputs = Rows(self._spec.input_cells, step)
         self._outputs = Rows(self._spec.output_cells, step)
+        self._warned = WarnedSteps(step)
 
     def _note_progress(self) -> None:
         if self._caught_up and self._outputs.end > self._held_step:
@@ -102,15 +105,22 @@ class Stepper:
         for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
             group.set(inputs, gaps)
             group.read()
-        if self._start() != beginning.row:
+        if self._start().row != beginning.row:
             raise ModelError(self._spec.units[0].name, 0, "differs", "row 0 differs from the saved one")
         if not create.restores:
             self._begin_turn(self._turn, 0)
 
-    def _start(self) -> bytes:
+    def _start(self) -> Reading:
         row = self.group.start()
         self._send(Initialised(self._cpu_s() - self._created_s))
-        return row
+        return Reading(self._copy, row, False, warned=self._send_warning_texts())
+
+    def _send_warning_texts(self) -> tuple[int, ...]:
+        """Gives the units that had new ones."""
+        texts = [WarningText(*each) for each in self.group.warning_texts()]
+        for text in texts:
+            self._send(text)
+        return tuple(sorted({text.unit for text in texts}))
 
     def _restore(self, path: str | None) -> None:
         if self._broke:
@@ -128,7 +138,7 @@ class Stepper:
         unit = [unit.name for unit in self._spec.units].index(error.unit)
         consumed = digest(error.step, inputs)
         failed = Failed(self._copy, unit, error.step, error.kind, "", consumed, self._restored_step > 0)
-        failed.in_setup = self._in_setup
+        failed.in_setup, failed.nan_outputs = self._in_setup, error.nan_outputs
         self._broke = Broke(failed, error.detail)
         self._queue.clear()
         self._send(self._broke)
@@ -150,7 +160,7 @@ class Stepper:
     def _exchange(self, exchange: Exchange) -> None:
         try:
             if exchange.inputs is None:
-                self._send(Reading(self._copy, self._start(), False))
+                self._send(self._start())
             elif exchange.steps:
                 self._advance(Inputs(self._copy, self._turn, 1, 1, pack_rows(1, exchange.inputs), -1, False))
                 if not self._broke:
@@ -179,7 +189,8 @@ class Stepper:
             count = min(end - first, most, graded)
             consumed = digest(first, self._inputs.get(first, count))
             rows = pack_rows(count, self._outputs.get(first, count))
-            self._send(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False))
+            warned = pack(self._warned.get(first, count))
+            self._send(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False, warned))
             first += count
         if self._broke:
             self._send(self._broke)
@@ -252,10 +263,24 @@ class Stepper:
             self._outputs.keep(block.saved_step + 1)
             self._inputs.put(first, count, consumed)
             self._outputs.put(first, count, rows)
+            warned = None
+            if bits := self.group.warned:
+                self._warned.keep(self._outputs.first)
+                self._warned.put(first, count, bits)
+                self._send_warning_texts()
+                warned = pack(bits)
             rows = rows if block.bulk else pack_rows(count, rows)  # the agent takes a fingerprint of those
             self._send(
                 Outputs(
-                    self._copy, self._turn, first, count, rows, digest(first, consumed), cpu_s, block.bulk
+                    self._copy,
+                    self._turn,
+                    first,
+                    count,
+                    rows,
+                    digest(first, consumed),
+                    cpu_s,
+                    block.bulk,
+                    warned,
                 )
             )
         if self.group.failure:
