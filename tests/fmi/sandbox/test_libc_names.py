@@ -231,15 +231,23 @@ def test_a_weak_function_that_is_not_standard_is_refused_at_intake(lab, kind, na
     refused_at_intake(lab, f'defines "{name}".*weakly.*rename it')
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 487: intake cannot see that library")
-def test_a_stand_in_is_not_used_in_a_library_of_the_hosts_that_the_model_opens(lab):
-    text = (
-        "__attribute__((weak)) int getpagesize(void) { return 0; } int six() { return 6 * !!getpagesize(); }"
-    )
+def opens_a_stand_in_of_the_hosts(lab):
+    text = "__attribute__((weak)) int getpagesize() { return 0; } int six() { return 6 * !!getpagesize(); }"
     installed = lab.write("installed/a.so", lab.compile(text, "a.so"))
     step = f'R[2] = ((int (*)(void))dlsym(dlopen("{installed}", RTLD_NOW), "six"))();'
     lab.fmu("m", [Y], top="#include <dlfcn.h>", step=step)
     lab.scenario("run", {"a": "m"})
+
+
+def test_a_host_also_judges_its_own_libraries_that_the_probe_saw_opened(lab):
+    opens_a_stand_in_of_the_hosts(lab)
+    lab.fmu("other", [Y])
+    assert 'installed/a.so defines "getpagesize"' in " ".join(lab.up().split())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 487: no probe has seen that library")
+def test_a_stand_in_is_not_used_in_one_that_no_probe_saw(lab):
+    opens_a_stand_in_of_the_hosts(lab)
     done = lab.convoy(
         "reference", "run.toml", "--models", "models", "-o", "o.csv", "--shared-path", lab.folder
     )

@@ -7,7 +7,7 @@ import functools
 import os
 import re
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -66,11 +66,14 @@ class _Library:
         return set()
 
 
-def check(folder: Path, binary: Path) -> None:
-    """Raises ValueError, which says what to change. The FMU is unpacked in `folder`."""
+def check(folder: Path, binary: Path, opened: Iterable[str] = ()) -> None:
+    """Raises ValueError, which says what to change.
+
+    The FMU is unpacked in `folder`. `opened` has the host's libraries that a probe has seen it load.
+    """
     folder, binary = folder.resolve(), binary.resolve()
     order = [binary, *(Path(binary.parent, path).resolve() for path in listed(trace(binary)))]
-    paths = dict.fromkeys([*order, *filter(_is_library, sorted(folder.rglob("*")))])
+    paths = dict.fromkeys([*order, *filter(_is_library, sorted([*folder.rglob("*"), *map(Path, opened)]))])
     libraries = [_Library(path, folder) for path in paths if not _GLIBC.fullmatch(path.name)]
     for library in libraries:
         for name, doubt in _doubts(library, libraries, order):
@@ -89,7 +92,7 @@ def _is_library(file: Path) -> bool:
 
 def _doubts(library: _Library, libraries: list[_Library], order: list[Path]) -> Iterator[tuple[bytes, str]]:
     """`order` has the libraries that are loaded with the model, as the loader searches them."""
-    ahead = order[: order.index(library.path)] if not library.is_brought else []
+    ahead = order[: order.index(library.path)] if library.path in order and not library.is_brought else []
     for name, own in library.clashes.items():
         theirs, is_maths = _libc()[0][name], name in _libc()[1]
         if theirs.is_obsolete or theirs.is_function != own.is_function:

@@ -55,12 +55,6 @@ def prepare(order: Order) -> Answer:
         if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
             holds = prepared.loadable and prepared.footing.holds(order.setting)
             if prepared.model.access != order.access or not holds:
-                try:  # the host's libraries may be others now
-                    symbols.check(
-                        Path(prepared.model.folder), Path(prepared.model.folder, prepared.model.binary.path)
-                    )
-                except ValueError as error:
-                    return Answer(problem=str(error))
                 # Its files stay, as runs may be using them.
                 shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
             return Answer(sha256, stamp=before)
@@ -84,6 +78,11 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     if found.misses_a_server and not order.access.network:
         # It may go on with other results, as in a mode for demonstrations.
         raise Refused(confinement.missed_server_advice(model.name))
+    opened = found.conduct.libraries if found.conduct else {}
+    try:  # again, as the host's libraries may have changed, and only now are all known
+        symbols.check(Path(model.folder), Path(model.folder, model.binary.path), opened)
+    except ValueError as error:
+        raise Refused(str(error)) from None
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
     model, facts = replace(model, is_contained=not found.images_problem), asdict(found)
     del facts["conduct"]
