@@ -30,11 +30,13 @@ def test_it_is_refused_only_if_it_needs_one_whose_name_is_taken(lab, monkeypatch
         assert "m.so uses libk.so.1" in refusal(lab, "--shared-path", lab.folder)
 
 
-def test_so_is_a_python_model_that_brings_one_of_pythons(lab):
+@pytest.mark.parametrize("file", ["libz.so.1", "zlib.so"])  # bug 826
+def test_so_is_a_python_model_that_brings_one_of_pythons(lab, file):
     with open("/proc/self/maps") as maps:
         if "/libz.so" not in maps.read():
             pytest.skip("this Python has zlib built in")
     libz = lab.compile("int zlibCompileFlags(void) { return 6; }", "libz.so.1", "-Wl,-soname,libz.so.1")
     user = ["int zlibCompileFlags(void); int six(void) { return zlibCompileFlags(); }", "-L.", "-l:libz.so.1"]
-    build(lab, SIX, {"resources/libz.so.1": libz}, a=[*user, "-Wl,-rpath,$ORIGIN"])
+    top = f'ctypes.CDLL(here + "/{file}"); {SIX}'
+    build(lab, top, {f"resources/{file}": libz}, a=[*user, "-Wl,-rpath,$ORIGIN"])
     assert "rename that library" in refusal(lab)

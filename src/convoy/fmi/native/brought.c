@@ -24,6 +24,24 @@ static bool is_a_build(const char *file, const char *of) {
     return !strncmp(file, of, length) && (!file[length] || file[length] == '.');
 }
 
+#define READ(into, at) (pread(fd, &into, sizeof into, at) == sizeof into)
+
+/* Once loaded, a library answers to this name too, whatever its file is called. The next call overwrites it. */
+static const char *soname_of(const char *path) {
+    static char found[256];
+    Elf64_Ehdr head;
+    Elf64_Shdr section, names;
+    Elf64_Dyn entry;
+    int fd = open(path, O_RDONLY | O_CLOEXEC);
+    bool is_elf = READ(head, 0) && !memcmp(head.e_ident, ELFMAG, SELFMAG), has_one = false;
+    for (int i = 0; is_elf && i < head.e_shnum && READ(section, head.e_shoff + i * sizeof section); i++)
+        if (section.sh_type == SHT_DYNAMIC && READ(names, head.e_shoff + section.sh_link * sizeof names))
+            for (off_t at = section.sh_offset; READ(entry, at) && entry.d_tag; at += sizeof entry)
+                if (entry.d_tag == DT_SONAME) has_one = pread(fd, found, sizeof found - 1, names.sh_offset + entry.d_un.d_val) > 0;
+    close(fd);
+    return has_one ? found : "";
+}
+
 /* A library holds the names of those that it is linked to, and of those that it gives to dlopen. */
 static int refuse_if_it_names_it(const char *path, const struct stat *about, int kind, struct FTW *at) {
     const char *file = path + at->base;
@@ -32,17 +50,20 @@ static int refuse_if_it_names_it(const char *path, const struct stat *about, int
     void *content = mmap(NULL, about->st_size, PROT_READ, MAP_PRIVATE, fd, 0);
     close(fd);
     if (content == MAP_FAILED) return 0; /* nor could the loader map it */
-    if (memmem(content, about->st_size, name, strlen(name) + 1))
+    if (memmem(content, about->st_size, name, strlen(name) + 1) && strcmp(soname_of(path), name))
         object_refuse(path, name, "would get the host's in place of the FMU's; rename that library, link it statically, or leave it out", "");
     munmap(content, about->st_size);
     return 0;
 }
 
 static int compare_with_the_loaded(const char *path, const struct stat *about, int kind, struct FTW *at) {
-    if (kind == FTW_F) EACH(each, &loaded) {
+    if (kind != FTW_F || !strstr(path + at->base, ".so")) return 0;
+    const char *soname = strdupa(soname_of(path));
+    EACH(each, &loaded) {
         if (*each->path != '/' || path_is_a_models(each->path)) continue;
         name = strrchr(each->path, '/') + 1;
-        if (is_a_build(path + at->base, name) && fnmatch(RUNTIME, name, FNM_EXTMATCH)) nftw(fmu, refuse_if_it_names_it, 8, FTW_PHYS);
+        bool stands_for_it = is_a_build(path + at->base, name) || !strcmp(soname, name);
+        if (stands_for_it && fnmatch(RUNTIME, name, FNM_EXTMATCH)) nftw(fmu, refuse_if_it_names_it, 8, FTW_PHYS);
     }
     return 0;
 }
