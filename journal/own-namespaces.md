@@ -46,12 +46,12 @@ We had hoped for 2 ms, which bare namespaces take. The root adds a folder and a 
 
 - The forwarder is not killed with its worker. It gets 2 s to pass on the last bytes, which may give a licence back, and the seat is free only after that.
 - **A silent fallback is the new risk:** a model that misses its server may go on in a mode for demonstrations. So a probe reads its own network's counters. If a call had no route, or met only vacant ports, the model is
-  not offered until its owner has written `forward` or `network`. Counters do not tell the address. That would take a capture of packets, or intercepted calls again.
+  not offered until its owner has forwarded that server or written `network`. We had thought a probe enough, but [runs must read them too](bugs/820-a-missed-server.md). Counters do not tell the address. That would take a capture of packets, or intercepted calls again.
 - `unconfined` counts only where namespaces are refused, so one `host.toml` is as safe as can be on unlike machines.
 
 ## What it costs
 
 Owners must list their licence servers. A server cannot call a model back, a licence that is tied to a network card needs `network = "host"`, and a forwarded `connect` succeeds even if the
-server is down. In a container, a model that only opens its own log needs a line: of 47 public FMUs, [30](confinement.md) would. [741](bugs/741-locks-and-process-names.md) remains.
+server is down. In a container, a model that only opens its own log needs a line: of 47 public FMUs, [30](confinement.md) would. [741](bugs/741-locks-and-process-names.md) and [821](bugs/821-a-miss-that-counters-hide.md) remain.
 
 **What failed.** The first trial of whether namespaces work had a fault of its own. It passed for a refusal, and 16 tests skipped. A test now compares it with `unshare`.

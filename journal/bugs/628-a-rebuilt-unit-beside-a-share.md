@@ -1,7 +1,7 @@
 # 628: a rebuilt unit waits for ever for a port that another unit shares
 
 **Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
-`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
+`tests/host/sandbox/test_ports_under_faults.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it shows.** Two units of a run, in different groups, serve at one optional port, each on a loopback address of its own. The one that bound first is killed.
 The run was still stalled 60 s later, with "another instance has its fixed port". It finishes if the other is killed, or if both are in one group.

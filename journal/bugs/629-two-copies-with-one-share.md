@@ -1,7 +1,7 @@
 # 629: a unit's new copy finds its port in use by the old one
 
 **Fixed in 0.6.0** by [namespaces](../own-namespaces.md). Each instance has its own network, and no call is watched.
-`tests/host/sandbox/test_fixed_ports.py` replaces the tests named below. The rest describes 0.5.0.
+`tests/host/sandbox/test_ports_under_faults.py` replaces the tests named below. The rest describes 0.5.0.
 
 **How it shows.** Two units of a run serve at one optional port, each on a loopback address of its own, on two agents of one machine. The host of the one that bound last is drained.
 Its new copy is told that the port is in use, gives other rows, and the run fails with "does not repeat itself".

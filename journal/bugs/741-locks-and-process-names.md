@@ -2,7 +2,7 @@
 
 **Open.** Found by reading, when instances got [namespaces](../own-namespaces.md). 0.5.0 had it too.
 
-**Cause.** `flock` needs only to read a file, and all instances read the same host. They also share its list of processes, so `pgrep` and `pkill` find another's solver.
+**Cause.** `flock` needs only to read a file, and all instances read the same host. They also share its list of processes, so `pgrep` finds another's solver, and before Linux 6.12 `pkill` ends it.
 Before Linux 5.19 they share the host's named pipes, and before 7.1 a socket file that a service binds outside `/run` and `/tmp` after they have started.
 
 | Considered, and not built | Why not |
