@@ -104,7 +104,8 @@ class Engine:
     @property
     def origin(self) -> Origin:
         state, ledger = self._state, self._state.ledger
-        is_blank = ledger.is_new and not any(each.head.promised for each in state.replicas.values())
+        # By its records, and not its promises: a host's receipt makes one before any peer has been heard.
+        is_blank = ledger.is_new and not any(each.head.length for each in state.replicas.values())
         members = state.replicas[DIRECTORY].members if DIRECTORY in state.replicas else None
         is_serving = (
             members is not None and not ledger.unvouched and state.majority(members, state.peers.alive)

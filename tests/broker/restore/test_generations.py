@@ -58,6 +58,19 @@ def test_a_broker_that_was_down_for_the_override_and_a_backup_made_since_keep_th
     assert not set_aside(cluster) and cluster.status([run], "b2")[0].state == "finished"
 
 
+def test_an_empty_store_that_hosts_reach_before_its_peers_is_not_set_aside():  # bug 843
+    cluster, run = with_known_hosts()
+    restore_and_accept(cluster, back_up(cluster))
+    cluster.finish(cluster.submit([ring(2)]))
+    cluster["b3"].kill(empty_disk=True)
+    cluster.network.cut(["b1", "b2"], ["b3"])
+    cluster["b3"].boot()
+    cluster.run(2)
+    cluster.network.heal()
+    cluster.run(10)
+    assert not set_aside(cluster) and cluster.status([run], "b3")[0].state == "finished"
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_two_restores_of_the_same_backups_that_know_nothing_of_each_other_are_told_apart(seed):
     cluster, run = with_known_hosts(seed)
