@@ -16,7 +16,7 @@ The directory keeps *closings*: terms for a model or a build, with the host that
 | What opens? | An edit names the terms that left the file, and lifts those of that host. `convoy host reopen` lifts all that is stricter than one host's file. |
 | What of a late or repeated act? | It carries the revision or position that it knew, and lifts no later closing. |
 | What does a replaced build keep? | Its model's closings, copied by the directory before it applies that statement's openings. |
-| What may be forgotten? | Only what no host, up or down, has. A build from the vault that has no closing is not served, so forgetting does not open it. |
+| What may be forgotten? | Only what no host, up or down, has. A build from the vault that has no closing, and is no host's file, is not served, so forgetting does not open it. |
 | What of a host whose limit was lifted? | Its file still binds it. It stops offering the model, as a refusal would fail the runs that were placed on it. |
 
 The directory can only narrow. A host still applies its own file, and its own last terms for each build on its shelf.
@@ -48,6 +48,7 @@ For releases before 0.5.0 the log still has what each build published, which is 
 - `reopen` at first lifted every other host's closing, equal ones too. A trace showed that the next rolling edit would then take all unedited hosts off the model.
 - Found by reading, and not by 30 seeds: `data` from a closed time closed a build that had been opened and replaced since. A replaced file's terms now count as saved if its model's were.
 - Also by reading: the loop that follows `host.toml` waited for the `data` disk, so a hung disk would have held up a closing.
+- A tester's fleets found three things that 0.5.0 did better: [a takeover in a roll-out](bugs/840-a-new-build-could-not-be-taken-over.md), [a file copied with an edit](bugs/841-a-file-copied-with-an-edit-stayed-closed.md) and [an accepted loss](bugs/842-an-accepted-loss-opened-a-closed-build.md). The story has no vault, files or overrides.
 - The story was wrong twice: its hosts stored their memory only while linked, and a revoked one could still speak.
 
 ## Cost

@@ -67,6 +67,9 @@ class PolicyHost:
     def offer(self):
         self._send(self.statement)
 
+    def hear_files(self, labels):
+        return False
+
     def apply_policy(self):
         pass
 

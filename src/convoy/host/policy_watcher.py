@@ -129,7 +129,10 @@ class Rulebook:
             setattr(config, key, getattr(wanted, key))
         is_misspelt = config.close_misspelt(library.held() or set())
         config.elsewhere = beyond_the_file(config, shared)
-        if has_changed := bool(wanted or is_misspelt or config.elsewhere != before.elsewhere):
+        has_new_files = library.hear_files(self._newest.files)
+        if has_changed := bool(
+            wanted or is_misspelt or has_new_files or config.elsewhere != before.elsewhere
+        ):
             library.apply_policy()
         has_news, overruled = self._restate(), library.overruled
         if own := self._own.current:

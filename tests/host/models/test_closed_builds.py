@@ -202,6 +202,47 @@ def test_a_file_that_was_copied_anew_while_its_host_was_stopped_is_not_replaced(
     asyncio.run(main())
 
 
+def test_nor_is_one_that_is_copied_anew_together_with_an_edit(tmp_path):  # bug 841
+    config = host_config(tmp_path, defaults=NARROW, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        put(config, "old")
+        await change(library, config, OPEN)
+        assert library.builds() == ({"/".join(old)}, {}) and allows(library, old, "rival", x0=1.0)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    "file", ["replaced", pytest.param("kept", marks=pytest.mark.xfail(strict=True, reason="bug 842"))]
+)
+def test_a_host_offers_no_build_whose_closing_the_directory_has_lost(tmp_path, file):
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
+    old = put(config, "old")
+
+    async def main():
+        library = await opened(config)
+        if file == "replaced":
+            put(config, "new")
+        hear(library, config, old, NARROW)
+        await settle(library)
+        library.close()
+        library = await opened(config)
+        hear(library, config, old, OPEN)
+        await settle(library)
+        assert not interface(library, old)
+        hear(library, config, old, NARROW)
+        assert is_narrow(library, old)
+        hear(library, config, old, OPEN)
+        put(config, "old")
+        await settle(library)
+        assert allows(library, old, "rival", x0=1.0)
+
+    asyncio.run(main())
+
+
 def test_nothing_but_its_name_is_published_of_a_closed_model(tmp_path):
     config = host_config(tmp_path, policy={"lagg": Policy(parameters=())})
     key = put(config, "old")
@@ -368,3 +409,17 @@ def test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_th
     wait_for(lambda: current(lab) == [(new, 1)])
     assert lab.convoy("submit", lab.scenario("old", {"a": ("lag", f'version = "{old}"')})).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
+
+
+def test_a_host_that_a_roll_out_has_not_reached_takes_over_a_run_of_the_new_build(lab):  # bug 840
+    build(lab, 7)
+    lab.up(hosts=2)
+    lab.fleet("kill", "s-2")
+    old = (file := lab.folder / "models/s/lag.fmu").read_bytes()
+    new = build(lab, 1)
+    wait_for(lambda: current(lab) == [(new, 1)] and any(lab.dir.glob(f"vaults/s/s/models/*{new}/*.whole")))
+    lab.fleet("kill", "s-1")
+    run = lab.submit(lab.scenario("new", {"a": "lag"}))
+    file.write_bytes(old)
+    lab.fleet("start", "s-2")
+    assert lab.columns(run)["a.y"][1] == 0.1

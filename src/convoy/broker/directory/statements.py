@@ -21,6 +21,7 @@ class _InForce(NamedTuple):
     saved: list[Shared]
     unsaved: list[Shared]
     terms: dict[str, tuple[Terms, ...]]  # of both, by subject
+    files: list[str]
 
 
 class Statements:
@@ -85,7 +86,8 @@ class Statements:
                 for subject, terms in closings.new_in(host, statement)
                 if subject not in statement.recorded  # else this directory lags, and it may have been lifted
             ]
-            self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]))
+            files = sorted({file for each in closings.statements.values() for file in each.files or ()})
+            self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]), files)
         return self._in_force[supplier]
 
     def terms(self, supplier: str, subject: str) -> tuple[Terms, ...]:
@@ -104,9 +106,9 @@ class Statements:
 
     def greet(self, supplier: str, host: str) -> Elsewhere:
         """The first message on a host's link."""
-        closings, (saved, unsaved, _) = self._saved(supplier), self._closings(supplier)
+        closings, (saved, unsaved, _, files) = self._saved(supplier), self._closings(supplier)
         revision = closings.statements[host].revision if host in closings.statements else 0
-        message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision)
+        message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
         self._told.setdefault(supplier, {})[host] = message
         return message
 

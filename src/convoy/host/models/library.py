@@ -24,7 +24,7 @@ from convoy.host.models.recheck import Scrub
 from convoy.host.models.schedule import Rota
 from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
 from convoy.host.models.vault_sync import Depot, Stock
-from convoy.host.models.version import Version
+from convoy.host.models.version import Stamp, Version
 from convoy.host.owner import policy
 from convoy.host.owner.config import HostConfig, Rules
 from convoy.scenario.model import limits, platforms
@@ -65,6 +65,8 @@ class Library:
         self.pinned = Pinned()
         self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
         self.overruled: set[str] = set()  # models and builds that are open wider than this host allows
+        self._hosts_files: set[str] = set()  # the builds that are the file of any of its supplier's hosts
+        self._compared: set[tuple[str, Stamp]] = set()  # labels, with changed files that were read for them
         self._policy_changes = self._looked_after = 0  # the second counts those before the last look
         self._last_look: Files = {}
         self.reopened = False  # it took up models that an earlier life had prepared
@@ -102,7 +104,19 @@ class Library:
         return self._lacks_terms(version) or not self.overruled.isdisjoint((version.name, version.label))
 
     def _lacks_terms(self, version: Version) -> bool:
-        return version.is_borrowed and version.label not in self._config.elsewhere
+        """Whether the directory knows less of this build than it must."""
+        in_force, label = self._config.elsewhere, version.label
+        if version.is_borrowed and label not in in_force and label not in self._hosts_files:
+            return True
+        return bool(version.closings) and not version.is_held_by(
+            in_force, self._config.terms_of(version.name)
+        )
+
+    def hear_files(self, labels: Iterable[str]) -> bool:
+        """Takes the builds that are any host's file. If True, call `apply_policy`."""
+        before, self._hosts_files = self._hosts_files, set(labels)
+        changed = before ^ self._hosts_files
+        return any(each.is_borrowed and each.label in changed for each in self._versions.values())
 
     def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
@@ -261,11 +275,24 @@ class Library:
         current = [version for version in versions if version.stamp]
         terms, changes = [self._own_terms(each.name) for each in current], self._policy_changes
         files = await in_thread(lambda: scan(self._config.models))
+        await self._follow_copies(files)
         self._last_look, self._looked_after = files, changes
         for version, before in zip(current, terms, strict=True):
             if is_in(files, version) and (version.terms != before or version.is_borrowed):
                 version.terms, version.borrowers, self._offers_stale = before, None, True
+        for version in self._versions.values():
+            if not (version.stamp or self._lacks_terms(version)):
+                version.closings = self._config.elsewhere.get(version.label, frozenset())
         return files
+
+    async def _follow_copies(self, files: Files) -> None:
+        """A file that was touched, or copied anew with the same bytes, has not been replaced."""
+        versions = (each for each in self._versions.values() if each.stamp and each.name in files)
+        changed = {(each.label, files[each.name][1]): each for each in versions if not is_in(files, each)}
+        for label, stamp in changed.keys() - self._compared:
+            if await in_thread(partial(is_copied_anew, files, changed[label, stamp])):
+                changed[label, stamp].stamp = stamp
+        self._compared = set(changed)
 
     async def _follow_folder(self) -> None:
         if self._seen is None:
@@ -351,11 +378,8 @@ class Library:
     async def _reopen(self) -> None:
         """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
         self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        files = await in_thread(lambda: scan(self._config.models))
         for version in unpacked.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
-            if await in_thread(partial(is_copied_anew, files, version)):
-                version.stamp = files[version.name][1]
             if version.terms is None:  # before 0.5.0. The present ones may be meant for a successor only
                 version.borrowers = ()
             self._versions[key] = version

@@ -70,6 +70,7 @@ class Elsewhere(Message):
     position: Position = (0, 0)  # of the directory's entry that last changed the supplier's terms
     unsaved: list[Shared] = []  # what the broker has heard, and its directory lacks
     saved_revision: int = 0  # of this host's statement in that directory
+    files: list[str] = []  # the builds that are any host's file there. They need no closing of their own
 
 
 class Load(Message):
