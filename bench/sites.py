@@ -8,6 +8,7 @@ Every time counts from just before the fault. A run `saves again` when a client,
 shown a later step than in its first answer from a master outside the lost site. Meanwhile a second client
 submits a short batch. While the site is still gone, that batch must finish, and it and all the earlier ones
 are compared with the reference. The long runs are cancelled in the end, and their rows compared too.
+Leave room for the short batch: on a fleet that the long runs fill, it stays queued behind them.
 """
 
 import time

@@ -46,6 +46,20 @@ So `broker list` asks each broker to look at its logs: one pass, and one judgeme
 Other counts were read and left. Doubt ends by one sure broker, and "alone" goes by the directory's members, so neither minds if the lost site had most of the brokers. A hung disk then
 passes for dead after 10 s instead of 3, and the retention, which needs most machines, waits.
 
+## Measured
+
+`python -m bench sites SIZES --faults 3`, once each: 40 runs of `demo` with scouts, 20 ms between sites, all on 4 cores, which tests shared during the last two. Seconds from the fault until the median and the last run saved again. Every row equalled the reference.
+
+| Sizes, replicas | Site 1 cut | Site 2 paused | Site 3 killed | Slowest submission |
+| --- | --- | --- | --- | --- |
+| 3 3 3, 3 | 2.3, 2.8 | 2.1, 2.4 | 1.4, 2.4 | 4.7 |
+| 4 2 1, 3 | 1.7, 2.4 | 1.7, 2.8 | 1.4, 1.9 | 4.2 |
+| 3 2 2, 5 | 2.4, 2.7 | 2.3, 5.8 | 1.4, 2.2 | 5.5 |
+
+With 150 runs and no scouts, all saved again and a new batch was accepted, but it stayed queued, so the benchmark gave no times. It stayed queued with no fault too; probably the brokers were too busy to admit it. A whole night was not tried.
+
+Nine brokers with 300 short runs that 0.5.0 had stored gained sites in 2.6 s. Their first site was then destroyed, all 300 results were unchanged, and its retirement took 3.2 s.
+
 ## What it costs
 
 With 3 replicas, each of three sites stores everything, and a save waits for one round trip between sites, off the steps' path. While a site is out, logs have no replica to spare, and ended ones keep a master.
