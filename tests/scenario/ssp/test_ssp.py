@@ -733,3 +733,37 @@ def test_a_components_own_step_is_imported_or_refused(tmp_path):
     for step_s in 0.25, 0.75, 1.5:
         with pytest.raises(Refused, match=f"own step, of {step_s} s, must be a whole multiple"):
             imported(tmp_path, hinted(step_s))
+
+
+def stepped(*steps_s: float) -> str:
+    masters = "".join(f'<FixedStepMaster stepSize="{step_s}"/>' for step_s in steps_s)
+    return f"<Annotations><Annotation><Information>{masters}</Information></Annotation></Annotations>"
+
+
+@pytest.mark.parametrize(("top", "step_s"), [(stepped(0.25), None), (stepped(2), 0.25), ("", 0.25)])
+def test_a_component_takes_the_step_of_the_nearest_subsystem_that_states_one(tmp_path, top, step_s):
+    (tmp_path / "own.ssd").write_text(ssd(system(pack(), own=stepped(1))))
+    (tmp_path / "tried.ssd").write_text(
+        ssd(system(pack()), f"<DefaultExperiment>{stepped(0.5)}</DefaultExperiment>")
+    )
+    (tmp_path / "hinted.ssd").write_text(ssd(system(pack())))
+    hint = '<Annotations><Annotation><StepSizeHint value="2"/></Annotation></Annotations>'
+    files = "".join(
+        f'<Component name="{name}" type="application/x-ssp-definition" source="{name}.ssd">{own}</Component>'
+        for name, own in {"own": "", "tried": "", "hinted": hint}.items()
+    )
+    inner = system(pack(), name="b") + system(pack(), own=stepped(0.5), name="c") + pack(hint)
+    text = system(pack() + system(inner, own=stepped(1), name="a") + files, own=top)
+    plan = plan_of(tmp_path, text, step_s=step_s)
+    assert {name: unit(plan, name).stride for name in plan.units} == {
+        "pack": 1, "a_b_pack": 4, "a_c_pack": 2, "a_pack": 8, "own_pack": 4, "tried_pack": 2, "hinted_pack": 8
+    }  # fmt: skip
+
+
+@pytest.mark.parametrize(
+    ("steps_s", "message"),
+    [([0.1], "own step, of 0.1 s, must be a whole multiple"), ([0.5, 1], "states no single step size")],
+)
+def test_a_subsystems_step_that_cannot_be_kept_is_refused(tmp_path, steps_s, message):
+    with pytest.raises(Refused, match=f"line .*{message}"):
+        imported(tmp_path, system(system(pack(), own=stepped(*steps_s), name="a")))

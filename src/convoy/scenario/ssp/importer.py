@@ -1,7 +1,7 @@
 """Writing the scenario file for an SSP system."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,7 +19,7 @@ from convoy.scenario.resolve.wiring import mixes_enumeration
 from convoy.scenario.ssp import counting, matching, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Match
-from convoy.scenario.ssp.structure import Element, End, Structure, Way
+from convoy.scenario.ssp.structure import Element, End, Structure, Way, stated_steps_s
 from convoy.scenario.ssp.values import Bound, Hop
 from convoy.text import listed, printable, quoted
 
@@ -77,9 +77,14 @@ def import_ssp(
                 raise Refused("has no components")
             matches = matching.match(structure.components, models, mapping or {}, supplier, documents)
     draft = _Draft(structure, matches, counting.first_index(structure, matches, first_index))
+    if step_s is None:
+        of_parts = {own_s for component in matches for own_s in component.steps_s}
+        step_s = _single_step_s(
+            stated_steps_s(structure.top.node) or of_parts, str(description.place), "give one with --step"
+        )
     times = _times(description, step_s, stop_s, draft)
     for component, match in matches.items():
-        draft.units[match.unit] |= _own_step(component.node, times)
+        draft.units[match.unit] |= _own_step(component, times)
     notes = [f"{problem}: {listed(names)}" for problem, names in draft.problems.items() if names]
     comments = [
         f"Imported from {path.name}.",
@@ -369,21 +374,13 @@ def _needed(source: Variable | None, target: Variable | None) -> tuple[float, fl
         return None
 
 
-def _times(
-    description: XmlNode, step_s: float | None, stop_s: float | None, draft: _Draft
-) -> dict[str, float]:
-    """SSP has no step size, but OMSimulator and libcosim put theirs in an annotation."""
-    stated = {
-        node.number(text)
-        for node in description.all(".//Annotation//*")
-        if (text := node.get("stepSize") or node.get("baseStepSize"))
-    }
-    if step_s is None:
-        if len(stated) != 1:
-            raise Refused(f"{description.place}: states no single step size; give one with --step")
-        step_s = next(iter(stated))
-    for other_s in sorted(stated - {step_s}) if len(stated) > 1 else ():
-        draft.note("steps of parts of the system are left out, so give their units a step", f"{other_s:g} s")
+def _single_step_s(steps_s: Collection[float], place: str, advice: str) -> float:
+    if len(steps_s) != 1:
+        raise Refused(f"{place}: states no single step size; {advice}")
+    return next(iter(steps_s))
+
+
+def _times(description: XmlNode, step_s: float, stop_s: float | None, draft: _Draft) -> dict[str, float]:
     experiment = description.first("DefaultExperiment")
     start_s = experiment.number(experiment.get("startTime", "0")) if experiment else 0.0
     if start_s:
@@ -399,17 +396,17 @@ def _times(
     return {"step": step_s, "stop": stop_s}
 
 
-def _own_step(component: XmlNode, times: dict[str, float]) -> dict[str, float]:
-    """The step that libcosim's annotation gives a component. There, 0 stands for the system's."""
-    hint = component.first("Annotations/Annotation/StepSizeHint")
-    if not (hint and (own_s := hint.number(hint.need("value")))):
+def _own_step(component: Element, times: dict[str, float]) -> dict[str, float]:
+    if not component.steps_s:
         return {}
+    hint = next(iter(component.steps_s.values()))
+    own_s = _single_step_s(component.steps_s, str(hint), "remove all but one")
     try:
         validation.whole_steps("step", own_s, times["step"])
         validation.count_steps(own_s, times["stop"])
     except Refused:
         raise Refused(
-            f"{hint}: a component's own step, of {own_s:.12g} s, must be a whole multiple of the system's "
+            f"{hint}: a part's own step, of {own_s:.12g} s, must be a whole multiple of the system's "
             f"{times['step']:.12g} s, and divide its {times['stop']:.12g} s; give another --step or --stop"
         ) from None
     return {"step": own_s}

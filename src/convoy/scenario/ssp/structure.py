@@ -43,6 +43,7 @@ class Element:
     bound: dict[str, Bound] = field(default_factory=dict)
     dictionary: "Element | None" = None  # the one that it refers to
     inlet: "Element | None" = None  # a reference's connectors as they are written to, rather than read
+    steps_s: dict[float, XmlNode] = field(default_factory=dict)  # a component's, or its nearest subsystem's
 
 
 class End(NamedTuple):
@@ -137,6 +138,7 @@ class Structure:
         self._count(node)
         if depth > _DEEPEST:
             raise Refused(f"{node}: systems nest more than {_DEEPEST} deep; does one contain itself?")
+        earlier = len(self.components)
         if node.tag == "System":
             element = self._system(node, name, dictionaries, depth)
         elif node.tag == "SignalDictionaryReference":
@@ -160,6 +162,9 @@ class Structure:
             self.components.append(element)
             with at(str(node)):
                 limits.require(len(self.components), limits.UNITS, "components")
+        if depth and (steps_s := stated_steps_s(node)):
+            for component in self.components[earlier:]:
+                component.steps_s = component.steps_s or steps_s
         for target, bound in values.bindings(node, -depth, self._documents, self.units):
             if bound:
                 self.bind(element, target, bound)
@@ -252,6 +257,20 @@ class Structure:
         if earlier[:2] != link[:2]:
             raise _wired_twice(end, link, earlier)
         self.reads[end][index] = link
+
+
+def stated_steps_s(node: XmlNode) -> dict[float, XmlNode]:
+    """SSP has no step size, but OMSimulator and libcosim annotate theirs. There, 0 stands for none."""
+    annotations = node.all("Annotations/Annotation//*")
+    if node.element.getparent() is node.top().element:
+        annotations += node.top().all("Annotations/Annotation//*")
+        annotations += node.top().all("DefaultExperiment/Annotations/Annotation//*")
+    found = {}
+    for each in annotations:
+        text = each.get("stepSize") or each.get("baseStepSize") or "0"
+        if step_s := each.number(each.need("value") if each.tag == "StepSizeHint" else text):
+            found[step_s] = each
+    return found
 
 
 def _wired_twice(end: End, link: Link, other: Link) -> Refused:
