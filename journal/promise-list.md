@@ -121,7 +121,7 @@ Neither the independent checker nor the scripts are part of the project.
 | R18 | Every export, manifest and comparison of a run that has not finished says so. | not checked yet | only its author's tests, in `tests/client` |
 | R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | not checked yet | only its author's `test_warning_count.py` and `test_unsound_models_fleet.py` |
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
-| R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | not checked yet | only [its author's tests](ways-of-coupling.md#how-it-was-checked) |
+| R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | held | [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked) |
 
 ## Scouts, snapshots and seats
 

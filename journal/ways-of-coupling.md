@@ -61,8 +61,8 @@ Nothing was tuned for these. The solver passes a new guess on within a step, in 
 ## A declared fixed step
 
 A model that cannot vary its step, and names one in its `DefaultExperiment`, is refused any other. By the standard that only means equal steps, and some such models take any multiple.
-Others take one step of their own whatever they are asked, and FMI 2.0 gives no time by which to notice. Nothing tells the two apart, so the scenario must: `any_step = true`. A `fixedInternalStepSize` keeps its
-old rule, as the standard defines multiples of it, and a drift is noticed.
+Others take one step of their own whatever they are asked, and FMI 2.0 gives no time by which to notice. Nothing tells the two apart, so the scenario must: `any_step = true`. A multiple of a `fixedInternalStepSize`
+needs no such line, as the standard defines those, and a drift is noticed. The cost is that some sound scenarios of 0.5.0 need the line. None of 149 public FMUs does.
 
 ## How it was checked
 
@@ -70,3 +70,5 @@ old rule, as the standard defines multiples of it, and a drift is noticed.
 - Toy models under real masters with takeovers and killed hosts: 1,200 seeds, half with a stop, and 3,200 in which units fail in one step. 160 seeds of the whole-system simulator.
 - `convoy fleet chaos --mixed` for 40 s: 92 finished runs, 362,202 rows and 7 recoveries, none from a snapshot. It kept every promise that it checked.
 - A snapshot that 0.5.0 made of a group with delays and periods restored, and gave that release's bits.
+- A tester (a model) wrote a loop over ctypes from the rule alone, and an FMU that hashes every time, step, tick and input. On a fleet with scouts, 310 random systems
+  had its bits, or failed at its row. 64 of them were in batches that lost hosts or brokers, with 30 units restored from snapshots or images. The checker's loop agreed on 60 more, and 60 plain ones had the bits of 0.5.0.

@@ -114,6 +114,12 @@ def test_a_loops_lag_is_the_time_that_a_change_takes_around_it(tmp_path, text, l
     assert loop_lags(plans(tmp_path, text) + plans(tmp_path, wired(""))) == [(("pack", "inverter"), lag_s)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 861")
+def test_a_slow_cycle_is_shown_beside_a_quick_one_through_the_same_units(tmp_path):
+    text = loop() + wire("pack.T", "inverter.coolant", "delay = 0.5\nfactor = 1")
+    assert [each.lag_s for each in loop_lags(plans(tmp_path, text))] == [0.6, 0.2]
+
+
 def test_a_consumer_may_go_exactly_as_far_as_the_rows_that_it_has():
     random = Random(1)
     for _ in range(3000):

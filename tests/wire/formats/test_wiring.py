@@ -28,3 +28,13 @@ def test_each_step_gets_the_row_that_it_reads_or_else_its_producers_last(seed):
     wiring = Wiring([(rows, cell, Schedule(*timing)) for rows, cell, *timing in taps])
     assert wiring.gather(first, count) == array("Q", expected).tobytes()
     assert wiring.matching(first, count, array("Q", expected)) == count
+
+
+def test_a_wrong_input_ends_the_match_at_just_those_steps_that_its_unit_takes():
+    (rows := Rows(1, 0)).put(0, 40, Random(1).randbytes(8 * 40))
+    strides, first, count = (3, 1, 5), 4, 30
+    wiring = Wiring([(rows, 0, Schedule(stride=stride, producer_stride=2)) for stride in strides])
+    for place in range(count * len(strides)):
+        (given := array("Q", wiring.gather(first, count)))[place] ^= 1
+        before, tap = divmod(place, len(strides))
+        assert wiring.matching(first, count, given) == (count if (first + before) % strides[tap] else before)
