@@ -113,7 +113,7 @@ class Player(Recorder):
             case st.Exchange(copy=copy, steps=True):
                 digest = st.digest(1, message.inputs)
                 self.say(st.Outputs(copy, self.turns[copy], 1, 1, self._zeros(copy, 1), digest, 1e-6, False))
-                self.say(st.Reading(copy, b"", False))
+                self.say(st.Reading(copy, self._zeros(copy, 1), False))
             case st.Start() | st.Exchange():
                 self.say(st.Reading(message.copy, self._zeros(message.copy, 1), False))
             case st.Inputs(copy=copy, first_step=first, count=count):
