@@ -40,6 +40,7 @@ So `broker list` asks each broker to look at its logs: one pass, and one judgeme
   *founding* members had lost their data, and noted a loss, though the directory had moved. Old disks did the same for runs. We had guessed that loss detection needed no change, as a site is a minority of every log:
   that holds for the present members only. Now a set of members that only forgetful brokers name counts after the 3 s of listening, and not at all if a sound broker has a later copy. Until then the answer is dropped, as if it were lost, so no vote comes sooner.
 - **Cut off for longer, such a site founded a second directory.** A founding now waits for every founder. [Bug 760](bugs/760-a-rebuilt-site-founds-a-second-directory.md) has what is left.
+- **No log was left to move, while one was moving** (seed 245). Each was counted by one member, which could be a newcomer that did not know of it yet. Now any member's word counts.
 - **One reboot during a site's outage would have failed most submissions** (by reading). A rebooted broker has no vote until it has heard both other members, and every new log now has one that is down.
   Runs with such a member are placed on brokers that are caught up.
 

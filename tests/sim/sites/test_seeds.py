@@ -15,6 +15,10 @@ def test_seeds(first):
     assert [line for seed in range(first, first + 4) if (line := failure(Sites, seed))] == []
 
 
+def test_a_move_is_counted_before_its_newcomer_has_the_log():
+    assert not failure(Sites, 245)
+
+
 def placement_knows_only_machines(patch):
     fill = Topology.fill
     patch.setattr(
@@ -37,7 +41,7 @@ def repair_forgets_a_lost_site(patch):
 
 def survival_is_judged_by_the_layout(patch):
     async def answer(cluster, question):
-        return Exposure(1, set(), 0)
+        return Exposure(1, set(), {})
 
     patch.setattr(survival, "answer", answer)
 

@@ -28,10 +28,13 @@ async def survey(cluster: Cluster) -> Survival | None:
     vital = set[str]().union(*(each.vital_sites for each in answers))
     topology = cluster.topology()
     working = sorted({site for name in question.up if (site := topology.sites.get(name))})
+    to_move = Counter[str]()
+    for each in answers:  # any member's word counts, as a newcomer may not know of its logs yet
+        to_move |= Counter(each.logs_to_move)
     return Survival(
         machines=min(each.spare_machines for each in answers),
         sites={site: site not in vital for site in working or topology.site_names},
-        logs_to_move=sum(each.logs_to_move for each in answers),
+        logs_to_move=to_move.total(),
         not_up=sorted(listed - question.up),
         sees_all_logs=len(listed) - len(heard) < cluster.replicas,
     )
@@ -46,7 +49,7 @@ async def answer(cluster: Cluster, question: FindExposure) -> Exposure | None:
         cluster.logs.names(), _LOGS_A_SLICE, lambda log: held.update([cluster.logs.member_sets(log)])
     )
     brokers, topology = dict(cluster.directory.brokers), cluster.topology()
-    exposure = Exposure(cluster.replicas // 2, set(), 0)
+    exposure = Exposure(cluster.replicas // 2, set(), {})
 
     def judge(sets: tuple[tuple[str, ...], ...]) -> None:
         for members in sets:
@@ -58,10 +61,8 @@ async def answer(cluster: Cluster, question: FindExposure) -> Exposure | None:
             # A broker that was leaving when the cluster gained sites has none, and may be in any.
             sites = Counter(each.site for each in up)
             exposure.vital_sites.update(s for s in topology.site_names if sites[s] + sites[None] > spare)
-        newest = sets[-1]
-        is_placed = len(sets) == 1 and topology.allows(newest)
-        if not is_placed and cluster.name == min(question.up & {*newest}, default=None):
-            exposure.logs_to_move += held[sets]  # each log is counted by one of its members
+        if len(sets) > 1 or not topology.allows(sets[0]):
+            exposure.logs_to_move[repr(sets)] = held[sets]
 
     await cluster.tasks.sliced([sets for sets in held if sets], _LOGS_A_SLICE // 10, judge)
     return exposure

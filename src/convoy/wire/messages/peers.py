@@ -168,7 +168,7 @@ class Exposure(Struct, array_like=True):
 
     spare_machines: int  # any so many would not
     vital_sites: set[str]
-    logs_to_move: int
+    logs_to_move: dict[str, int]  # how many, by their members
 
 
 class Vouch(Part):
