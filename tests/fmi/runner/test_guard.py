@@ -1,8 +1,10 @@
 """A call that would leave state outside an instance's memory and folder is never carried out."""
 
 import pytest
+from support import snippets
 from support.fmi import take
 
+from convoy.fmi.probe.describe import unpack
 from convoy.fmi.runner.guard import Uncontained
 
 
@@ -17,6 +19,8 @@ from convoy.fmi.runner.guard import Uncontained
         ("alarm(100);", "alarm"),
         ("shmget(IPC_PRIVATE, 1, 0600);", "shmget"),
         ("mmap(0, 1, 3, MAP_SHARED | MAP_ANONYMOUS, -1, 0);", "mmap"),
+        ('mmap(0, 1, PROT_READ, MAP_SHARED, open("x", O_RDWR | O_CREAT, 0600), 0);', "mmap"),
+        ('mmap(0, 1, 3, MAP_SHARED, open("/dev/zero", O_RDWR), 0);', "mmap"),
         ("madvise(mmap(0, 1, 3, 0x22, -1, 0), 4096, MADV_WIPEONFORK);", "madvise"),
         ('flock(creat("x", 0600), LOCK_EX);', "flock"),
         ('dup(creat("x", 0600));', "dup"),
@@ -44,6 +48,12 @@ def test_the_instance_is_ended_before_the_call(model, contained, tmp_path, deed,
         take(group, [1])
     assert not group.pid
     assert {path.name: path.read_text() for path in outside.iterdir()} == {"kept": "old"}
+
+
+@pytest.mark.xfail(strict=True, raises=Uncontained, reason="bug 887")
+def test_a_search_path_from_its_build_machine_leaves_a_model_contained(contained, tmp_path):
+    link = ["-Wl,--no-as-needed,-rpath,/tmp/convoy-test-never-made", "-l:libpthread.so.0"]
+    contained(unpack(snippets.build(tmp_path / "m.fmu", link=link), tmp_path / "m"))
 
 
 def test_what_a_model_prints_reaches_its_workers_output(model, contained, capfd):

@@ -62,6 +62,11 @@ IN_FILES = {
         'fd = open("x", O_RDWR | O_CREAT, 0600), unlink("x");',
         "write(fd, &u, 8), pread(fd, &y, 8, 8 * (int)(50 * t));",
     ),
+    "a deleted file that is open twice": (  # bug 881
+        "int in, out;",
+        'out = creat("x", 0600), in = open("x", 0), unlink("x");',
+        "write(out, &u, 8), read(in, &y, 8);",
+    ),
     "its resources": (
         "int fd;",
         'fd = open(resource("table"), O_RDWR);',
@@ -101,6 +106,22 @@ BEYOND_SCOUTS = {
         "char a[300], b[300];",
         'mkdir("d", 0700), chdir("d"), getcwd(a, 300);',
         'y += u * !strcmp(a, getcwd(b, 300)) + access(a, 0) + access("../d", 0);',
+    ),
+    "a deleted file's mode": (  # bug 881, as are the next two
+        "int fd; struct stat s;",
+        'fd = creat("x", 0400), unlink("x");',
+        "fstat(fd, &s), y += s.st_mode;",
+    ),
+    "a file in its input's place": ("char c;", 'close(0), open("/etc/passwd", 0);', "read(0, &c, 1), y = c;"),
+    "very many open files": (
+        "int fds[920];",
+        'for (int i = 0; i < 920; i++) fds[i] = creat("x", 0600);',
+        "for (int i = 880; i < 920; i++) y += lseek(fds[i], 1, SEEK_CUR);",
+    ),
+    "a shared mapping of the host's": (
+        "char *p;",
+        'p = mmap(0, 200, PROT_READ, MAP_SHARED, open("/etc/passwd", 0), 0);',
+        "y = *p++;",
     ),
     "libraries that it loads late": ("", "", f"y = {PLUGIN % 2} + (t > 0.5 ? {PLUGIN % 3} : 0);"),
     "a file of the host's": ("int fd;", 'fd = open("/etc/passwd", 0);', "char c; read(fd, &c, 1); y = c;"),
@@ -181,6 +202,49 @@ def test_a_scout_that_would_read_what_it_cannot_know_is_ended(model, contained):
     group = contained(model("int fd;", start, "if (u) pread(fd, &y, 8, 0); else pwrite(fd, &t, 8, 0);"))
     assert group.scout(pack([0, 0, 1, 0]), 4, 60).count == 2
     assert take(group, [0, 0, 1]) == [0, 0, 0.01]
+
+
+def test_a_restored_instance_keeps_its_user_and_its_hosts_name(model, contained, tmp_path, monkeypatch):
+    """Bug 882: it may have named its files after them."""
+    step = """char name[99]; struct stat s; gethostname(name, 99), stat(".", &s);
+        y = (int[]){getuid(), geteuid(), s.st_uid, getgid(), getegid(), s.st_gid, atoi(name)}[(int)u];"""
+    built, uname = model(step=step), os.uname()
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "getuid", lambda: 4001)
+        patch.setattr(os, "getgid", lambda: 4002)
+        patch.setattr(os, "uname", lambda: os.uname_result((uname[0], "17-a", *uname[2:])))
+        first = contained(built)
+    first.save(tmp_path / "image")
+    (restored := contained(built)).restore(tmp_path / "image")
+    assert take(restored, list(range(7))) == [4001] * 3 + [4002] * 3 + [17]
+
+
+def test_a_runner_reads_characters_as_a_worker_does(model, contained, monkeypatch):  # bug 880
+    monkeypatch.setenv("LC_ALL", "C.UTF-8")
+    assert take(contained(model(step=r'y = (long)mbstowcs(0, "20 \xc2\xb0", 0);')), [0]) == [4]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 883")
+def test_a_renamed_file_keeps_its_inode(model, contained):
+    step = """struct stat a, b; fstat(creat("log", 0600), &a), rename("log", "old");
+        fstat(creat("log", 0600), &b), y = a.st_ino != b.st_ino;"""
+    assert take(contained(model(step=step)), [0]) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 884")
+def test_the_cpu_clock_does_not_go_back_at_a_restore(model, contained, tmp_path):
+    group = contained(model(step="while (u && clock() < 50000) {} y = clock() >= 50000;"))
+    take(group, [1])
+    group.save(tmp_path / "image")
+    group.restore(tmp_path / "image")
+    assert take(group, [0]) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 885")
+def test_a_scout_sees_what_it_writes_to_a_mapped_file(model, contained):
+    start = 'fd = open("x", O_RDWR | O_CREAT, 0600), ftruncate(fd, 8), p = mmap(0, 8, 1, MAP_PRIVATE, fd, 0);'
+    group = contained(model("int fd; double *p;", start, "pwrite(fd, &u, 8, 0), y = *p;"))
+    assert floats(group.scout(pack([7]), 1, 60).signals) in ([], [7])
 
 
 def test_units_that_share_a_runner_keep_their_globals_and_delays(bench, contained, tmp_path):

@@ -6,11 +6,15 @@ This is for careless models, and is no sandbox for hostile ones.
 
 import errno
 import fcntl
+import mmap
 import os
 import signal
+import stat
 import struct
 from contextlib import suppress
 from pathlib import Path
+
+from msgspec import Struct
 
 from convoy.errors import ConvoyError
 from convoy.fmi.runner import script
@@ -22,7 +26,7 @@ _ALLOWED = """
     mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
     futex set_robust_list set_tid_address exit exit_group
     gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
-    getrandom uname sysinfo getuid geteuid getgid getegid sched_getaffinity getcpu
+    getrandom sysinfo sched_getaffinity getcpu
 """
 # So with these, if an argument has one of some values under a mask.
 _ALLOWED_IF = {
@@ -39,6 +43,7 @@ _OF_THE_MACHINE = ("/proc/cpuinfo/", "/proc/meminfo/", "/proc/stat/", "/proc/sys
 
 _NOTE, _RESPONSE = struct.Struct("QI4xi12x6q"), struct.Struct("QqiI")
 _STAT = struct.Struct("3Q3I4x4q6q24x")
+_UNAME = struct.Struct("65s" * 6)
 _RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 0x40082104
 _SWITCH_AT_ONCE = 1
 _WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
@@ -49,6 +54,19 @@ _CHANGES = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 
 class Uncontained(ConvoyError):
     """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
+
+
+class Identity(Struct, array_like=True):
+    """What a runner was at its birth. It stays so on any host, as a model may name its files after these."""
+
+    pid: int
+    user: int
+    group: int
+    uname: bytes
+
+
+def identity_here(pid: int) -> Identity:
+    return Identity(pid, os.getuid(), os.getgid(), _UNAME.pack(*map(os.fsencode, os.uname()), b"(none)"))
 
 
 def _filter() -> bytes:
@@ -83,10 +101,9 @@ def _inode_of(name: bytes) -> int:
 class Guard:
     """Judges the calls that the filter does not allow by itself."""
 
-    def __init__(self, listener: int, pid: int, folder: Path, known_pid: int) -> None:
-        """A restored runner goes on knowing itself by its first pid, as a model may have kept that."""
+    def __init__(self, listener: int, pid: int, folder: Path, identity: Identity) -> None:
         self.listener = listener
-        self.known_pid = known_pid
+        self._identity = identity
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
@@ -103,13 +120,13 @@ class Guard:
             name, result = name_of(number), None
             if self._caller == self._pid or name in ("fstat", "newfstatat"):  # others are sealing themselves
                 try:
-                    result = self._judge(name, *arguments[:4])
+                    result = self._judge(name, *arguments[:5])
                 except OSError as error:
                     fcntl.ioctl(self.listener, _STILL_WAITS, bytes(note[:8]))
                     raise Uncontained(f"its call of {name} cannot be judged: {error}") from error
             fcntl.ioctl(self.listener, _SEND, _RESPONSE.pack(key, result or 0, 0, result is None))
 
-    def _judge(self, name: str, a: int, b: int, c: int, d: int) -> int | None:
+    def _judge(self, name: str, a: int, b: int, c: int, d: int, e: int) -> int | None:
         """The call's result if it is answered here, or None to have the kernel make it."""
         fd = a % (1 << 32)
         self._base = f"fd/{fd}" if name in _FROM_A_FOLDER and fd != _WORKING_FOLDER else "cwd"
@@ -139,19 +156,31 @@ class Guard:
             case "getcwd":
                 return self._tell_working_folder(a, b)
             case "getpid" | "gettid":
-                return self.known_pid
-            case "tgkill" if (a, b, c) == (self.known_pid, self.known_pid, signal.SIGABRT):
+                return self._identity.pid
+            case "getuid" | "geteuid":
+                return self._identity.user
+            case "getgid" | "getegid":
+                return self._identity.group
+            case "uname":
+                return 0 if self._write(a, self._identity.uname) else -errno.EFAULT
+            case "tgkill" if (a, b, c) == (self._identity.pid, self._identity.pid, signal.SIGABRT):
                 os.kill(self._pid, signal.SIGABRT)
                 return 0
             case "prlimit64" if a == c == 0:  # it only asks
                 pass
             case "mmap" if self.shares_memory:
                 pass
+            case "mmap" if d % (1 << 32) == mmap.MAP_SHARED and self._is_read_only(e % (1 << 32)):
+                pass  # that is as good as private. glibc maps its table of character sets so
             case "close" if fd > script.PROGRAM_FD:
                 pass
             case _:
                 raise Uncontained(f"it calls {name}")
         return None
+
+    def _is_read_only(self, fd: int) -> bool:
+        """The link's mode tells how it was opened; see proc(5)."""
+        return not os.lstat(f"/proc/{self._caller}/fd/{fd}").st_mode & stat.S_IWUSR
 
     def _text(self, address: int) -> str:
         with open(f"/proc/{self._caller}/mem", "rb", buffering=0) as memory:
@@ -214,6 +243,8 @@ class Guard:
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
         inode = _inode_of(os.fsencode(name.removeprefix(self._folder)))
         owner, times = (found.st_uid, found.st_gid), divmod(found.st_mtime_ns, 10**9) * 3
+        if found.st_uid == os.geteuid():
+            owner = self._identity.user, self._identity.group
         sizes = found.st_size, script.PAGE_BYTES, -(-found.st_size // 512)
         answer = _STAT.pack(1, inode, found.st_nlink, found.st_mode, *owner, found.st_rdev, *sizes, *times)
         return 0 if self._write(address, answer) else None

@@ -19,12 +19,12 @@ import xxhash
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.runner import guard, script
-from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer, pack_folder, unpack_folder
+from convoy.fmi.runner import guard, own_folder, script
+from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
 from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
 
-_MAGIC = b"convoy-image-1\0\0"
+_MAGIC = b"convoy-image-2\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
 _ACTION_BYTES = 32
@@ -59,7 +59,7 @@ class Descriptor(Struct, array_like=True):
     """An open file."""
 
     number: int
-    file: str | Span  # its content, if it has been deleted
+    file: str
     flags: int
     position: int
 
@@ -71,13 +71,14 @@ class Contents(Struct):
     instructions: frozenset[str]  # that the CPU had, and the libraries may have chosen to use
     checksums: dict[str, int]  # of the host's files that are mapped or open
     entry: int
-    pid: int
+    identity: guard.Identity
     kernel: bytes
     regions: list[Region]
     descriptors: list[Descriptor]
     closed: list[int]  # of the standard streams
     working_folder: str
     folder: list[Entry]
+    deleted: list[Entry]  # but still open. They have names only during a restore
 
 
 def is_image(path: Path) -> bool:
@@ -100,9 +101,10 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         out.add(_MAGIC)
         kernel, regions = runner.ask(b""), list(_regions(runner, process, out))
         numbers = sorted(map(int, os.listdir(process / "fd")))
-        descriptors = list(_descriptors(runner, process, numbers, out))
+        deleted: dict[int, Entry] = {}  # by inode
+        descriptors = list(_descriptors(runner, process, numbers, deleted, out))
         files = {each.file for each in regions} | {each.file for each in descriptors}
-        hosts = (name for name in files if isinstance(name, str) and not name.startswith(script.FOLDER))
+        hosts = (name for name in files if name and not name.startswith(script.FOLDER))
         contents = Contents(
             note,
             _instructions(),
@@ -112,13 +114,14 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
                 if not name.startswith("/dev/")
             },
             runner.entry,
-            runner.known_pid,
+            runner.identity,
             kernel,
             regions,
             descriptors,
             [number for number in range(FIRST_FREE_FD) if number not in numbers],
             _name(runner, os.readlink(process / "cwd")),
-            pack_folder(runner.folder, checksums, out),
+            own_folder.pack_folder(runner.folder, checksums, out),
+            list(deleted.values()),
         )
         offset, _ = out.add(msgspec.msgpack.encode(contents))
         out.add(offset.to_bytes(8, "little"))
@@ -163,19 +166,24 @@ def _regions(runner: Runner, process: Path, out: Writer) -> Iterator[Region]:
             yield Region(start, end, protection, file, int(offset, 16), pages)
 
 
-def _descriptors(runner: Runner, process: Path, numbers: list[int], out: Writer) -> Iterator[Descriptor]:
+def _descriptors(
+    runner: Runner, process: Path, numbers: list[int], deleted: dict[int, Entry], out: Writer
+) -> Iterator[Descriptor]:
     for number in numbers:
         link = process / f"fd/{number}"
         path, found = link.readlink(), link.stat()
-        is_inherited = number < FIRST_FREE_FD and not path.is_relative_to(runner.folder)
+        is_inherited = number in runner.inherited and os.path.samestat(found, runner.inherited[number])
         if is_inherited or script.CONTROL_FD <= number <= script.PROGRAM_FD:
             continue
         _, position, _, flags, *_ = (process / f"fdinfo/{number}").read_text().split()
         if int(position) and (stat.S_ISDIR(found.st_mode) or path.parts[1] in ("proc", "sys")):
             raise NoImage(f"it is half way through {path}")
-        is_deleted = stat.S_ISREG(found.st_mode) and not found.st_nlink
-        file = out.add_file(link) if is_deleted else _name(runner, str(path))
-        yield Descriptor(number, file, int(flags, 8), int(position))
+        if stat.S_ISREG(found.st_mode) and not found.st_nlink:
+            path = runner.folder / f"deleted-{found.st_ino}"
+            if found.st_ino not in deleted:
+                content = out.add_file(link)
+                deleted[found.st_ino] = Entry(path.name.encode(), found.st_mode, found.st_mtime_ns, content)
+        yield Descriptor(number, _name(runner, str(path)), int(flags, 8), int(position))
 
 
 def read(path: Path, checksums: Checksums) -> Contents:
@@ -200,23 +208,23 @@ def read(path: Path, checksums: Checksums) -> Contents:
 
 def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
     """In an empty `folder`, which gets its unchanged files from `pristine`. Raises Refused and OSError."""
-    plan = Script(guard.FILTER)
+    plan, entries = Script(guard.FILTER), contents.folder + contents.deleted
     with path.open("rb") as file:
-        unpack_folder(contents.folder, file, pristine, checksums, folder)
-        _plan_memory(plan, contents.regions, path.resolve())
-        _plan_kernel(plan, contents.kernel)
-        plan.call("chdir", contents.working_folder)
-        # Each is opened as the first free one, and then moved. So that one comes last.
-        for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
-            name = each.file
-            if not isinstance(name, str):
-                file.seek(name[0])
-                (folder / f"deleted-{each.number}").write_bytes(file.read(name[1]))
-                name = f"{script.FOLDER}/deleted-{each.number}"
-            _plan_descriptor(plan, each, name)
+        own_folder.unpack_folder(entries, file, pristine, checksums, folder)
+    _plan_memory(plan, contents.regions, path.resolve())
+    _plan_kernel(plan, contents.kernel)
+    plan.call("chdir", contents.working_folder)
+    # Each is opened as the first free one, and then moved. So that one comes last.
+    for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
+        _plan_descriptor(plan, each)
     for number in contents.closed:
         plan.call("close", number)
-    return Runner(folder, plan.finish(contents.entry), contents.pid)
+    runner = Runner(folder, plan.finish(contents.entry), contents.identity)
+    with runner.ending_on_error():
+        own_folder.set_modes_and_times(entries, folder)
+        for entry in contents.deleted:
+            (folder / entry.path.decode()).unlink()
+    return runner
 
 
 def _plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
@@ -244,11 +252,9 @@ def _plan_kernel(plan: Script, kernel: bytes) -> None:
     plan.call("rt_sigprocmask", signal.SIG_SETMASK, blocked, 0, len(blocked))
 
 
-def _plan_descriptor(plan: Script, descriptor: Descriptor, name: str) -> None:
+def _plan_descriptor(plan: Script, descriptor: Descriptor) -> None:
     closes_at_exec = descriptor.flags & os.O_CLOEXEC
-    plan.call("open", name, descriptor.flags & _KEPT_FLAGS | closes_at_exec)
-    if name != descriptor.file:
-        plan.call("unlink", name)
+    plan.call("open", descriptor.file, descriptor.flags & _KEPT_FLAGS | closes_at_exec)
     if descriptor.position:
         plan.call("lseek", FIRST_FREE_FD, descriptor.position, os.SEEK_SET)
     if descriptor.number != FIRST_FREE_FD:

@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -88,8 +88,8 @@ def pack_folder(folder: Path, checksums: Checksums, out: Writer) -> list[Entry]:
 def unpack_folder(
     entries: Collection[Entry], image: BinaryIO, pristine: Path, checksums: Checksums, folder: Path
 ) -> None:
-    named = [(entry, os.fsdecode(entry.path)) for entry in entries]
-    for entry, name in named:
+    for entry in entries:
+        name = os.fsdecode(entry.path)
         if entry.content is None:
             (folder / name).mkdir()
         elif isinstance(entry.content, int):
@@ -101,6 +101,11 @@ def unpack_folder(
             with (folder / name).open("wb") as file:
                 while left and (sent := os.sendfile(file.fileno(), image.fileno(), offset, left)):
                     offset, left = offset + sent, left - sent
-    for entry, name in reversed(named):
+
+
+def set_modes_and_times(entries: Sequence[Entry], folder: Path) -> None:
+    """Only once the runner has its files open, as a mode may forbid that by now."""
+    for entry in reversed(entries):
+        name = os.fsdecode(entry.path)
         os.utime(folder / name, ns=(entry.modified_ns, entry.modified_ns))
         os.chmod(folder / name, stat.S_IMODE(entry.mode))

@@ -67,23 +67,24 @@ def start(folder: Path) -> "Runner":
 class Runner:
     """A child of this process. Whatever waits for it can raise Died or guard.Uncontained, which end it."""
 
-    def __init__(self, folder: Path, planned: bytes, known_pid: int = 0) -> None:
+    def __init__(self, folder: Path, planned: bytes, identity: guard.Identity | None = None) -> None:
         """`planned` is a finished script. Raises OSError if the kernel refuses a line of it."""
         self.folder = folder.resolve()
         self.pid = 0
+        self.inherited = {fd: os.fstat(fd) for fd in (1, 2)}  # what it prints goes where its worker's does
         self._guard: guard.Guard | None = None
         self._events = select.poll()
         self._socket, theirs = socket.socketpair()
         self._events.register(self._socket, select.POLLIN)
-        with self._ending_on_error():
+        with self.ending_on_error():
             with theirs:
                 self._spawn(planned, theirs)
+            self.identity = identity or guard.identity_here(self.pid)
             first, listeners, _, _ = socket.recv_fds(self._socket, 1, 1)
             for listener in listeners:
                 os.set_inheritable(listener, False)
-                self._guard = guard.Guard(listener, self.pid, self.folder, known_pid or self.pid)
+                self._guard = guard.Guard(listener, self.pid, self.folder, self.identity)
                 self._events.register(listener, select.POLLIN)
-            self.known_pid = known_pid or self.pid
             (self.entry,) = _WORD.unpack(self._reply(b"" if listeners else first))  # for a restore
 
     def _spawn(self, planned: bytes, control: socket.socket) -> None:
@@ -120,7 +121,7 @@ class Runner:
     def ask(self, command: bytes, *fds: int) -> bytes:
         assert self._guard, "it has ended"
         self._guard.shares_memory = bool(fds)
-        with self._ending_on_error():
+        with self.ending_on_error():
             message = _WORD.pack(len(command)) + command
             with suppress(ConnectionError):
                 sent = socket.send_fds(self._socket, [message], fds) if fds else 0
@@ -151,7 +152,7 @@ class Runner:
         raise Died(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
 
     @contextmanager
-    def _ending_on_error(self) -> Iterator[None]:
+    def ending_on_error(self) -> Iterator[None]:
         try:
             yield
         except BaseException:

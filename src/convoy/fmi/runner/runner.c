@@ -6,6 +6,7 @@
 #define _GNU_SOURCE
 #include <asm/prctl.h>
 #include <fcntl.h>
+#include <locale.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
@@ -112,6 +113,7 @@ static void resume(void) {
 
 /* The arguments are the patterns of own_names_except. */
 int main(int count, char **arguments) {
+    setlocale(LC_CTYPE, ""); /* as Python has, where the same model runs without images */
     own_names_except(arguments[1], arguments[2]);
     scouts_are_siblings = true;
     places_follow();

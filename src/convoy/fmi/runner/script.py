@@ -96,7 +96,7 @@ class Script:
         if not stack:
             self.map(_LOADER.stop - PAGE_BYTES, _LOADER.stop, READ | WRITE)
             stack = _LOADER.stop - 8
-        self.call("close", SCRIPT_FD)
+        self.call("dup3", PROGRAM_FD, SCRIPT_FD)  # no model may get that number, as images leave it out
         self._lines += _words(-1, stack, entry)
         self._data[:8] = _words(len(self._data))
         return bytes(self._data + self._lines)
