@@ -34,7 +34,7 @@ A write-off begins a generation only if it puts the directory at risk. Any other
 
 - The override first named every broker that had a store set aside. A test with backups that were merely behind showed that as a false alarm. It now compares their directories with the best.
 - Copying was first tried only for an empty log. A master that died after the job left a finished run to be computed again, by models that may be gone. Any master now goes on with a log that is the start of such a copy.
-- We first let the higher number always win. If whole machines are restored twice and no receipt tells of the first time, the undone history can have the higher one. A store that serves now yields to none that does not. [The rest is open](bugs/761-an-undone-generation-with-a-higher-number.md).
+- We first let the higher number always win. If whole machines are restored twice and no receipt tells of the first time, the undone history can have the higher one. A store now yields only to one that serves, or to a number that its own broker knew. [The rest is open](bugs/761-an-undone-generation-with-a-higher-number.md).
 
 ## Cost
 

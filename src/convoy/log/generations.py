@@ -26,7 +26,8 @@ class Relation(Enum):
 def relate(own: Origin, peer: Origin) -> Relation:
     """The higher number is the later, unless a restore left nothing that knew of the other.
 
-    So where two histories have parted, a store that serves never yields to one that does not.
+    So where two histories have parted, a store yields only to one that serves, or if it does not serve
+    itself and its own broker has seen proof of that number.
     """
     ours, theirs = own.lineage.current, peer.lineage.current
     if ours == theirs:
@@ -38,7 +39,8 @@ def relate(own: Origin, peer: Origin) -> Relation:
     if their_rank > our_rank and not we_missed:
         return Relation.LATER
     if their_rank > our_rank:
-        return Relation.FOREIGN if it_missed and own.is_serving > peer.is_serving else Relation.SUPERSEDING
+        is_shown = peer.is_serving or (own.lineage.highest >= theirs.number and not own.is_serving)
+        return Relation.SUPERSEDING if is_shown or not it_missed else Relation.FOREIGN
     return Relation.EARLIER if our_rank > their_rank and not it_missed else Relation.FOREIGN
 
 

@@ -89,9 +89,14 @@ def test_two_restores_of_the_same_backups_that_know_nothing_of_each_other_are_to
 
 
 @pytest.mark.parametrize(
-    "rebooted", [[], pytest.param(["b2"], marks=pytest.mark.xfail(strict=True, reason="bug 761"))]
+    "b2",
+    [
+        "runs on",
+        "reboots",
+        pytest.param("is emptied", marks=pytest.mark.xfail(strict=True, reason="bug 761")),
+    ],
 )
-def test_brokers_that_serve_keep_their_stores_beside_an_undone_one_with_a_higher_number(rebooted):
+def test_brokers_keep_their_stores_beside_an_undone_one_with_a_higher_number(b2):
     cluster, run = with_known_hosts()
     cut(cluster, cluster.hosts)
     monday = back_up(cluster)
@@ -101,10 +106,33 @@ def test_brokers_that_serve_keep_their_stores_beside_an_undone_one_with_a_higher
     restore_and_accept(cluster, monday)
     reboot(cluster, ["b3"], undone)
     cut(cluster, cluster.hosts, False)
-    reboot(cluster, rebooted)
+    if b2 == "reboots":
+        reboot(cluster, ["b2"])
+    if b2 == "is emptied":  # and hears the undone store first
+        cluster["b2"].kill(empty_disk=True)
+        cluster.network.cut(["b1"], ["b2"])
+        cluster["b2"].boot()
+        cluster.run(1)
+        cluster.network.heal()
     cluster.run(10)
     assert not set_aside(cluster) and cluster["b1"].logs.absent() == {"b3"}
+    if b2 != "runs on":  # it has no witness, and must hear both its peers
+        cluster["b3"].kill(empty_disk=True)
+        cluster["b3"].boot()
+        cluster.run(10)
     assert cluster.status([run], "b1")[0].state == "finished"
+
+
+def test_a_majority_from_another_history_yields_once_hosts_show_the_later_number():
+    cluster, _ = with_known_hosts()
+    monday = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    undone = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    cluster.finish(runs := cluster.submit([ring(2)]))
+    cluster.run(2)
+    restore_and_accept(cluster, {name: undone[name] for name in ("b2", "b3")})
+    assert set_aside(cluster) == ["b2", "b3"] and cluster.status(runs, "b3")[0].state == "finished"
 
 
 def test_a_machine_that_is_restored_with_its_memory_does_not_repeat_a_generation():
