@@ -245,13 +245,12 @@ def test_a_host_also_judges_its_own_libraries_that_the_probe_saw_opened(lab):
     assert 'installed/a.so defines "getpagesize"' in " ".join(lab.up().split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 487: no probe has seen that library")
 def test_a_stand_in_is_not_used_in_one_that_no_probe_saw(lab):
     opens_a_stand_in_of_the_hosts(lab)
     done = lab.convoy(
         "reference", "run.toml", "--models", "models", "-o", "o.csv", "--shared-path", lab.folder
     )
-    assert done.returncode or lab.read("o.csv")["a.y"][-1] == 6
+    assert done.returncode and 'installed/a.so defines "getpagesize"' in " ".join(done.stderr.split())
 
 
 def test_but_not_if_nothing_calls_it_or_libc_no_longer_offers_it(lab):

@@ -69,7 +69,7 @@ class _Library:
 def check(folder: Path, binary: Path, opened: Iterable[str] = ()) -> None:
     """Raises ValueError, which says what to change.
 
-    The FMU is unpacked in `folder`. `opened` has the host's libraries that a probe has seen it load.
+    The FMU is unpacked in `folder`. `opened` has the host's libraries that it has been seen to load.
     """
     folder, binary = folder.resolve(), binary.resolve()
     order = [binary, *(Path(binary.parent, path).resolve() for path in listed(trace(binary)))]
@@ -145,9 +145,9 @@ def listed(traced: subprocess.CompletedProcess[bytes]) -> list[str]:
     return list(map(os.fsdecode, found))
 
 
-def mapped() -> set[str]:
-    """The files whose code this process has loaded."""
-    lines = (line.split(maxsplit=5) for line in Path("/proc/self/maps").read_bytes().splitlines())
+def mapped(pid: int | str = "self") -> set[str]:
+    """The files whose code a process has loaded."""
+    lines = (line.split(maxsplit=5) for line in Path(f"/proc/{pid}/maps").read_bytes().splitlines())
     return {os.fsdecode(line[5]) for line in lines if b"x" in line[1] and line[-1].startswith(b"/")}
 
 

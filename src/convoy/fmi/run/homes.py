@@ -1,5 +1,6 @@
 """The two places in which a group's models can live: this process, or a runner."""
 
+import os
 import shutil
 import tempfile
 from collections.abc import Callable
@@ -20,6 +21,9 @@ from convoy.fmi.sandbox.isolate import Quarters
 class Home(Process, Protocol):
     """Where a loop lives, and the files of its units."""
 
+    @property
+    def pid(self) -> int: ...
+
     def quarters(self, model: Model) -> Quarters:
         """Lays out one more unit's files, and gives them the names by which its process knows them."""
 
@@ -34,6 +38,7 @@ class ThisProcess:
 
     def __init__(self, work_dir: Path) -> None:
         self._work_dir = work_dir
+        self.pid = os.getpid()
         self.ask: Callable[..., bytes] = _native.Resident().ask
 
     def quarters(self, model: Model) -> Quarters:
@@ -56,6 +61,10 @@ class InRunner:
         self._checksums = Checksums()
         self._unit_count = 0
         self.runner = process.start(self._new_folder())
+
+    @property
+    def pid(self) -> int:
+        return self.runner.pid
 
     def _new_folder(self) -> Path:
         return Path(tempfile.mkdtemp(prefix="runner-", dir=self._work_dir))

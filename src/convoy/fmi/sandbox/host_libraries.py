@@ -152,15 +152,19 @@ def output_checksums(model: Model, rows: list[bytes]) -> dict[str, int]:
     return found
 
 
-def checksums(paths: Iterable[str], own_folders: Iterable[Path | str]) -> dict[str, int]:
-    """Of those libraries that are neither the model's own, nor Convoy's or Python's."""
+def foreign(paths: Iterable[str], own_folders: Iterable[Path | str]) -> list[str]:
+    """Those libraries that are neither the model's own, nor Convoy's or Python's."""
     python = Path(sysconfig.get_path("stdlib"), "lib-dynload")
     folders = [Path(each).resolve() for each in (*own_folders, *convoy.__path__, python)]
+    return [path for path in paths if _is_foreign(path, folders)]
+
+
+def checksums(paths: Iterable[str], own_folders: Iterable[Path | str]) -> dict[str, int]:
+    """Of the foreign ones."""
     found = {}
-    for path in paths:
-        if _is_foreign(path, folders):
-            with suppress(FileNotFoundError):  # it was deleted once it was loaded
-                found[path] = pristine.checksum(path)
+    for path in foreign(paths, own_folders):
+        with suppress(FileNotFoundError):  # it was deleted once it was loaded
+            found[path] = pristine.checksum(path)
     return found
 
 
