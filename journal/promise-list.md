@@ -25,7 +25,7 @@ Neither the independent checker nor the scripts are part of the project.
 | B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to N); scripts 7 (A, B) |
 | B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to N); chaos (C, D, E) |
 | B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to N); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 487, 741 | their tests: a lock on a file of the host, and names that a model shares with libc. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 741 | their tests: a lock on a file of the host. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only |
 | B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B). Namespaces fixed 475, by the project's own tests only |
 | B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E) |
 | B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | held in part | Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed. Namespaces fixed 461, 462, by the project's own tests only |
@@ -101,7 +101,7 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 487, 821 | Test 821: a model misses a server unnoticed. Otherwise, its test: a name is bound otherwise than in a plain loop, in a library of the host's that the model opens by itself. 481, 488, 625, 700 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 821 | Test 821: a model misses a server unnoticed. 481, 488, 625, 700 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
 | R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | Broken by 804, and by what is left of 294. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |
@@ -136,6 +136,7 @@ Neither the independent checker nor the scripts are part of the project.
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H) |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | **broken**: 525, 651 | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
+| S10 | With `images`, a unit that is restored from one gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author |
 
 ## Who sees and may do what
 
