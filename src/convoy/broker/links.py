@@ -30,7 +30,7 @@ from convoy.wire.messages.requests import (
     Shown,
 )
 from convoy.wire.messages.seating import Ledger
-from convoy.wire.messages.stepping import ForCopy, FromHost, Reading, Strays
+from convoy.wire.messages.stepping import Failed, ForCopy, FromHost, Reading, Strays
 from convoy.wire.trust.identity import Identity
 
 log = logging.getLogger(__name__)
@@ -49,7 +49,7 @@ _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_R
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.
-_GROWING = frozenset({Offer, OfferPart, Receipts, Ledger, Strays, Reading})
+_GROWING = frozenset({Offer, OfferPart, Receipts, Ledger, Strays, Reading, Failed})
 _decode_from_host = msgpack.Decoder(FromHost).decode
 
 

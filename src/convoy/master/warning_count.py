@@ -49,9 +49,7 @@ class WarningCount:
         """The first so many steps of a block from a copy that began at step 0."""
         bits = {}
         if outputs.warned:
-            if not 0 <= min(outputs.warned) <= max(outputs.warned) < len(self._plan.groups[group].spec.units):
-                raise ValueError(f"{outputs.copy} sent warnings of a unit that its group lacks")
-            bits = unpack(outputs.warned)
+            bits = unpack(outputs.warned, len(self._plan.groups[group].spec.units))
         self._groups[group].put(outputs.first_step, count, bits)
 
     def write(self, last_step: int) -> None:

@@ -1,15 +1,29 @@
 """In which steps a group's units answered Warning. This travels beside their rows, and is mostly empty."""
 
-Warned = dict[int, bytes]
-"""By a unit's place in its group: a bit for each step of a block, from the lowest of the first byte on."""
+from typing import Annotated
+
+from msgspec import DecodeError, Meta, msgpack
+
+from convoy.scenario.model import limits
+
+# By a unit's place in its group: a bit for each step of a block, from the lowest of the first byte on.
+_Bits = dict[Annotated[int, Meta(ge=0, lt=limits.UNITS)], bytes]
+Warned = bytes  # those, encoded, so that a message which waits takes no more room than it had on the wire
 
 
 def pack(bits: dict[int, int]) -> Warned:
-    return {unit: own.to_bytes((own.bit_length() + 7) // 8, "little") for unit, own in bits.items()}
+    packed = {unit: own.to_bytes((own.bit_length() + 7) // 8, "little") for unit, own in bits.items()}
+    return msgpack.encode(packed) if packed else b""
 
 
-def unpack(warned: Warned) -> dict[int, int]:
-    return {unit: int.from_bytes(own, "little") for unit, own in warned.items()}
+def unpack(warned: Warned, unit_count: int) -> dict[int, int]:
+    try:
+        bits = msgpack.decode(warned, type=_Bits)
+    except DecodeError as error:
+        raise ValueError(f"a block's warnings make no sense: {error}") from None
+    if max(bits, default=0) >= unit_count:
+        raise ValueError("a block has warnings of a unit that its group lacks")
+    return {unit: int.from_bytes(own, "little") for unit, own in bits.items()}
 
 
 class WarnedSteps:
