@@ -1,0 +1,1 @@
+"""A second, stricter check of the promises, run by hand. See docs/testing.md."""
