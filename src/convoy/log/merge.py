@@ -49,6 +49,8 @@ class Merge:
         self._sets: set[frozenset[str]] = set()  # of members, as peers that have forgotten nothing show
         self._positions: dict[str, Position] = {}  # by log, the best that those peers show
         self._old_copies: dict[tuple[str, str], Summary] = {}  # by log and forgetful peer
+        # Losses that only such a copy shows, by its log and position. Only a later copy clears one.
+        self._suspected: set[tuple[str, Position, tuple[str, ...]]] = set()
         self._accepted: set[str] = set()  # brokers whose loss was accepted while this one has been forgetful
         self._wanted: dict[frozenset[str], None] = {}
         self._recovered: set[tuple[str, ...]] = set()
@@ -103,6 +105,9 @@ class Merge:
             self._listens_until_s = None
         return self._listens_until_s is None
 
+    def _is_listening(self) -> bool:
+        return self._listens_until_s is not None and self._state.now_s < self._listens_until_s
+
     def covers(self, names: frozenset[str] | set[str]) -> bool:
         """Whether this life has merged from all of these brokers at once.
 
@@ -144,6 +149,10 @@ class Merge:
 
     def poll(self) -> None:
         state, ledger = self._state, self._ledger
+        if self._suspected and not self._is_listening():
+            for most in sorted({most for _, _, most in self._suspected}):
+                self._note_loss(list(most))
+            self._suspected.clear()
         if ledger.hears_all and self.covers(set()):
             ledger.hears_all = False
             state.outbox.store_ledger(ledger)
@@ -256,8 +265,9 @@ class Merge:
 
         A log may have left the members that an old or empty disk names. The brokers of one site hear each
         other first, so their word counts only once the others have had time to show a later copy.
+        It then counts even if they have fallen silent.
         """
-        state, lives = self._state, self._ledger.lives
+        lives = self._ledger.lives
         for veterans in (answer.veterans, self._ledger.veterans):
             self._veterans.update(name for name, life in veterans.items() if life != lives.get(name))
         if answer.remembered is not None:
@@ -271,12 +281,18 @@ class Merge:
                 else:
                     self._old_copies[each.log, peer] = each
         last_known = {
-            s.members for s in self._old_copies.values() if s.position >= self._positions.get(s.log, START)
+            (each.log, each.position, frozenset(names))
+            for each in self._old_copies.values()
+            if each.members and each.position >= self._positions.get(each.log, START)
+            for names in each.members.sets
         }
-        old_sets = {frozenset(names) for members in last_known if members for names in members.sets}
+        old_sets = {names for _, _, names in last_known}
         lost = {names: most for names in self._sets | old_sets if (most := self._forgetful_majority(names))}
-        is_listening = self._listens_until_s is not None and state.now_s < self._listens_until_s
-        if lost and is_listening and self._sets.isdisjoint(lost):
+        self._suspected = {each for each in self._suspected if each[1] >= self._positions.get(each[0], START)}
+        if lost and self._is_listening() and self._sets.isdisjoint(lost):
+            self._suspected.update(
+                (log, position, tuple(lost[names])) for log, position, names in last_known if names in lost
+            )
             return False
         for most in sorted(lost.values()):
             self._note_loss(most)

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from sim.disk import Image
 from support.front import OPERATOR, Cluster, ring
+from support.restores import cut, reboot
 
 from convoy.broker.base.topology import Topology
 from convoy.broker.cluster.addresses import Addresses
@@ -116,6 +117,36 @@ def test_a_site_that_once_had_majorities_returns_without_its_data_and_halts_noth
     assert all(survives(cluster).sites.values()) and all(cluster.rows(run, "b1") for run in runs)
 
 
+@pytest.mark.parametrize("rebooted", [[], ["b3"]])
+def test_a_loss_counts_though_the_broker_that_showed_it_falls_silent(rebooted):
+    cluster = Cluster(1, brokers=6)
+    [run] = cluster.submit([ring(100_000)])
+    cluster.run(1)
+    cluster[cluster.status([run])[0].master].logs.change_members(run, ["b4", "b5", "b6"])
+    cluster.run(3)
+    backup = cluster["b4"].disk.platter.copy()
+    kill(cluster, "b6")  # so only b4 and b5 save the next rows
+    cut(cluster, cluster.hosts)
+    cluster.network.cut(["b4"], ["b5"])
+    reboot(cluster, ["b4", "b5"], {"b4": backup, "b5": Image()})
+    cluster.run(0.8)
+    cluster.network.heal()
+    cluster.run(1.2)
+    cluster["b4"].kill()
+    reboot(cluster, rebooted)  # a new life voids every answer
+    cluster.run(5)
+    assert any("b4 and b5 came back" in evidence for evidence in cluster["b1"].logs.losses)
+
+
+def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
+    cluster = with_sites("xxyyyy")
+    cluster.demand(rq.SetSites({"b4": "w", "b5": "z"}), who=OPERATOR)
+    cluster.demand(rq.RetireSite("x"), who=OPERATOR)
+    said = survives(cluster)
+    assert ("b1", "b2", "b3") in cluster["b3"].logs.member_sets(DIRECTORY)
+    assert "any one site" not in said.sentences()[0] and not said.sites["x"]
+
+
 @pytest.mark.parametrize(
     "founders",
     [
@@ -144,6 +175,16 @@ def test_a_rebuilt_site_that_cannot_reach_the_others_founds_no_second_directory(
     cluster.network.heal()
     cluster.run(15)
     assert all(cluster.rows(run, "b1") for run in runs)
+
+
+def test_a_new_cluster_names_the_founder_that_it_waits_for(monkeypatch):
+    start = Cluster.start_machine
+    monkeypatch.setattr(Cluster, "start_machine", lambda cluster, name: name == "b4" or start(cluster, name))
+    cluster = Cluster(brokers=4)
+    assert "waiting for b4" in cluster.ask(rq.GetStatus([]), "b1").text
+    cluster.demand(rq.Override(["b4"], True), who=OPERATOR)
+    cluster.run(5)
+    finished(cluster, 1)
 
 
 def test_repair_gives_no_site_a_majority_until_the_lost_one_is_retired(monkeypatch):

@@ -153,9 +153,10 @@ class Probation:
             return None
         known = self._known_hosts()
         awaited = f"most hosts to dial (missing: {listed(sorted(known - self._heard))})"
+        peers = listed(self._logs.waiting_for(DIRECTORY)) or "each other"
         return (
             "the brokers cannot tell whether their data is current, as most of them have restarted or were "
-            f"out of touch; waiting for {awaited if known - self._heard else 'each other'}. "
+            f"out of touch; waiting for {awaited if known - self._heard else peers}. "
             "If that cannot be, an operator must decide; `convoy broker override` says more"
         )
 

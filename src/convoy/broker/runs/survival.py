@@ -26,14 +26,14 @@ async def survey(cluster: Cluster) -> Survival | None:
     if not answers or None in answers:
         return None
     vital = set[str]().union(*(each.vital_sites for each in answers))
-    topology = cluster.topology()
-    working = sorted({site for name in question.up if (site := topology.sites.get(name))})
+    site_of = {name: each.site for name, each in directory.brokers.items()}
+    working = sorted({site for name in question.up if (site := site_of.get(name))})
     to_move = Counter[str]()
     for each in answers:  # any member's word counts, as a newcomer may not know of its logs yet
         to_move |= Counter(each.logs_to_move)
     return Survival(
         machines=min(each.spare_machines for each in answers),
-        sites={site: site not in vital for site in working or topology.site_names},
+        sites={site: site not in vital for site in working or cluster.topology().site_names},
         logs_to_move=to_move.total(),
         not_up=sorted(listed - question.up),
         sees_all_logs=len(listed) - len(heard) < cluster.replicas,
@@ -49,6 +49,7 @@ async def answer(cluster: Cluster, question: FindExposure) -> Exposure | None:
         cluster.logs.names(), _LOGS_A_SLICE, lambda log: held.update([cluster.logs.member_sets(log)])
     )
     brokers, topology = dict(cluster.directory.brokers), cluster.topology()
+    site_names = cluster.directory.sites()  # one that is being retired may still have majorities
     exposure = Exposure(cluster.replicas // 2, set(), {})
 
     def judge(sets: tuple[tuple[str, ...], ...]) -> None:
@@ -60,7 +61,7 @@ async def answer(cluster: Cluster, question: FindExposure) -> Exposure | None:
             exposure.spare_machines = min(exposure.spare_machines, spare_machines)
             # A broker that was leaving when the cluster gained sites has none, and may be in any.
             sites = Counter(each.site for each in up)
-            exposure.vital_sites.update(s for s in topology.site_names if sites[s] + sites[None] > spare)
+            exposure.vital_sites.update(s for s in site_names if sites[s] + sites[None] > spare)
         if len(sets) > 1 or not topology.allows(sets[0]):
             exposure.logs_to_move[repr(sets)] = held[sets]
 
