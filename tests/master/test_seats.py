@@ -415,7 +415,7 @@ def start_emptied(host, brokers_know_it=True):
     """It hears a broker's first word before it offers anything, as a host's service does."""
     host.has_data = False
     host.start()
-    host.held, host.overruled = lambda: None, set()
+    host.held, host.hear_files, host.overruled = lambda: None, lambda files: False, set()
     earlier = Statement(1, {}) if brokers_know_it else None
     Rulebook(host.agent).hear("broker", Elsewhere([], earlier), ["broker"])
 
