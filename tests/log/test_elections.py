@@ -2,6 +2,7 @@
 
 from collections import Counter
 from statistics import median
+from unittest.mock import Mock
 
 import pytest
 from sim.cluster import Cluster
@@ -68,11 +69,14 @@ def test_ended_logs_need_no_election_when_their_master_dies():
 
 def test_one_fsync_serves_all_logs():
     cluster, logs = with_logs(200)
-    before = cluster.brokers["b"].disk.syncs
+    disk = cluster.brokers["b"].disk
+    before, disk.write = disk.syncs, Mock(wraps=disk.write)
     indexes = [cluster.append("a", log) for log in logs]
     cluster.clock.run(1)
     assert [cluster["b"].saved_index(log) for log in logs] == indexes
-    assert cluster.brokers["b"].disk.syncs == before + 1
+    batches = [call.args[0] for call in disk.write.call_args_list]
+    assert [len(each.changes) for each in batches if each.changes or each.heads] == [len(logs)]
+    assert disk.syncs - before == len(batches) <= 2  # peers' commit counts are stored once a second
 
 
 @pytest.mark.parametrize(
