@@ -95,7 +95,7 @@ Neither the independent checker nor the scripts are part of the project.
 | F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | held | `sim.operations` and tests on a fleet, by the project's own tests only |
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author |
 | F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author |
-| F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites, by the code's author |
+| F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
 
 ## What a run means
 

@@ -44,6 +44,8 @@ So `broker list` asks each broker to look at its logs: one pass, and one judgeme
 - **One reboot during a site's outage would have failed most submissions** (by reading). A rebooted broker has no vote until it has heard both other members, and every new log now has one that is down.
   Runs with such a member are placed on brokers that are caught up.
 
+- **The wait for a later copy forgot a real loss** ([940](bugs/940-a-suspected-loss-was-forgotten.md)), and **a site that was being retired was not judged** ([941](bugs/941-a-leaving-site-was-not-judged.md)). An independent test found both by reading; no seed had.
+
 Other counts were read and left. Doubt ends by one sure broker, and "alone" goes by the directory's members, so neither minds if the lost site had most of the brokers. A hung disk then
 passes for dead after 10 s instead of 3, and the retention, which needs most machines, waits.
 
@@ -57,7 +59,7 @@ passes for dead after 10 s instead of 3, and the retention, which needs most mac
 | 4 2 1, 3 | 1.7, 2.4 | 1.7, 2.8 | 1.4, 1.9 | 4.2 |
 | 3 2 2, 5 | 2.4, 2.7 | 2.3, 5.8 | 1.4, 2.2 | 5.5 |
 
-With 150 runs and no scouts, all saved again and a new batch was accepted, but it stayed queued, so the benchmark gave no times. It stayed queued with no fault too; probably the brokers were too busy to admit it. A whole night was not tried.
+With 150 runs and no scouts, all saved again and a new batch was accepted, but it stayed queued, so the benchmark gave no times. It stays queued with no fault and no sites too, and 0.5.0 can do the same on 3 busy cores. Admission is unchanged: a broker whose steps wait 0.25 s lets no run in. The batch finishes once the load is cancelled. A whole night was not tried.
 
 Nine brokers with 300 short runs that 0.5.0 had stored gained sites in 2.6 s. Their first site was then destroyed, all 300 results were unchanged, and its retirement took 3.2 s.
 

@@ -7,6 +7,6 @@ count of commits, and for over 3 s reached no other broker and no host. They fou
 
 **Left.** Brokers that were added later are not in `broker.toml`, so founders with empty disks cannot tell this from their first start. Nothing is lost unless an operator repeats the override against its warning.
 
-**Left to try.** Making the founding an operator's act, or letting `broker.toml` list later brokers too.
+**Left to try.** Making the founding an operator's act, or letting `broker.toml` list later brokers too. A second look found no rule for the brokers alone: their files, disks and messages are exactly those of a first start.
 
 **Test.** `test_a_rebuilt_site_that_cannot_reach_the_others_founds_no_second_directory` in `tests/broker/upkeep/test_sites.py` is expected to fail with three founders.
