@@ -1,5 +1,6 @@
 """Whether a recorded code is a value or a gap. Only the scenario can say: "No target" may be either."""
 
+import re
 from collections.abc import Callable, Mapping
 
 from convoy.errors import Refused
@@ -16,7 +17,7 @@ def is_gap(entry: TableEntry, code: float, name: str) -> bool:
 def refuse_stray_gaps(entry: TableEntry, is_stray: Callable[[int], bool]) -> None:
     """A stray number occurs in the used columns, but is a code of none, so it would be fed."""
     for number in entry.named_gaps:
-        if isinstance(number, int) and is_stray(number):
+        if re.fullmatch(r"-?[0-9]{1,20}", str(number)) and is_stray(int(number)):
             raise Refused(
                 f"named_gaps: {number} occurs, but as no named code, so it cannot be left out; empty its "
                 "cells or mark its samples invalid, or if it is a value here, remove it from the list"
