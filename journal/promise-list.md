@@ -2,12 +2,12 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code. Of 99 promises, 66 held, some in part, and 33 are broken in some part.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 110 promises, 85 held, some in part, 23 are broken in some part, and 2 had no independent check.
 The open bugs 115 and 728 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -16,24 +16,24 @@ The open bugs 115 and 728 break none of them.
 | shown at M | Another tester's script broke the promise on a fleet. Its fix, if it has one, came between M and N. |
 | in part | The rest of the promise was not checked. |
 
-Neither the independent checker nor the scripts are part of the project.
+From R on the independent checker is [the rig](../docs/testing.md#the-rig), which lacks the plans that were new at O. The scripts are no part of the project.
 
 ## The brief
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to N); scripts 7 (A, B) |
-| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to N); chaos (C, D, E) |
-| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to N); scripts 1 to 9 (A, B, C). A restore is no crash: see G1 |
-| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 741 | their tests: a lock on a file of the host. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only |
-| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B). Namespaces fixed 475, by the project's own tests only |
-| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E) |
+| B1 | Step k counts as saved only once every unit has finished it on the outputs of step k-1. | held | records (A to N); scripts 7 (A, B). No record broke it at R or S |
+| B2 | Step k counts as saved only once a majority of the run's replicas has stored it. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
+| B3 | Saved steps survive any crash: of brokers, hosts, workers or clients, in any number and order. | held | records (A to N); scripts 1 to 9 (A, B, C). A restore is no crash: see G1. No record broke it at R or S |
+| B4 | Every finished run has the same bits as a run with no fault and the same inputs. | **broken**: 741 | their tests: a lock on a file of the host. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only. No record broke it at R or S |
+| B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | **broken**: 24 | test 24: a scout that first differs after the probe. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B). Namespaces fixed 475, by the project's own tests only. No record broke it at R or S |
+| B6 | While a supplier is unreachable, its runs pause and report `stalled`. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
 | B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | held in part | Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed. Namespaces fixed 461, 462, by the project's own tests only |
-| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire |
+| B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire. No record broke it at R or S |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
-| B10 | No connection is ever opened into a supplier's host, and no host listens. | held | test 234. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass |
+| B10 | No connection is ever opened into a supplier's host, and no host listens. | held | test 234. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass. No record broke it at R or S |
 | B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` (J) and `audits` (J, N), runs stood during an audit or a replay. Script 113 passes (H) |
-| B12 | Pipelining and batching of steps change no result. | held | records (A to N) |
+| B12 | Pipelining and batching of steps change no result. | held | records (A to N). No record broke it at R or S |
 | B13 | Snapshots do not swamp a supplier's link. | held | directed (G): at most 17.9 of the 20 Mbit/s allowed, as new bytes in a folder vault |
 | B14 | One crowded host does not stay the straggler of every run that uses it. | held | directed (G): a host whose agent ran a tenth of the time lost its units in 6 s |
 
@@ -41,21 +41,21 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H) |
-| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20 | Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only |
+| G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H). No record broke it at R or S |
+| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469). No record broke it at R or S |
+| G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20 | Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | held | as G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | held | as G1 |
-| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to N); chaos (C, D, E) |
-| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to N); chaos (C, D, E) |
+| G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
+| G7 | A refused request (submit, cancel, delete, setting) never takes effect, then or later. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | held | as G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
-| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A) |
-| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Namespaces fixed 463, by the project's own tests only |
-| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496) |
-| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B) |
-| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C) |
+| G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A). No record broke it at R or S |
+| G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S |
+| G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
+| G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
+| G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C). No record broke it at R or S |
 | G16 | `rerun` pins the same builds, and so gives the same bits. | **broken**: 274 | By that bug's fix, a rerun that gets other bits, after the update of a library that no probe saw, fails and says so. Held in records (A to N) and script 53 (L) |
 | G17 | Retention deletes a batch only that many days after its last run ended, whatever any wall clocks say, and never once it is off. | held | records `clocks` (H, J, M, N) and script 4 (H). A slow clock on a machine with most brokers broke it in 0.5.0. [Running time](running-time.md) fixed that, by its script and `sim.operations` |
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
@@ -66,62 +66,62 @@ Neither the independent checker nor the scripts are part of the project.
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only |
-| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C) |
-| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E) |
-| F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K) |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
+| F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C). No record broke it at R or S |
+| F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
+| F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K). No record broke it at R or S |
 | F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | **broken**: 761 | its test, after three restores. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N). 402 and 643 are fixed, and so is 653, by the project's own tests only |
-| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M, N) and scripts 8 and 85 (H) |
-| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B). 540, 542, 543, 640, 645, 723 and 724 are fixed, and so is 652, by the project's own tests only |
+| F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M, N) and scripts 8 and 85 (H). No record broke it at R or S |
+| F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B). 540, 542, 543, 640, 645, 723 and 724 are fixed, and so is 652, by the project's own tests only. No record broke it at R or S |
 | F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` (G, J, M) and `io` (G, J, M, N) |
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
 | F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J, M, N) |
 | F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567, 651 | their tests (N). In 651, a queued run takes the seat of a worker that crashed. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). Part of that is fixed since M |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only. One start stalled for a moment at S: 901 |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
-| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C). 646 is fixed, and so are 652 and 653, by the project's own tests only |
+| F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | held | records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C). 646 is fixed, and so are 652 and 653, by the project's own tests only. No record broke it at R or S |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | held | records (A, B) |
 | F20 | A drained host's units move with no change of result, and it takes no new ones. | held in part | A stall beyond a lowered `seats` was shown at M, and is fixed: script 647 passes (N). Held in records (A to N). Namespaces fixed 629, by the project's own tests only |
 | F21 | A changed round trip costs time only: no promise depends on clocks or timing. | held | records, for round trips; records `clocks` (H, M, N); scripts 4 and 74 (H) |
-| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B) |
+| F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B). No record broke it at R or S |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M, N); scripts 9 and 231 (C) |
 | F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | **broken**: 761 | its test: a sound store is set aside, though its file stays. Held in the records of F5, and scripts 8 and 74 (H). 652 and 653 are fixed, by the project's own tests only |
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
 | F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | held | `sim.operations` and tests on a fleet, by the project's own tests only |
-| F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author |
-| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author |
+| F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
+| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
 
 ## What a run means
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 821 | Test 821: a model misses a server unnoticed. 481, 488, 625, 700 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only |
-| R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N) |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | **broken**: 821 | Test 821: a model misses a server unnoticed. 481, 488, 625, 700 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S |
+| R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | Broken by 804, and by what is left of 294. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O |
-| R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A) |
-| R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N) |
-| R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H) |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | Broken by 804, and by what is left of 294. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S |
+| R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A). No record broke it at R or S |
+| R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N). No record broke it at R or S |
+| R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H). No record broke it at R or S |
 | R8 | A model that starts with difficulty gets the same start every time: a passing trouble changes no result. | held | script 21 (B). A passing crash in step 1 changed a start at J, which is fixed (529) |
 | R9 | Units that share a process or a host do not see each other's globals or files. | held in part | Scripts 13, 16 and 17 pass (A, B). Namespaces fixed 241, 590, by the project's own tests only |
 | R10 | A model that does not repeat itself is refused, or fails its run; it never gives a finished run with other bits. | held in part | scripts 18 to 20 (A, B). Under 20 faults, all 112 runs whose last two rows were random failed, and all 224 sound ones finished (B). A model that took its seed from the clock was shown at M to finish, which is fixed (661, 702). Those entries admit that a seed from the date, or from clocks that differ, could still pass, which was not tried. A seed that was drawn after a host's death was shown at O to finish, which is fixed (714) |
-| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to N) |
+| R11 | A manifest tells the truth about rows, `partial`, `stopped_by` and builds; its digest is the same whatever failed. | held | records (A to N). No record broke it at R or S |
 | R12 | Without `--partial` an unfinished run is refused; a file is written whole or not at all, with the same values in each format. | held in part | records (A to N); scripts 11, 59 and 60 (A, B). The formats were not compared |
-| R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | held in part | 136 is closed by R20, and only its author has tested that. Held in records (B, C, M, N) and script 29 (A) |
+| R13 | Checks and figures are exact over every row, whichever broker answers and whatever failed. | held in part | 136 is closed by R20, and only its author has tested that. Held in records (B, C, M, N) and script 29 (A). No record broke it at R or S |
 | R14 | `passed` is given only to a finished run whose every check passed; `report` and `--wait` exit with 1 otherwise. | held in part | as R13. Held in records (B, C, M, N) and script 6 (B) |
-| R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C, M, N); script 30 (B) |
+| R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | held | records (B, C, M, N); script 30 (B). No record broke it at R or S |
 | R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A, K). An empty id passed for `last` at J, which is fixed (501) |
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | held in part | script 114 (H), and script 50 (A, B) |
-| R18 | Every export, manifest and comparison of a run that has not finished says so. | not checked yet | only its author's tests, in `tests/client` |
+| R18 | Every export, manifest and comparison of a run that has not finished says so. | held in part | its author's tests, in `tests/client`. Records (R, S), for the manifests of tables in Python only |
 | R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | not checked yet | only its author's `test_warning_count.py` and `test_unsound_models_fleet.py` |
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
-| R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | held | [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked) |
+| R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | held | [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked). Records `coupling`, `images`, `images-loops` and `sites` (S), without widening or clocks |
 
 ## Scouts, snapshots and seats
 
@@ -133,16 +133,16 @@ Neither the independent checker nor the scripts are part of the project.
 | S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M, N) and `audits` (J, L, M, N); scripts 7 (A, B). Such rows now count as saved only once confirmed |
 | S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L, M, N) |
 | S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to N): no restore without `exact_state`. The deletion was not checked |
-| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H) |
+| S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | **broken**: 525, 651 | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
-| S10 | With `images`, a unit that is restored from one gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author |
+| S10 | With `images`, a unit that is restored from one gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed |
 
 ## Who sees and may do what
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | held | records `endings` (B, M, N), with a second customer |
+| T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | held | records `endings` (B, M, N), with a second customer. No record broke it at R or S |
 | T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | held | tests 467, 541, 545, 547 and 641. Scripts 76 and 82 pass (B) |
 | T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | held | tests 175 and 252. Searches of brokers' disks, and script 77 (B) |
 | T4 | A supplier gets only the signals wired to its own units, and learns no other supplier's model. | held in part | directed (G): the model saw only its wired input, and its host's files had nothing of the other supplier. Not the wire |
@@ -177,6 +177,9 @@ Neither the independent checker nor the scripts are part of the project.
 | After M | Directed tests of the fixes found 654, which is fixed, and further forms of 488 and 652, which are open. |
 | N | No record had a wrong or lost row. |
 | O | No record had a wrong or lost row. 712, which is open. Directed tests found 710, 711 and 713 to 728. |
+| R, S | No record had a wrong or lost row. 900 and 901, which are open. |
+
+At R, the chaos's rules were read against those of 0.5.0. A lost site now excuses less, and a failed or cancelled run's manifest must say `partial`. One with every row may now say so until its run is seen to have finished, as R18 requires. Nothing else is excused.
 
 In `audits` at N, three runs saved nothing for 9 to 10 s while a unit whose snapshots restore wrongly was replayed, on full cores. Status named that replay, which is bug 113.
 
@@ -413,6 +416,23 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `two-disks` | 140010 | Q | 6 | 451,228 | None |
 | `io` | 140011 | Q | 22 | 488,709 | Others go on, 4 times, on crowded cores; not traced. One traceback on a host whose disk fails |
 | `storm` | 140012 | Q | 34 | 917,360 | None |
+| chaos, `--mixed` | 150001 | R | 20 | 282,700 | None |
+| chaos, 6 brokers in 3 sites | 150002 | R | 18 | 234,488 | None |
+| `site-night` | 150010 | R | 3 | 836,628 | None |
+| `coupling` | 150020 | R | 38 | 420,872 | Sound batches are accepted, 55 times: the rig's tables stated no unit, mended for 150060 |
+| `images` | 150021 | R | 36 | 555,383 | None. No run finished before the rig cancelled it, so the plan was made lighter |
+| `endings` | 150031 | R | 25 | 628,858 | None |
+| `images` | 150050 | S | 14 | 1,463,446 | None |
+| `images-loops` | 150051 | S | 33 | 590,538 | None |
+| `seats` | 150052 | S | 31 | 627,954 | None |
+| `flawed` | 150053 | S | 14 | 498,353 | A run stands while a unit replays, twice: 113. No run finished before the rig cancelled it |
+| `sites` | 150054 | S | 16 | 315,931 | None |
+| `coupling` | 150060 | S | 26 | 311,300 | None |
+| `two-disks` | 150061 | S | 5 | 522,505 | None |
+| `write-off` | 150062 | S | 8 | 347,819 | Others go on, once: 901 |
+| `power` | 150063 | S | 18 | 198,788 | None |
+| `members` | 150070 | S | 17 | 631,650 | None |
+| chaos | 150003 | S | 13 | 179,900 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).

@@ -40,3 +40,8 @@ def test_only_until_it_is_seen_to_have_finished(tmp_path, finished_asked_s, fetc
 @pytest.mark.parametrize("partial", [False, True])
 def test_it_must_if_its_run_failed(tmp_path, partial):
     assert is_kept(tmp_path, 5, 6, False, "failed", 501, partial) == partial
+
+
+@pytest.mark.xfail(strict=True, reason="bug 900")
+def test_it_must_if_its_run_is_later_seen_running(tmp_path):
+    assert not is_kept(tmp_path, 5, 0.5, False, steps=501, partial=False)

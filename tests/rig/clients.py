@@ -54,7 +54,8 @@ def brief(run):
                 "submitted_by",
             )
             if (value := getattr(run, key)) is not None
-        },
+        }
+        | ({"notes": run.notes} if run.state == "stalled" else {}),
     ]
 
 
