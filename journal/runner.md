@@ -72,4 +72,7 @@ Sending changed pages would not help either, as all 12,800 change within seconds
 - Each exchange has one more hop, and each real step a system call for the clock. One driver for many runners, forked from a ready one, is not built.
 - Moves and second computations start at step 0, and a restore first initialises the model again. Pure models are still computed twice.
 - Open models still live in Python. Units that need a process each still exchange their signals through it at every step.
-- A restored model sees another host's clocks and name. One whose rows depend on them fails in its second computation, as today.
+- A restored model sees another host's clocks. One whose rows depend on them saves those, and fails only in its second computation (bug 884).
+- An inode number that follows the name hides a replaced file from its model, which is a wrong answer (bug 883). The number must follow the file: through the guard, images and scouts.
+- Bugs 885 to 887. A model that orders its objects by address also differs between Python's process, a runner and a scout.
+- The C has grown by an eighth, where the aim was a tenth. `logs.c` and `saver.c` can go only with Python's process.

@@ -61,8 +61,8 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     # A contained model then recovers in seconds from an exact image, and keeps its scouts although it writes
-    # files. Off, as each exchange costs one more hop, and an image does not yet name the inputs that led to
-    # it. Set it for costly models, and those with logs. See journal/runner.md.
+    # files. Off, as each exchange costs one more hop, an image does not yet name the inputs that led to it,
+    # and bugs 883 and 884 are open. Set it for costly models, and those with logs. See journal/runner.md.
     images: bool | None = None
 
     def access(self) -> Access:
