@@ -46,7 +46,7 @@ We had hoped for 2 ms, which bare namespaces take. The root adds a folder and a 
 
 - The forwarder is not killed with its worker. It gets 2 s to pass on the last bytes, which may give a licence back, and the seat is free only after that.
 - **A silent fallback is the new risk:** a model that misses its server may go on in a mode for demonstrations. So a probe reads its own network's counters. If a call had no route, or met only vacant ports, the model is
-  not offered until its owner has forwarded that server or written `network`. We had thought a probe enough, but [runs must read them too](bugs/820-a-missed-server.md). Counters do not tell the address. That would take a capture of packets, or intercepted calls again.
+  not offered until its owner has forwarded that server or written `network`. We had thought a probe enough, but [runs must read them too](bugs/820-a-missed-server.md). Counters do not tell the address, so [refused TCP calls are captured too](bugs/821-a-miss-that-counters-hide.md).
 - `unconfined` counts only where namespaces are refused, so one `host.toml` is as safe as can be on unlike machines.
 
 ## What it costs

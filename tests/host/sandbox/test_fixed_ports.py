@@ -137,7 +137,7 @@ def test_a_model_that_misses_its_server_is_not_offered_until_that_is_forwarded(l
         lab.up(more=f'defaults.forward = ["localhost:{udp}"]')
         assert lab.convoy("submit", "run.toml").returncode == 2
         for said in findings(lab), lab.convoy("qualify", "models/s/m.fmu", "--steps", 100).stdout:
-            assert 'forward = ["HOST:PORT"]' in " ".join(said.split())
+            assert f'forward = ["localhost:{tcp}"]' in " ".join(said.split())
         assert not asked
         with host_file(lab).open("a") as file:
             file.write(f'\n[policy.m]\nforward = ["localhost:{tcp}", "localhost:{udp}"]\n')
@@ -209,10 +209,40 @@ def test_a_run_and_the_reference_fail_if_a_model_misses_a_server_that_no_probe_c
 
 
 @needs_namespaces
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 821: one answered call excuses all others")
-def test_a_missed_server_is_noticed_beside_one_that_answers(lab):
-    start = "on_port(5000, 1), at.in.sin_port++, ask(R), at.in.sin_port--;"
-    assert probe(unpack(model(lab, start), lab.folder / "unpacked")).misses_a_server
+@pytest.mark.parametrize("host", ["localhost", "127.0.0.9"])
+def test_a_missed_server_is_named_beside_one_that_answers(lab, host):  # bug 821
+    calls = f'for (int i = 0; i < 2000; i++) ask(R); dial("{host}", "5053", SOCK_STREAM);'
+    lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave=f"on_port(5000, 1); {calls}")
+    done = lab.convoy("reference", lab.scenario("run", {"a": "m"}), "-o", "o.csv")
+    assert done.returncode and f'forward = ["{host}:5053"]' in " ".join(done.stderr.split())
+
+
+def unnoticed(calls):
+    return pytest.param(
+        calls, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 821")
+    )
+
+
+POLL = 'for (int i = 0; i < 2000; i++) dial("localhost", "5000", SOCK_STREAM);'
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    ("calls", "misses"),
+    [
+        (POLL, False),
+        (POLL + "on_port(5001, 1); for (int i = 0; i < 2000; i++) ask(R);", False),
+        ('dial("localhost", "5053", SOCK_STREAM);' + POLL, True),
+        unnoticed(POLL + 'dial("localhost", "5053", SOCK_STREAM);'),
+        unnoticed('at.un = (struct sockaddr_un){AF_UNIX, "/run/licences"}, size = sizeof at.un, ask(R);'),
+        unnoticed("""int s = socket(AF_INET, SOCK_DGRAM, 0); on_port(5001, 1), bind(s, &at.any, size);
+            connect(s, &at.any, size), doubled(s, 1), doubled(dial("127.0.0.1", "5053", SOCK_DGRAM), 1);"""),
+    ],
+    ids=["slow solver", "two solvers", "before a long wait", "after a long wait", "socket file", "datagram"],
+)
+def test_a_solver_that_answers_excuses_only_the_calls_to_itself(lab, calls, misses):
+    fmu = lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave=f"{calls} on_port(5000, 1);", step="ask(&R[2]);")
+    assert probe(unpack(fmu, lab.folder / "unpacked")).misses_a_server == misses
 
 
 def test_a_licence_that_is_tied_to_the_machine_finds_its_host_id(lab):  # bug 824

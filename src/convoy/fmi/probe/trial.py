@@ -73,7 +73,7 @@ class Outcome(Struct):
     memory_bytes: int = 0
     scouts_off: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
-    missed_a_server: bool = False
+    missed_server: str | None = None
     conduct: host_libraries.Conduct | None = None
 
 
@@ -98,8 +98,7 @@ def main() -> None:
         if not task.model.is_contained:
             raise
         outcome.problem = f"this host has no runners: {error}"
-    has_own_network = work_dir != folder and confinement.has_own_network(task.model)
-    outcome.missed_a_server = has_own_network and network.has_missed_a_server()
+    outcome.missed_server = network.missed_server()
     child_programs.end(family)  # its parent would too, but may be gone
     for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)

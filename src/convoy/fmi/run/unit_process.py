@@ -39,14 +39,14 @@ class Household:
     """This process, and its children that have one unit each."""
 
     def __init__(self) -> None:
-        self._forked: list[int] = []
+        self._forked: dict[int, Remote] = {}
         self._contained: list[ContainedGroup] = []
         self._vacant: dict[tuple[str, str], list[Remote]] = {}
         self._callers: list[tuple[str, Model, int]] = []
 
     @property
     def pids(self) -> list[int]:
-        return self._forked + [group.pid for group in self._contained if group.pid]
+        return list(self._forked) + [group.pid for group in self._contained if group.pid]
 
     def settle(self, folder: Path, models: Sequence[Model]) -> None:
         """Forks the children, which confine themselves. `models` has one for each unit.
@@ -57,7 +57,7 @@ class Household:
             if model.own_process and not model.is_contained:
                 remote = Remote(folder / f"process-{len(self._forked)}", model)
                 self._vacant.setdefault((model.name, model.sha256), []).append(remote)
-                self._forked.append(remote.pid)
+                self._forked[remote.pid] = remote
 
     def alone(
         self,
@@ -88,8 +88,9 @@ class Household:
     def missed_server(self, step: int) -> ModelError | None:
         """Ask before giving out the rows from `step` on: a model may go on without its server."""
         for unit, model, pid in self._callers:
-            if network.has_missed_a_server(pid):
-                return ModelError(unit, step, "server", confinement.missed_server_advice(model.name))
+            address = network.missed_server() if pid == os.getpid() else self._forked[pid].missed_server()
+            if address is not None:
+                return ModelError(unit, step, "server", confinement.missed_server_advice(model.name, address))
         return None
 
     def cpu_s(self) -> float:
@@ -148,6 +149,9 @@ class Remote:
 
     def restore(self, path: Path) -> None:
         self._call("restore", path)
+
+    def missed_server(self) -> str | None:
+        return self._call("missed_server")  # type: ignore[no-any-return]
 
     def close(self) -> None:
         self._call("close")
@@ -235,7 +239,7 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
     while True:
         method, *arguments = _receive(chunks)
         progress.sign(fds[0])  # so that a wait for a core is not taken for a hang
-        result = None
+        result: object = None
         try:
             if method == "create":
                 with progress.noting_full_disk(fds[0]):
@@ -243,6 +247,8 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
                 isolate.dedicate_process()
                 spec, care, index = arguments
                 group = Group(spec, [model], work_dir, fds[0], care, index)
+            elif method == "missed_server":
+                result = network.missed_server()
             else:
                 result = getattr(group, method)(*arguments)
         except (ConvoyError, OSError) as error:

@@ -73,17 +73,17 @@ def require(model: Model) -> None:
         )
 
 
-def network_advice(name: str) -> str:
+def network_advice(name: str, address: str = "") -> str:
     """For the owner of a model that may have missed a server."""
     return (
-        'If it needs a server, as for its licence, add `forward = ["HOST:PORT"]` or `network = "host"` '
-        f"{_in_policy(name)}"
+        f'If it needs a server, as for its licence, add `forward = ["{address or "HOST:PORT"}"]` '
+        f'or `network = "host"` {_in_policy(name)}'
     )
 
 
-def missed_server_advice(name: str) -> str:
+def missed_server_advice(name: str, address: str) -> str:
     return (
-        f"it calls a server that is not forwarded to its own network. {network_advice(name)}. "
+        f"it calls a server that is not forwarded to its own network. {network_advice(name, address)}. "
         'If it can do without, add `network = "own"` there'
     )
 

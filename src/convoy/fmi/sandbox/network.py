@@ -8,10 +8,12 @@ from functools import cache, lru_cache
 from pathlib import Path
 
 from convoy.fmi.sandbox import forwarder, namespaces
+from convoy.fmi.sandbox.calls import Calls
 
 _NAMES = "/etc/hosts"
 _OWN_NAMES = "/run/hosts"
 _MACHINE = "127.0.1.1"  # with no address but 127.0.0.1, getaddrinfo would take IPv4 to be switched off
+_calls: Calls | None = None  # once this process has its own network
 
 
 class OwnNetwork:
@@ -27,6 +29,8 @@ class OwnNetwork:
         self._line = forwarder.start(self._servers) if self._servers else None
 
     def set_up(self) -> None:
+        global _calls
+        _calls = Calls({"127.0.0.1", "::1", _MACHINE, *self._machine[1]})
         for address in _MACHINE, *self._machine[1]:
             namespaces.add_address(socket.AF_INET, address)
         names = *self._names.items(), self._machine
@@ -74,12 +78,14 @@ def _stand_in(address: str, port: int, line: socket.socket) -> None:
         socket.send_fds(line, [b"\0"], [stream.fileno(), datagrams.fileno()])
 
 
-def has_missed_a_server(pid: int | str = "self") -> bool:
-    """Whether anything in that process's network has called an address outside it, or only vacant ports.
+def missed_server() -> str | None:
+    """The address of a server that this process's own network lacks, or "" if only counters show the call.
 
-    A model that waits for its own solver calls a vacant port too, but is answered in the end.
+    A model that waits for its own solver calls a vacant port too, but is answered there in the end.
     """
-    return _show_a_miss(_table("snmp", pid), _table("snmp6", pid))
+    if not _calls:
+        return None
+    return _calls.unanswered() or ("" if _show_a_miss(_table("snmp"), _table("snmp6")) else None)
 
 
 @lru_cache(maxsize=16)  # most instances' counters never change
@@ -96,9 +102,9 @@ def _show_a_miss(ipv4: str, ipv6: str) -> bool:
     )
 
 
-def _table(name: str, pid: int | str = "self") -> str:
+def _table(name: str) -> str:
     try:
-        with open(f"/proc/{pid}/net/{name}", "rb", buffering=0) as file:
+        with open(f"/proc/self/net/{name}", "rb", buffering=0) as file:
             return file.readall().decode()
     except FileNotFoundError:
         return ""

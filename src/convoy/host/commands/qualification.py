@@ -31,8 +31,9 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     inputs = "moving inputs" if found.inputs_varied else "its inputs at their start values"
     yield f"{name}: {found.steps:,} steps of {found.step_s:g} s, with default parameters and {inputs}"
     if probe.misses_a_server:
+        advice = network_advice(name, probe.missed_address)
         yield "It calls a server that is not forwarded to its own network."
-        yield f"{network_advice(name)}. This command takes them as --forward and --network."
+        yield f"{advice}. This command takes them as --forward and --network."
     if probe.problem:
         yield f"It did not run to the end: {probe.problem}"
         return

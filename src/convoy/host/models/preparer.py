@@ -77,7 +77,7 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     found = probe(model, order.hang_timeout_s, order.seats)
     if found.misses_a_server and not order.access.network:
         # It may go on with other results, as in a mode for demonstrations.
-        raise Refused(confinement.missed_server_advice(model.name))
+        raise Refused(confinement.missed_server_advice(model.name, found.missed_address))
     opened = found.conduct.libraries if found.conduct else {}
     try:  # again, as the host's libraries may have changed, and only now are all known
         symbols.check(Path(model.folder), Path(model.folder, model.binary.path), opened)
@@ -85,7 +85,7 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
         raise Refused(str(error)) from None
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
     model, facts = replace(model, is_contained=not found.images_problem), asdict(found)
-    del facts["conduct"]
+    del facts["conduct"], facts["missed_address"]
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 
 
