@@ -253,6 +253,15 @@ def test_a_stand_in_is_not_used_in_one_that_no_probe_saw(lab):
     assert done.returncode and 'installed/a.so defines "getpagesize"' in " ".join(done.stderr.split())
 
 
+def test_a_model_hears_of_no_child_when_it_opens_a_harmless_one(lab):  # bug 961
+    installed = lab.write("installed/a.so", lab.compile("int six(void) { return 6; }", "a.so"))
+    top = "#include <dlfcn.h>\n#include <signal.h>\nvolatile int ended; void hear(int n) { ended++; }"
+    step = f'signal(SIGCHLD, hear); R[2] = ((int (*)(void))dlsym(dlopen("{installed}", 2), "six"))() + ended;'
+    lab.fmu("m", [Y], top=top, step=step)
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference()["a.y"][-1] == 6
+
+
 def test_but_not_if_nothing_calls_it_or_libc_no_longer_offers_it(lab):
     weak = "__attribute__((weak)) int getpagesize(void) {} __attribute__((weak)) int step(void) { return 6; }"
     model(lab, "C", weak + "int six(void) { return step(); }")

@@ -34,7 +34,7 @@ class LateLibraries:
         new = symbols.mapped(self._home.pid) - self._judged
         self._loads, self._judged = loads, self._judged | new
         opened = [path for path in host_libraries.foreign(new, ()) if not fnmatch(path, "*/unit-*/fmu/*")]
-        for model in self._models if opened else ():
+        for model in self._models if any(symbols.shares_a_name(Path(path)) for path in opened) else ():
             try:
                 symbols.check(Path(model.folder), Path(model.folder, model.binary.path), opened)
             except ValueError as doubt:

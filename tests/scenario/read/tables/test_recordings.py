@@ -1,5 +1,6 @@
 """MDF files as loggers leave them, their named codes, and MATLAB files."""
 
+import re
 import struct
 import subprocess
 import sys
@@ -153,8 +154,8 @@ def test_a_gap_that_is_no_named_code_is_not_fed(tmp_path):  # bug 802
     (tmp_path / "c.csv").write_text("time,v\n0,1\n1,255")
     for path in tmp_path / "c.csv", record(tmp_path, channel([1, 255])):
         assert read(path, named_gaps=(254,)) == {0: 1, 1: 255}
-        for spelling in 255, "255":
-            with pytest.raises(Refused, match="255 occurs, but as no named code"):
+        for spelling in 255, "255", "255.0", "+255", "2.55e2":
+            with pytest.raises(Refused, match=re.escape(f"{spelling} occurs, but as no named code")):
                 read(path, named_gaps=(spelling,))
 
 

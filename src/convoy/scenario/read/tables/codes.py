@@ -1,7 +1,7 @@
 """Whether a recorded code is a value or a gap. Only the scenario can say: "No target" may be either."""
 
-import re
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 
 from convoy.errors import Refused
 from convoy.scenario.read.tables.entry import TableEntry
@@ -14,10 +14,13 @@ def is_gap(entry: TableEntry, code: float, name: str) -> bool:
     return code in entry.named_gaps or name in entry.named_gaps
 
 
-def refuse_stray_gaps(entry: TableEntry, is_stray: Callable[[int], bool]) -> None:
+def refuse_stray_gaps(entry: TableEntry, is_stray: Callable[[float], bool]) -> None:
     """A stray number occurs in the used columns, but is a code of none, so it would be fed."""
     for number in entry.named_gaps:
-        if re.fullmatch(r"-?[0-9]{1,20}", str(number)) and is_stray(int(number)):
+        value = None
+        with suppress(ValueError):  # it is a name
+            value = number if isinstance(number, int) else float(number)
+        if value is not None and is_stray(value):
             raise Refused(
                 f"named_gaps: {number} occurs, but as no named code, so it cannot be left out; empty its "
                 "cells or mark its samples invalid, or if it is a value here, remove it from the list"

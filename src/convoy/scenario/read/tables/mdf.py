@@ -49,7 +49,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         return samples.series(entry, channels, ends_count=entry.max_gap is not None)
 
 
-def _is_stray(mdf: Any, columns: tuple[str, ...], code: int) -> bool:
+def _is_stray(mdf: Any, columns: tuple[str, ...], code: float) -> bool:
     """Whether it occurs in these channels, though none has a name for it or leaves it outside its scale."""
     places = [place for name in columns for place in mdf.channels_db[name]]
     for conversion in (mdf.groups[group].channels[index].conversion for group, index in places):
