@@ -253,6 +253,18 @@ def test_a_stand_in_is_not_used_in_one_that_no_probe_saw(lab):
     assert done.returncode and 'installed/a.so defines "getpagesize"' in " ".join(done.stderr.split())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 960")
+def test_nor_in_one_that_is_closed_within_the_step(lab):
+    opens_a_stand_in_of_the_hosts(lab)
+    step = f"""void *opened = dlopen("{lab.folder}/installed/a.so", RTLD_NOW);
+        R[2] = ((int (*)(void))dlsym(opened, "six"))(), dlclose(opened);"""
+    lab.fmu("m", [Y], top="#include <dlfcn.h>", step=step)
+    done = lab.convoy(
+        "reference", "run.toml", "--models", "models", "-o", "o.csv", "--shared-path", lab.folder
+    )
+    assert "getpagesize" in done.stderr or lab.read("o.csv")["a.y"][-1] == 6
+
+
 def test_a_model_hears_of_no_child_when_it_opens_a_harmless_one(lab):  # bug 961
     installed = lab.write("installed/a.so", lab.compile("int six(void) { return 6; }", "a.so"))
     top = "#include <dlfcn.h>\n#include <signal.h>\nvolatile int ended; void hear(int n) { ended++; }"
