@@ -7,7 +7,7 @@ The open bugs 115 and 728 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -52,7 +52,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A). No record broke it at R or S |
 | G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C). No record broke it at R or S |
@@ -178,6 +178,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | N | No record had a wrong or lost row. |
 | O | No record had a wrong or lost row. 712, which is open. Directed tests found 710, 711 and 713 to 728. |
 | R, S | No record had a wrong or lost row. 900 and 901, which are open. |
+| T, U | No record had a wrong or lost row. Twice, a failing run rebuilt a sound reader of a lost unit after a takeover, as in 712. A review at T found 960 and 961, which give wrong rows and are open at least in part, and 962, which is fixed. |
 
 At R, the chaos's rules were read against those of 0.5.0. A lost site now excuses less, and a failed or cancelled run's manifest must say `partial`. One with every row may now say so until its run is seen to have finished, as R18 requires. Nothing else is excused.
 
@@ -433,6 +434,27 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `power` | 150063 | S | 18 | 198,788 | None |
 | `members` | 150070 | S | 17 | 631,650 | None |
 | chaos | 150003 | S | 13 | 179,900 | None |
+| `sites` | 160001 | T | 11 | 262,420 | None |
+| `images-loops` | 160002 | T | 30 | 266,835 | None |
+| `endings` | 160003 | T | 29 | 947,931 | None |
+| `site-night` | 160010 | U | 3 | 849,205 | None |
+| `write-off` | 160011 | U | 7 | 400,569 | None |
+| `coupling` | 160012 | U | 33 | 539,302 | None |
+| `two-disks` | 160013 | U | 8 | 354,023 | None |
+| `links` | 160014 | U | 22 | 688,667 | None |
+| `late` | 160015 | U | 25 | 221,216 | None |
+| `audits` | 160016 | U | 46 | 1,186,556 | None. No run finished before the rig cancelled it |
+| chaos | 160017 | U | 13 | 264,376 | None |
+| chaos, 6 brokers in 3 sites | 160018 | U | 9 | 239,108 | None |
+| chaos, `--mixed` | 160019 | U | 13 | 269,481 | None |
+| `members` | 160020 | U | 22 | 540,877 | None |
+| `power` | 160021 | U | 16 | 185,316 | Only lost units are rebuilt, once: the pattern of 712 |
+| `storm` | 160022 | U | 30 | 660,141 | None |
+| `seats` | 160023 | U | 24 | 537,854 | None |
+| `sites` | 160024 | U | 15 | 463,301 | None |
+| `images-loops` | 160025 | U | 26 | 472,789 | Only lost units are rebuilt, once: the pattern of 712 |
+| `endings` | 160026 | U | 33 | 887,371 | None |
+| `wipes` | 160027 | U | 10 | 289,868 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
