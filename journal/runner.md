@@ -46,7 +46,7 @@ On five cores of a busy machine, with `journal/experiments/runner_figures.py`. E
 | Public FMUs that continue from an image with the same bits (step 37, for 100 steps) | 100 of 106. Four are PythonFMU, and two use `/dev/shm` | | 95% |
 | Of those, scouts give the real rows | 100; 96 before the view of the folder | | |
 | A 1.3 ms model with seats and a log loses its host and disk at step 150,000: saving again | 5.5 s | | 7 s |
-| The same beside 300 small instances | **8.0 s** | | 7 s |
+| The same beside 103 small instances; the rest of 300 had moved away | **8.0 s** | | 7 s |
 | With 50 MB that change at 8 random places a step, behind 200 Mbit/s | **26.7 s** | | 10 s |
 | A loop at 60 ms, 20,000 steps: no log | 6.1, 5.8, 5.4 s | 5.5, 5.4, 5.2 s | |
 | With a log that is opened every 100 steps | 6.0, 5.8, 6.0 s | lockstep; not timed | twice that without |
