@@ -57,7 +57,7 @@ def _is_sound(variable: Variable) -> bool:
     else:
         fits = variable.cells == elements
     starts = variable.start if isinstance(variable.start, list | tuple) else [variable.start]
-    return fits and all(isinstance(start, int | float | str | bytes | None) for start in starts)
+    return fits and all(issubclass(kind, int | float | str | bytes | None) for kind in set(map(type, starts)))
 
 
 class Basket:
