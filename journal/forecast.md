@@ -5,7 +5,7 @@
 ## Up to 0.2.0
 
 **Before a run, without scouts,** a loop steps at its maximum cycle ratio: the cycle with the most seconds of round trip
-for each step of declared delay. Listing cycles is exponential, so `client/cycles.py` looks for a slower cycle with
+for each step of declared delay. Listing cycles is exponential, so `client/progress/cycles.py` looks for a slower cycle with
 Bellman and Ford's relaxation until there is none; a test compares it with listing them all. It was within 2% on four
 lockstep runs, and within 1% on a vehicle with hose delays and bus periods.
 
@@ -99,7 +99,7 @@ now will have the hosts to itself later, and a forecast of each run alone cannot
 so it had to infer the window's history from one mean, and knew nothing of the window's limits.
 
 **The design** has two halves. The master (today `master/forecast.py`) has the run's history, and reports two paces. It then also knew the window's headroom.
-`client/crowd.py` plays a batch's crowded runs forward together. [The manual](../docs/forecast.md#how-it-forecasts) has the rules.
+`client/progress/crowd.py` plays a batch's crowded runs forward together. [The manual](../docs/forecast.md#how-it-forecasts) has the rules.
 
 **The method.** A forecast changes nothing in a run, so one recording serves every design: `experiments/forecast_trace.py` records
 statuses, and `experiments/forecast_score.py` scores them. For tuning, the master also wrote its headroom and lag into the status, and a
@@ -203,7 +203,7 @@ with its two constants and its fading in a crowd. Leaving out a fixed start-up w
 A crowded loop's pace without the crowd was 50 steps a round trip for every loop. Loops now range from 3 to 340, so it is the
 loop's own steps a round. That change was reasoned, and not compared: one crowded batch was measured afterwards (seed 8842, 24 runs on 8 shared cores).
 Its finish was off by +44%, +15% and -7% at a tenth, a quarter and a half. Plain throughput gave +15%, -1% and -17%. The rule
-of `client/crowd.py` was not refitted.
+of `client/progress/crowd.py` was not refitted.
 
 The guess before a run is now 300 steps a round trip for thermal loops and 70 for others, with 50 round trips to start. Nothing
 that is published tells a kind control loop (165) from a hard one (14 to 63) or a noisy one (3). On seed 8841 it was 2.5 times too long

@@ -2,7 +2,7 @@
 
 **The problem.** `explain` knew round trips and step costs, so it blamed the farthest supplier of the slowest lockstep cycle. With a
 CVODE drive shaft in the loop, that was the coolant's. What holds scouts back is whether guesses come right, and only the master
-sees that. `master/native/stops.c` now watches it, `master/scouts/diagnosis.py` draws the conclusion, and `client/advice.py` words it.
+sees that. `master/native/stops.c` now watches it, `master/scouts/diagnosis.py` draws the conclusion, and `client/progress/advice.py` words it.
 
 ## Where the proof stops is seldom the cause
 

@@ -58,7 +58,7 @@ def test_imports_point_down(package):
     assert upward == []
 
 
-@pytest.mark.parametrize("package", ["broker", "host", "fmi", "scenario", "wire"])
+@pytest.mark.parametrize("package", ["broker", "host", "fmi", "scenario", "wire", "client", "cli"])
 def test_imports_point_down_the_folders_that_a_package_lists(package):
     home = ROOT / package
     listed = re.findall(r"^    ([\w/]+)  ", (home / "__init__.py").read_text(), re.MULTILINE)

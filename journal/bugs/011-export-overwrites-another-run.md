@@ -15,8 +15,8 @@ number. If the folder has more like-named runs than are being written, the expor
 **Cost.** Files of long or mended names are called otherwise than before. Exporting into a used folder reads one
 manifest for each file that it replaces.
 
-**Test.** `tests/client/test_folder.py`, and `test_exporting_a_run_again_leaves_the_others_files` in
-`tests/client/test_commands_on_nights.py`.
+**Test.** `tests/client/batches/test_folder.py`, and `test_exporting_a_run_again_leaves_the_others_files` in
+`tests/client/api/test_commands_on_nights.py`.
 
 **Tried.** The name alone cannot be enough. To keep `Car` and `car` apart, every name with a capital would need a hash,
 and files that earlier releases wrote would still be overwritten. Keeping every night's file of one name was rejected

@@ -9,6 +9,6 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** Such a report fetches each run's job. A changed curve needs a new submission.
 
-**Test.** `tests/scenario/read/test_rule_tables.py`, and `tests/cli/test_meaning.py` on a fleet.
+**Test.** `tests/scenario/read/test_rule_tables.py`, and `tests/cli/customer/test_meaning.py` on a fleet.
 
 **Set aside.** Sending the file's tables. A table may also be the run's input, or be chosen by its sweep, and then the file's copy would be as wrong as the run's is now.

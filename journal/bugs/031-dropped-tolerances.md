@@ -13,4 +13,4 @@ looser one covers its pattern, is refused.
 the order in silence would have turned its failures into passes.
 
 **Test.** `test_of_repeated_tolerances_the_last_that_fits_counts` and `test_patterns_and_units_choose_the_signals` in
-`tests/client/test_tolerances.py`.
+`tests/client/compare/test_tolerances.py`.

@@ -11,4 +11,4 @@ Found by the directed tests of 0.4.0.
 **Cost.** Giving one id twice is refused as well, since in a script that is the same mistake. Two benchmarks did so, and
 now use a rerun.
 
-**Test.** `test_no_run_is_compared_with_itself` in `tests/client/test_commands_on_nights.py`.
+**Test.** `test_no_run_is_compared_with_itself` in `tests/client/api/test_commands_on_nights.py`.

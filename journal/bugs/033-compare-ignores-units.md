@@ -11,4 +11,4 @@ changes and in `redefined`. Its values are not compared. Another spelling of one
 **Cost.** 5 kW and 5000 W are `different` too; `--signal` leaves such a signal out. A changed type used to be
 `incomplete`.
 
-**Test.** `test_equal_bits_that_mean_something_else_are_different` in `tests/client/test_comparison.py`.
+**Test.** `test_equal_bits_that_mean_something_else_are_different` in `tests/client/compare/test_comparison.py`.

@@ -12,7 +12,7 @@ both.
 **Cost.** The search in time runs twice, and holds neighbouring rows of both runs.
 
 **Test.** `test_a_pulse_that_has_gone_counts_like_a_new_one`, and the property test against a plain tube, in
-`tests/client/test_tolerances.py`.
+`tests/client/compare/test_tolerances.py`.
 
 **Tried.** Plain symmetry fails every ramp that is one step late, as the later run ends before it reaches the last
 value. Excusing the last rows altogether would hide a pulse there. So the later run gets one more row, with the earlier

@@ -13,4 +13,4 @@ repeats is refused likewise.
 Runs of 0.3.0 and earlier have no recorded submitter, and still answer to their names for anyone who has no other.
 
 **Test.** `test_a_name_never_stands_for_a_colleagues_run_or_for_one_of_two` in
-`tests/client/test_commands_on_nights.py`.
+`tests/client/api/test_commands_on_nights.py`.

@@ -14,7 +14,7 @@ still changes nothing. Nor does a refused `results RUN -o FILE`.
 **Cost.** `export` of a batch with no finished run returns its errors, where it raised `Refused`. At most one stale file
 is kept for each name.
 
-**Test.** `test_a_failed_run_does_not_keep_last_nights_file` in `tests/client/test_commands_on_nights.py`.
+**Test.** `test_a_failed_run_does_not_keep_last_nights_file` in `tests/client/api/test_commands_on_nights.py`.
 
 **Tried.** A suffix alone is not enough, as pyarrow reads every file of a folder whose name does not begin with `_` or a
 dot.

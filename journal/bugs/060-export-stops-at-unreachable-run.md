@@ -13,7 +13,7 @@ stops answering, the remaining runs are named at once.
 **Cost.** A run that is known to have ended, but whose replicas are all out, still takes the client's timeout. 32 wait
 side by side.
 
-**Test.** `test_a_batch_is_exported_past_the_runs_whose_brokers_are_out` in `tests/client/test_commands_on_nights.py`.
+**Test.** `test_a_batch_is_exported_past_the_runs_whose_brokers_are_out` in `tests/client/api/test_commands_on_nights.py`.
 
 **Tried.** Going by the runs' statuses was not enough: a broker remembers that a run has finished, and says so while its
 rows are out of reach.

@@ -9,4 +9,4 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** A column that was mixed is now headed `NAME [unit]`. Plans of earlier releases do not have their parameters' units, so only their constants are aligned.
 
-**Test.** `tests/scenario/resolve/test_settings.py`, and `tests/cli/test_meaning.py` on a fleet.
+**Test.** `tests/scenario/resolve/test_settings.py`, and `tests/cli/customer/test_meaning.py` on a fleet.

@@ -9,6 +9,6 @@ Found by the directed tests of 0.4.0.
 
 **Cost.** A scenario with texts in its rows runs twice, and once more each time that the room grows. All its texts get the same room.
 
-**Test.** `tests/cli/test_meaning.py`.
+**Test.** `tests/cli/customer/test_meaning.py`.
 
 **Set aside.** Always giving the most room. Eight texts would then pass the limit of a row.

@@ -11,4 +11,4 @@ may be of that quantity, and an earlier tolerance would count instead, the compa
 
 **Cost.** None measured. A tolerance for all signals still passes over a unit that nobody defines, such as `cells`.
 
-**Test.** `test_a_tolerance_for_a_signal_holds_or_is_refused` in `tests/client/test_tolerances.py`.
+**Test.** `test_a_tolerance_for_a_signal_holds_or_is_refused` in `tests/client/compare/test_tolerances.py`.

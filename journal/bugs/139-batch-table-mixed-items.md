@@ -11,5 +11,5 @@ enumeration that it sets, and a column of settings shows items where numbers and
 **Cost.** Such a batch needs a file for each run, or `--signal`. Runs of earlier releases have saved only their
 settings' numbers.
 
-**Test.** `test_signals_that_mean_different_things_make_no_one_column` in `tests/client/test_batch_table.py`, and
+**Test.** `test_signals_that_mean_different_things_make_no_one_column` in `tests/client/batches/test_batch_table.py`, and
 `test_enumerations_that_are_numbered_differently_show_their_items` in `tests/scenario/resolve/test_settings.py`.

@@ -12,5 +12,5 @@ out of reach by then. `batch_table()` still gives all rows or an error, which no
 
 **Cost.** The rows before the failure are fetched again.
 
-**Test.** `test_a_table_is_written_past_a_run_that_is_lost_on_the_way` in `tests/client/test_commands_on_nights.py`,
+**Test.** `test_a_table_is_written_past_a_run_that_is_lost_on_the_way` in `tests/client/api/test_commands_on_nights.py`,
 which cuts off one run's rows in the client of a real fleet.

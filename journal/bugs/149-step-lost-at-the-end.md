@@ -13,6 +13,6 @@ its end. Texts and enumerations never get it.
 lost one, and an early jump has always counted so.
 
 **Test.** `test_a_step_that_has_gone_from_the_last_rows_counts_like_a_new_one`, the test after it and the property test
-in `tests/client/test_tolerances.py`.
+in `tests/client/compare/test_tolerances.py`.
 
 **Set aside.** With no extra row, every late ramp fails. With a factor of 1, every late curve that bends upwards does.

@@ -10,4 +10,4 @@ otherwise. It fails if a restore has undone the removal.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_removal.py`.
+**Test.** `tests/cli/admin/test_removal.py`.

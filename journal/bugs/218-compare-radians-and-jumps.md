@@ -11,5 +11,5 @@ that.
 
 **Cost.** A late staircase that lacks its last stair may now differ.
 
-**Test.** `test_nor_does_a_jump_that_is_over` and the one after it in `tests/client/test_tolerances.py`. The property
+**Test.** `test_nor_does_a_jump_that_is_over` and the one after it in `tests/client/compare/test_tolerances.py`. The property
 test's plain model has the same new rule.

@@ -10,4 +10,4 @@ in Hz. Found by a tester (a model) of the readers, `compare` and the dashboard.
 **Cost.** The refusal comes after the rows are read. The tester's test asked that the general tolerance count for the
 signal in Hz; that would be wrong for a speed in Hz, so it was replaced by one of a whole comparison.
 
-**Test.** In `tests/client/test_tolerances.py`, by this bug's number.
+**Test.** In `tests/client/compare/test_tolerances.py`, by this bug's number.

@@ -10,4 +10,4 @@ counts.
 
 **Cost.** Comparisons that passed only so now differ.
 
-**Test.** In `tests/client/test_tolerances.py`, by this bug's number.
+**Test.** In `tests/client/compare/test_tolerances.py`, by this bug's number.

@@ -10,4 +10,4 @@ whole name.
 
 **Cost.** A torque that a model declares in `J` counts as an energy.
 
-**Test.** In `tests/client/test_tolerances.py`, by this bug's number.
+**Test.** In `tests/client/compare/test_tolerances.py`, by this bug's number.

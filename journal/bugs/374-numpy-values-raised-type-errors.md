@@ -9,4 +9,4 @@ numpy's. Found by a tester (a model) of the clients.
 
 **Cost.** None known.
 
-**Test.** In `tests/client/test_numpy_values.py`, by this bug's number.
+**Test.** In `tests/client/api/test_numpy_values.py`, by this bug's number.

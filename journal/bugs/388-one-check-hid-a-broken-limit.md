@@ -9,4 +9,4 @@
 
 **Cost.** A run with a rule that does not fit now has its rows read.
 
-**Test.** In `tests/cli/test_meaning.py`, by this bug's number.
+**Test.** In `tests/cli/customer/test_meaning.py`, by this bug's number.

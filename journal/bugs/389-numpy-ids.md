@@ -9,4 +9,4 @@ readers.
 
 **Cost.** None.
 
-**Test.** In `tests/cli/test_meaning.py`, by this bug's number.
+**Test.** In `tests/cli/customer/test_meaning.py`, by this bug's number.

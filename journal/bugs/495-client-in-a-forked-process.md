@@ -12,4 +12,4 @@ another thread's call a `CancelledError`. Found by a tester (a model) of the cli
 
 **Rejected.** Refusing in a child. Working through a night's results in a pool is ordinary, and making it work took as few lines.
 
-**Test.** In `tests/client/test_session.py`, by this bug's number.
+**Test.** In `tests/client/link/test_session.py`, by this bug's number.

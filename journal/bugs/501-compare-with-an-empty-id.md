@@ -9,4 +9,4 @@ Found by a tester (a model) of the clients.
 
 **Cost.** None.
 
-**Test.** In `tests/client/test_commands_on_nights.py`, by this bug's number.
+**Test.** In `tests/client/api/test_commands_on_nights.py`, by this bug's number.

@@ -9,4 +9,4 @@
 **Cost.** A rerun still has no retry that is safe by itself. A key would not give one: a rerun states how far its originals had got, which can change
 between two tries.
 
-**Test.** In `tests/client/test_commands_on_nights.py`, by this bug's number.
+**Test.** In `tests/client/api/test_commands_on_nights.py`, by this bug's number.

@@ -9,4 +9,4 @@ Found by a tester (a model) of the operator's tools.
 
 **Cost.** None. `compare` and `rerun` of such a batch are refused as a whole, as leaving out runs could pass a night. Its other runs can be named.
 
-**Test.** `tests/client/test_lost_runs.py`.
+**Test.** `tests/client/api/test_lost_runs.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A pass over each column of integers that has nulls.
 
-**Test.** `test_a_dataframe_keeps_a_long_integer_that_some_runs_lack` in `tests/client/test_batch_table.py`.
+**Test.** `test_a_dataframe_keeps_a_long_integer_that_some_runs_lack` in `tests/client/batches/test_batch_table.py`.

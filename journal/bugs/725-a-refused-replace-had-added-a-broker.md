@@ -11,4 +11,4 @@ is refused, the command says that NEW is in the cluster, and exits with 1.
 
 **Limits.** If enough brokers are left, a NEW that exists still gets the address, so that an interrupted command can be repeated.
 
-**Test.** `test_a_refused_replacement_changes_nothing` and the two after it, in `tests/cli/test_removal.py`.
+**Test.** `test_a_refused_replacement_changes_nothing` and the two after it, in `tests/cli/admin/test_removal.py`.

@@ -11,4 +11,4 @@ that does not interrupt that wait is not handled until they end.
 
 **Cost.** None.
 
-**Test.** `tests/client/test_parallel.py`.
+**Test.** `tests/client/base/test_parallel.py`.

@@ -15,8 +15,8 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import tomli_w
-from convoy.client.forecast import forecast
-from convoy.client.pace import Conditions
+from convoy.client.progress.forecast import forecast
+from convoy.client.progress.pace import Conditions
 from convoy.wire.messages.requests import Models
 
 import newton_world

@@ -8,8 +8,8 @@ import tempfile
 
 import numpy as np
 import pyfunnel
-from convoy.client.distances import differences
-from convoy.client.tolerances import Tolerance
+from convoy.client.compare.distances import differences
+from convoy.client.compare.tolerances import Tolerance
 from support.client import result_of, variable
 
 ROWS, STEP_S, PAIRS = 300, 0.1, 100

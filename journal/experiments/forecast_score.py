@@ -14,7 +14,7 @@ import statistics
 from collections import defaultdict
 from pathlib import Path
 
-from convoy.client.overview import is_young, overview, times_left_s
+from convoy.client.progress.overview import is_young, overview, times_left_s
 from convoy.wire.messages.status import ENDED
 
 from forecast_trace import SHARES, replay

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 from convoy import Client
-from convoy.client.overview import overview
+from convoy.client.progress.overview import overview
 from convoy.errors import Unavailable
 from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
 

@@ -74,8 +74,8 @@ def test_an_evening_and_a_morning(night, tmp_path):
 
 
 def test_equal_rows_are_compared_without_fetching_them_and_a_late_difference_is_found(night, monkeypatch):
-    monkeypatch.setattr("convoy.client.digests._FIRST_DIGEST_STEPS", 3)
-    monkeypatch.setattr("convoy.client.result.BATCH_BYTES", 200)
+    monkeypatch.setattr("convoy.client.compare.digests._FIRST_DIGEST_STEPS", 3)
+    monkeypatch.setattr("convoy.client.results.result.BATCH_BYTES", 200)
     client, (scenario,) = night.client, load_scenarios(night.scenarios[0])
     steps = round(scenario.stop_s / scenario.step_s)
 
@@ -89,7 +89,9 @@ def test_equal_rows_are_compared_without_fetching_them_and_a_late_difference_is_
     one, same, other = client.wait(client.submit([fed(1.0), fed(1.0), fed(2.0)]))
     (found,) = client.compare(one, other)
     assert (found.verdict, found.differences[0].step) == ("different", steps)
-    monkeypatch.setattr("convoy.client.result.Result.cells", lambda *_: pytest.fail("rows were fetched"))
+    monkeypatch.setattr(
+        "convoy.client.results.result.Result.cells", lambda *_: pytest.fail("rows were fetched")
+    )
     (found,) = client.compare(one, same)
     assert (found.verdict, found.rows) == ("identical", steps + 1)
 

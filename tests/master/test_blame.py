@@ -4,7 +4,7 @@ import pytest
 from support import toys
 from support.stepping import World
 
-from convoy.cli.status_view import headline, remark
+from convoy.cli.base.status_view import headline, remark
 from convoy.fmi.run.group import ModelError
 from convoy.wire.formats.records import Kind
 

@@ -24,9 +24,9 @@ from support import fmus
 from support.fleets import Night
 
 from convoy.broker.cluster import config as broker_config
-from convoy.client import profile
 from convoy.client.api import Client
-from convoy.client.manifest import MANIFEST_KEY, Manifest
+from convoy.client.link import profile
+from convoy.client.results.manifest import MANIFEST_KEY, Manifest
 from convoy.errors import Refused
 from convoy.fleet import configs, description, provision
 from convoy.fleet.fleet import Fleet

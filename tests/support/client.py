@@ -3,8 +3,8 @@
 import math
 import struct
 
-from convoy.client.result import Result
-from convoy.client.selection import Selection
+from convoy.client.results.result import Result
+from convoy.client.results.selection import Selection
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.resolve.resolver import resolve

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from convoy.client.api import Client, load_scenarios
-from convoy.client.selection import Selection
+from convoy.client.results.selection import Selection
 from convoy.examples.layout import Example
 from convoy.examples.write import make, save
 from convoy.fleet.fleet import Fleet

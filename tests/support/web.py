@@ -10,7 +10,7 @@ import sys
 from contextlib import contextmanager
 from urllib.parse import urlencode
 
-from convoy.client import profile as profiles
+from convoy.client.link import profile as profiles
 from convoy.web.passes import make_link
 from convoy.wire.trust.identity import CA_FILE, Credentials
 

@@ -263,7 +263,7 @@ def test_s3_goes_through_the_hosts_proxy(tmp_path):
 
 def test_the_agents_modules_load_nothing_heavy():
     code = (
-        "import sys, convoy.cli.host, convoy.host.models.library, convoy.host.snapshots.store;"
+        "import sys, convoy.cli.admin.host, convoy.host.models.library, convoy.host.snapshots.store;"
         "print(*sys.modules)"
     )
     loaded = subprocess.run(

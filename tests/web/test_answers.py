@@ -12,8 +12,8 @@ from support.lab import Lab, var
 from support.web import opened
 
 from convoy import Client
-from convoy.client.verdict import headline
-from convoy.client.wording import duration
+from convoy.client.base.wording import duration
+from convoy.client.reports.verdict import headline
 
 pytestmark = pytest.mark.xdist_group("web-answers")
 expect.set_options(timeout=60_000)

@@ -15,7 +15,7 @@ from support.checker import until
 from support.lab import Lab, Y
 from support.web import chromium, dashboard
 
-from convoy.client import profile as profiles
+from convoy.client.link import profile as profiles
 from convoy.wire.link.route import split_address
 from convoy.wire.trust.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Authority, Identity
 

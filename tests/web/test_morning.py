@@ -10,7 +10,7 @@ from support.client import status_of
 from support.fleets import running
 from support.web import dashboard, opened
 
-from convoy.client.report import assemble
+from convoy.client.reports.report import assemble
 from convoy.examples.write import make
 from convoy.wire.messages.verdicts import CheckResult, Judgement, Plot
 

@@ -4,7 +4,7 @@ import threading
 from functools import partial
 from types import SimpleNamespace
 
-from convoy.client.forecast import rivals
+from convoy.client.progress.forecast import rivals
 from convoy.web import night
 from convoy.web.night import PAGE_RUNS, Nights
 from convoy.wire.messages.requests import RunIds, Statuses

@@ -26,33 +26,35 @@ class Command(NamedTuple):
 
 
 COMMANDS = {
-    "demo": Command("demo", "demo", "Run a short night on this machine, through faults."),
-    "example": Command("example", "example", "Write an example's fleet, models and scenarios."),
-    "submit": Command("runs", "submit", "Submit scenarios as one batch."),
-    "status": Command("runs", "status", "Show how runs are doing."),
-    "report": Command("report", "report", "Say which runs broke a limit, with their figures."),
-    "results": Command("results", "results", "Write results as Parquet, CSV or MDF4."),
-    "dashboard": Command("dashboard", "dashboard", "Open the dashboard in a browser."),
-    "cancel": Command("runs", "cancel", "End runs and free their places."),
-    "models": Command("catalogue", "models", "List or describe the models on offer."),
-    "check": Command("scenarios", "check", "Check scenarios without running them."),
-    "import": Command("scenarios", "import_", "Make a scenario from an SSP system."),
-    "explain": Command("explain", "explain", "Forecast the finish, and say what limits it."),
-    "compare": Command("compare", "compare", "Show what changed between two runs or batches."),
-    "rerun": Command("runs", "rerun", "Run a run or a batch again."),
-    "delete": Command("runs", "delete", "Delete ended runs and their results."),
-    "batches": Command("catalogue", "batches", "List your batches."),
-    "hosts": Command("catalogue", "hosts", "Show the suppliers' hosts and their load."),
-    "reference": Command("reference", "reference", "Run scenarios here, from FMUs that you hold."),
-    "fleet": Command("fleet", "app", "Run a whole deployment on this machine."),
-    "broker": Command("broker", "app", "Run a broker."),
-    "host": Command("host", "app", "Run a supplier's host agent."),
-    "deploy": Command("deploy", "deploy", "Write each machine's files for a real deployment."),
-    "invite": Command("invite", "invite", "Invite a supplier's hosts, a customer, a viewer or an operator."),
-    "join": Command("invite", "join", "Turn an invitation into a profile."),
-    "members": Command("invite", "members", "List the members and the open invitations."),
-    "revoke": Command("invite", "revoke", "Void a party's credentials, or withdraw an invitation."),
-    "qualify": Command("host", "qualify", "Test whether a model repeats and restores exactly."),
+    "demo": Command("local.demo", "demo", "Run a short night on this machine, through faults."),
+    "example": Command("local.example", "example", "Write an example's fleet, models and scenarios."),
+    "submit": Command("customer.runs", "submit", "Submit scenarios as one batch."),
+    "status": Command("customer.runs", "status", "Show how runs are doing."),
+    "report": Command("customer.report", "report", "Say which runs broke a limit, with their figures."),
+    "results": Command("customer.results", "results", "Write results as Parquet, CSV or MDF4."),
+    "dashboard": Command("customer.dashboard", "dashboard", "Open the dashboard in a browser."),
+    "cancel": Command("customer.runs", "cancel", "End runs and free their places."),
+    "models": Command("customer.catalogue", "models", "List or describe the models on offer."),
+    "check": Command("customer.scenarios", "check", "Check scenarios without running them."),
+    "import": Command("customer.scenarios", "import_", "Make a scenario from an SSP system."),
+    "explain": Command("customer.explain", "explain", "Forecast the finish, and say what limits it."),
+    "compare": Command("customer.compare", "compare", "Show what changed between two runs or batches."),
+    "rerun": Command("customer.runs", "rerun", "Run a run or a batch again."),
+    "delete": Command("customer.runs", "delete", "Delete ended runs and their results."),
+    "batches": Command("customer.catalogue", "batches", "List your batches."),
+    "hosts": Command("customer.catalogue", "hosts", "Show the suppliers' hosts and their load."),
+    "reference": Command("customer.reference", "reference", "Run scenarios here, from FMUs that you hold."),
+    "fleet": Command("local.fleet", "app", "Run a whole deployment on this machine."),
+    "broker": Command("admin.broker", "app", "Run a broker."),
+    "host": Command("admin.host", "app", "Run a supplier's host agent."),
+    "deploy": Command("admin.deploy", "deploy", "Write each machine's files for a real deployment."),
+    "invite": Command(
+        "admin.invite", "invite", "Invite a supplier's hosts, a customer, a viewer or an operator."
+    ),
+    "join": Command("admin.invite", "join", "Turn an invitation into a profile."),
+    "members": Command("admin.invite", "members", "List the members and the open invitations."),
+    "revoke": Command("admin.invite", "revoke", "Void a party's credentials, or withdraw an invitation."),
+    "qualify": Command("admin.host", "qualify", "Test whether a model repeats and restores exactly."),
 }
 _HAVE_OWN_SIGNALS = ("broker", "host", "qualify", "fleet", "dashboard")
 
@@ -126,7 +128,7 @@ def _prepare_process(asked: str | None) -> None:
 
 def _unwind_on_signals() -> None:
     """A command that is told to stop leaves no fleet or scratch file behind."""
-    from convoy.client.files import stopping
+    from convoy.client.base.files import stopping
 
     def stop(number: int, _: object) -> None:
         if number != signal.SIGINT and stopping.is_set():
@@ -140,7 +142,7 @@ def _unwind_on_signals() -> None:
 
 
 def _fail(message: str, exit_status: int, as_json: bool) -> NoReturn:
-    from convoy.cli.output import complain
+    from convoy.cli.base.output import complain
 
     with contextlib.suppress(OSError):
         complain(message)
@@ -154,7 +156,7 @@ def _fail(message: str, exit_status: int, as_json: bool) -> NoReturn:
 
 
 def _print_error(text: str) -> None:
-    from convoy.cli.output import print_json
+    from convoy.cli.base.output import print_json
 
     print_json({"error": text.encode(errors="backslashreplace").decode()})
 

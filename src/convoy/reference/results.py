@@ -11,8 +11,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from convoy.client.result import Result
-from convoy.client.selection import Selection
+from convoy.client.results.result import Result
+from convoy.client.results.selection import Selection
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.package.model import Access, Model
 from convoy.fmi.package.platform import platform_id

@@ -14,11 +14,11 @@ from msgspec import Meta, Struct
 
 from convoy.client.api import Client
 from convoy.client.api.following import unreadable
-from convoy.client.files import Format
-from convoy.client.folder import stem_of
-from convoy.client.forecast import forecast, rivals
-from convoy.client.pace import Conditions
-from convoy.client.wording import warned
+from convoy.client.base.files import Format
+from convoy.client.base.wording import warned
+from convoy.client.batches.folder import stem_of
+from convoy.client.progress.forecast import forecast, rivals
+from convoy.client.progress.pace import Conditions
 from convoy.errors import Refused, Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.model.interface import CELL_BYTES

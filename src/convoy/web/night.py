@@ -9,9 +9,9 @@ import msgspec
 from msgspec import Struct
 
 from convoy.client.api import Client
-from convoy.client.overview import Overview, overview, times_left_s
-from convoy.client.parallel import in_parallel
-from convoy.client.wording import warned
+from convoy.client.base.parallel import in_parallel
+from convoy.client.base.wording import warned
+from convoy.client.progress.overview import Overview, overview, times_left_s
 from convoy.wire.formats.cache import Cache
 from convoy.wire.messages.requests import GetRunIds, RunIds
 from convoy.wire.messages.status import ENDED, RunStatus, State

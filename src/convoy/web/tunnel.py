@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from python_socks import ProxyError
 from python_socks.async_.asyncio.v2 import Proxy
 
-from convoy.client.profile import Profile
+from convoy.client.link.profile import Profile
 from convoy.errors import Unavailable
 from convoy.wire.link.route import Route, public_tls, split_address
 

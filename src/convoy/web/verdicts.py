@@ -8,17 +8,17 @@ from typing import TYPE_CHECKING, NamedTuple
 import msgspec
 from msgspec import Struct
 
-from convoy.client import report_columns
 from convoy.client.api import Client
-from convoy.client.report import Report, assemble
-from convoy.client.verdict import RunReport, Verdict, counts
+from convoy.client.reports import report_columns
+from convoy.client.reports.report import Report, assemble
+from convoy.client.reports.verdict import RunReport, Verdict, counts
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
 
 if TYPE_CHECKING:
-    from convoy.client.comparison import Comparison
+    from convoy.client.compare.comparison import Comparison
 
 _CACHE_BYTES = 32 << 20
 _SHOWN_VALUES = 400_000  # of figures, and as many of parameters, in a batch's table

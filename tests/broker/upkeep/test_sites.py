@@ -14,7 +14,7 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.cluster.addresses import Addresses
 from convoy.broker.directory.entries import AnyEntry, BrokerAdded, Location
 from convoy.broker.upkeep import rereplication
-from convoy.cli import broker
+from convoy.cli.admin import broker
 from convoy.errors import Refused
 from convoy.log.model import DIRECTORY
 from convoy.wire.messages import requests as rq

@@ -9,7 +9,7 @@ from support import snippets
 from support.fmi import interface
 from support.tiny import CLOCK, Y
 
-from convoy.client.selection import Selection
+from convoy.client.results.selection import Selection
 from convoy.errors import Refused
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run.group import ModelError

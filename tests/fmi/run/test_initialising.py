@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 from support.tiny import U, Y, var
 
-from convoy.client.selection import Selection
+from convoy.client.results.selection import Selection
 from convoy.fmi.probe import qualify
 from convoy.fmi.run.group import ModelError
 from convoy.reference.results import reference_results

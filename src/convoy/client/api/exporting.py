@@ -10,14 +10,14 @@ from typing import TYPE_CHECKING, TypeVar
 
 from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Target, unreadable
 from convoy.client.api.reading import Reading, Unfinished, patterns_of
-from convoy.client.files import Format, Written, is_one_table, stopping
-from convoy.client.folder import Owner, destinations, set_aside
-from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
+from convoy.client.base.files import Format, Written, is_one_table, stopping
+from convoy.client.base.parallel import RUNS_AT_ONCE, in_parallel
+from convoy.client.batches.folder import Owner, destinations, set_aside
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
-    from convoy.client.result import Result
+    from convoy.client.results.result import Result
 
 T = TypeVar("T")
 
@@ -120,7 +120,7 @@ def _unreadable(runs: Sequence[RunStatus]) -> dict[str, str]:
 
 
 def _as_table(attempts: _Attempts, output: Path, partial: bool) -> list[Written]:
-    from convoy.client.batch_table import BatchTable
+    from convoy.client.batches.batch_table import BatchTable
 
     runs, done = attempts.runs, {}
     while left := [run for run in runs if run.id not in attempts.errors]:

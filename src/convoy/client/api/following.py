@@ -5,9 +5,9 @@ from collections.abc import Iterator, Sequence
 from os import PathLike
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 
-from convoy.client import profile as profiles
-from convoy.client.parallel import in_parallel
-from convoy.client.session import Session
+from convoy.client.base.parallel import in_parallel
+from convoy.client.link import profile as profiles
+from convoy.client.link.session import Session
 from convoy.errors import Refused, Unavailable
 from convoy.text import listed, quoted
 from convoy.wire.formats.records import Job

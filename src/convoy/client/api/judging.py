@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from convoy.client.api.following import Target
 from convoy.client.api.reading import Reading, patterns_of
-from convoy.client.parallel import RUNS_AT_ONCE, in_parallel
-from convoy.client.tolerances import Amounts, Tolerances
+from convoy.client.base.parallel import RUNS_AT_ONCE, in_parallel
+from convoy.client.compare.tolerances import Amounts, Tolerances
 from convoy.errors import Refused, Unavailable
 from convoy.scenario.model.definition import placed
 from convoy.scenario.model.rules import Rules
@@ -21,8 +21,8 @@ from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
 
 if TYPE_CHECKING:
-    from convoy.client.comparison import Comparison
-    from convoy.client.report import Report
+    from convoy.client.compare.comparison import Comparison
+    from convoy.client.reports.report import Report
 
 _DIGESTS_AT_ONCE = 16
 _JUDGED_RUNS = 16  # in one request
@@ -81,7 +81,7 @@ class Judging(Reading):
 
     def run_before(self, run: RunStatus) -> RunStatus:
         """Last night's: the run with which `compare` pairs this one, given its batch and the one before."""
-        from convoy.client.comparison import paired
+        from convoy.client.compare.comparison import paired
 
         batch = self.batch_before(run.batch)
         for old, new in paired(self.status(batch, brief=True), self.status(run.batch, brief=True)):
@@ -101,7 +101,7 @@ class Judging(Reading):
         `checks` stands in for the checks and figures that were submitted. `plots` adds what an HTML file
         draws, for the first runs that broke a limit.
         """
-        from convoy.client.report import assemble
+        from convoy.client.reports.report import assemble
         from convoy.scenario.read.file import load_rules
         from convoy.scenario.read.rule_tables import RuleTables
 
@@ -122,7 +122,7 @@ class Judging(Reading):
 
     def verdicts(self, runs: Sequence[RunStatus]) -> "Report":
         """Like `report`, for statuses at hand. Runs with no checks or figures cost nothing here."""
-        from convoy.client.report import assemble
+        from convoy.client.reports.report import assemble
 
         return assemble(runs, self.judge(runs, brief=True).get)
 
@@ -158,8 +158,8 @@ class Judging(Reading):
 
         A tolerance is one amount for all signals, or one for each pattern, as in `{"pack.*": "5 mV"}`.
         """
-        from convoy.client.comparison import Comparison, compare, paired
-        from convoy.client.digests import have_same_rows
+        from convoy.client.compare.comparison import Comparison, compare, paired
+        from convoy.client.compare.digests import have_same_rows
 
         wanted, streaming = patterns_of(signals), threading.Semaphore(RUNS_AT_ONCE)
         tolerances = Tolerances(abs_tol, rel_tol, time_tol)

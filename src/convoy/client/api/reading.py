@@ -7,15 +7,15 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING
 
 from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Following, Target, unreadable
-from convoy.client.parallel import in_parallel
-from convoy.client.wording import unfinished
+from convoy.client.base.parallel import in_parallel
+from convoy.client.base.wording import unfinished
 from convoy.errors import Refused, Unavailable
 from convoy.wire.messages import requests
 from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
-    from convoy.client.batch_table import BatchTable
-    from convoy.client.result import Result
+    from convoy.client.batches.batch_table import BatchTable
+    from convoy.client.results.result import Result
 
 _CONFIRM_S = 10.0
 
@@ -41,8 +41,8 @@ class Reading(Following):
 
         With `partial`, a run that has not finished gives the rows that it has saved.
         """
-        from convoy.client.result import Result
-        from convoy.client.selection import Selection
+        from convoy.client.results.result import Result
+        from convoy.client.results.selection import Selection
 
         start_s, stop_s = (None if each is None else float(each) for each in (start_s, stop_s))
         selection = Selection(patterns_of(signals), start_s, stop_s, operator.index(every))
@@ -93,7 +93,7 @@ class Reading(Following):
         partial: bool = False,
     ) -> "BatchTable":
         """All the target's runs as one table, with their names and parameters as columns."""
-        from convoy.client.batch_table import BatchTable
+        from convoy.client.batches.batch_table import BatchTable
 
         wanted = patterns_of(signals)
 

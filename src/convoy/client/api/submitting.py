@@ -20,8 +20,8 @@ from convoy.wire.messages import requests
 from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
-    from convoy.client.forecast import Forecast
-    from convoy.client.pace import Conditions
+    from convoy.client.progress.forecast import Forecast
+    from convoy.client.progress.pace import Conditions
 
 Source = str | PathLike[str] | Scenario
 """A scenario file, a folder of them, or a scenario built in Python."""
@@ -117,7 +117,7 @@ class Submitting(Following):
 
     def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
         """When the target's runs will finish, what limits them, and what a declared delay would save."""
-        from convoy.client.forecast import forecast, rivals
+        from convoy.client.progress.forecast import forecast, rivals
 
         runs = self.status(target)
         others = rivals(runs[0], lambda batch: self.status(batch, brief=True)) if len(runs) == 1 else []
@@ -127,12 +127,12 @@ class Submitting(Following):
         self, scenarios: Source | Iterable[Source], *, scouts: bool = True, delay_steps: int | None = None
     ) -> "Forecast":
         """Like `explain`, for scenarios that have not been submitted."""
-        from convoy.client.forecast import forecast
+        from convoy.client.progress.forecast import forecast
 
         jobs = self.check(scenarios, scouts=scouts).jobs
         return forecast(jobs, None, self._conditions(self.status()), delay_steps)
 
     def _conditions(self, earlier: Sequence[RunStatus]) -> "Conditions":
-        from convoy.client.pace import Conditions
+        from convoy.client.progress.pace import Conditions
 
         return Conditions.of(self.hosts(), self.models(), earlier)

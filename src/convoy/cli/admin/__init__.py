@@ -1,0 +1,1 @@
+"""What operators and suppliers type: brokers, hosts, members and deployments."""

@@ -1,0 +1,160 @@
+"""`convoy invite`, `join`, `members` and `revoke`: who belongs to a cluster."""
+
+import asyncio
+import getpass
+import re
+import secrets
+import shlex
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from convoy.cli.base import options
+from convoy.cli.base.output import print_json, say, table
+from convoy.client.api import Client
+from convoy.client.base.wording import moment
+from convoy.client.link import profile as profiles
+from convoy.errors import Refused
+from convoy.wire.link import enrolment
+from convoy.wire.link.route import Route
+from convoy.wire.messages import requests
+from convoy.wire.trust.handshake import token_sha256
+from convoy.wire.trust.identity import CERTIFICATE_FILE, Credentials, InvitedRole, check_name, write_secret
+
+_MAX_HOURS = 90 * 24
+_ROLE_HELP = (
+    "host: for a supplier's machines; customer: to submit runs; viewer: only to see a customer's runs; "
+    "operator: to run the cluster."
+)
+
+
+def invite(
+    role: Annotated[InvitedRole, typer.Argument(metavar="ROLE", help=_ROLE_HELP)],
+    company: Annotated[str, typer.Argument(help="The supplier or customer that it is for.")],
+    uses: Annotated[int, typer.Option(min=1, max=10_000, help="How many may join with it.")] = 1,
+    hours: Annotated[float, typer.Option(help="How long it can be used.")] = 72,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """Print an invitation. It is a secret: whoever has it can join, until it is used up or expires."""
+    check_name(company, "company")
+    if not 0 < hours <= _MAX_HOURS:
+        raise Refused(f"--hours must be more than 0 and at most {_MAX_HOURS}")
+    ca_der = Credentials.load(profiles.load(profile).credentials).ca.public_bytes(Encoding.DER)
+    token, expires_unix_s = enrolment.new_token(), time.time() + hours * 3600
+    with Client(profile) as client:
+        listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
+        client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
+    staying = [broker for broker in listing.brokers if not broker.leaving]
+    # An address at which nothing has answered may be a service in the supplier's network.
+    answering = [broker for broker in staying if broker.state != "down"] if role == "host" else []
+    brokers = {broker.name: broker.address for broker in answering or staying}
+    text = enrolment.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
+    id = requests.invitation_id(token_sha256(token))
+    if as_json:
+        print_json({"invitation": text, "id": id, "expires_unix_s": expires_unix_s, "uses": uses})
+        return
+    say(text)
+    command = "convoy host --invitation TEXT --models FOLDER" if role == "host" else "convoy join TEXT"
+    until = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(expires_unix_s))
+    say(f"Send this privately to {company}. Up to {uses} may join until {until}, with: {command}", err=True)
+    say(f"To withdraw it: convoy revoke --invitation {id}", err=True)
+
+
+def join(
+    text: Annotated[
+        str, typer.Argument(metavar="INVITATION", help="Or `-`, to read it from standard input.")
+    ],
+    path: Annotated[Path, typer.Option("--output", "-o", help="The profile to write.")] = Path(
+        "profile.toml"
+    ),
+    name: Annotated[
+        str | None, typer.Option(help="Your name in the cluster [default: USER-HOSTNAME-RANDOM].")
+    ] = None,
+    proxy: Annotated[str | None, typer.Option(help="A proxy's URL [default: $HTTPS_PROXY].")] = None,
+    ca_file: Annotated[Path | None, typer.Option(help="The authority of a proxy that inspects TLS.")] = None,
+) -> None:
+    """Join a cluster as a customer, a viewer or an operator: make a key here, and write a profile."""
+    from convoy.fleet import configs
+
+    invitation = enrolment.Invitation.parse(sys.stdin.read() if text == "-" else text)
+    if invitation.role == "host":
+        raise Refused("this invitation is for a host: `convoy host --invitation TEXT --models FOLDER`")
+    path = path.absolute()
+    folder, route = configs.credentials_of(path), Route(proxy, ca_file and ca_file.absolute())
+    if path.exists():
+        earlier = profiles.load(path)
+        if earlier.credentials != folder:
+            raise Refused(f"{path}: is another profile; choose a new file with --output")
+        route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
+    name = name or _default_name(folder)
+    credentials = asyncio.run(enrolment.join(invitation, name, folder, route))
+    configs.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
+    say(f"Joined as {credentials.identity}. To use it:")
+    say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
+
+
+def _default_name(folder: Path) -> str:
+    """Two people may well be `root` on `localhost`, hence the random part. A repeated join keeps it."""
+    if (folder / CERTIFICATE_FILE).exists():
+        return Credentials.load(folder).identity.name
+    user, kept = re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser()), folder / "name"
+    try:
+        if not kept.exists():
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_secret(kept, f"{user[:26]}-{enrolment.machine_name()[:26]}-{secrets.token_hex(4)}".encode())
+        return kept.read_text()
+    except OSError as error:
+        raise Refused(f"{folder}: cannot write a key there: {error.strerror}") from None
+
+
+def members(
+    company: Annotated[str | None, typer.Argument(help="Only this supplier or customer.")] = None,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
+    """List the hosts and people who may connect, and the invitations that can still be used."""
+    with Client(profile) as client:
+        reply = client.session.ask(requests.GetMembers(), requests.Members)
+    joined = [each for each in reply.members if company in (None, each.company)]
+    invited = [each for each in reply.invitations if company in (None, each.company)]
+    if as_json:
+        print_json({"members": joined, "invitations": invited})
+        return
+    rows = ([m.company, m.name, m.role, moment(m.joined_at) if m.joined_at else None] for m in joined)
+    if joined:
+        table(["company", "name", "role", "joined"], rows)
+    else:
+        say("No member is known.")
+    say()
+    offers = ([i.id, i.company, i.role, i.uses_left, moment(i.expires_at)] for i in invited)
+    if invited:
+        table(["invitation", "company", "role", ">uses left", "expires"], offers)
+    else:
+        say("No invitation is open.")
+
+
+def revoke(
+    company: Annotated[str | None, typer.Argument()] = None,
+    name: Annotated[str | None, typer.Argument(help="One host or person of the company.")] = None,
+    everyone: Annotated[bool, typer.Option("--all", help="All of the company but operators.")] = False,
+    invitation: Annotated[str | None, typer.Option(metavar="ID", help="Withdraw this instead.")] = None,
+    force: Annotated[bool, typer.Option("--force", help="Even if the brokers know no such party.")] = False,
+    profile: options.Profile = None,
+) -> None:
+    """Void credentials and close their connections. The name then returns only by invitation."""
+    request: requests.Request
+    if invitation is not None:
+        if company or everyone:
+            raise Refused("give either a company or --invitation")
+        request = requests.Withdraw(invitation)
+    elif company is None or everyone == (name is not None):
+        raise Refused("give a company, and either a name or --all; or --invitation ID")
+    else:
+        request = requests.Revoke(company, name, only_known=not force)
+    with Client(profile) as client:
+        say(client.session.ask(request, requests.Done).text)

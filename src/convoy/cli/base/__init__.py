@@ -1,0 +1,1 @@
+"""Shared options, printing, logs and views of runs."""

@@ -1,0 +1,1 @@
+"""What customers type: checking, submitting, following and reading runs."""

@@ -1,0 +1,1 @@
+"""Deployments on this machine: examples, fleets, the demo and fault tests."""

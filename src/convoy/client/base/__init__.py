@@ -1,0 +1,1 @@
+"""Whole files, threads and quantities in words."""

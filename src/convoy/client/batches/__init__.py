@@ -1,0 +1,1 @@
+"""The results of several runs, as one table or a folder of files."""

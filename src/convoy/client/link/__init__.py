@@ -1,0 +1,1 @@
+"""Reaching the brokers: profiles, sessions and receipts."""

@@ -1,0 +1,1 @@
+"""How runs are doing, when they will finish, and what holds them back."""

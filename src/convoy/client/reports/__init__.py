@@ -1,0 +1,1 @@
+"""The verdicts on a batch's runs, and their files."""

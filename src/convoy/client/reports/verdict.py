@@ -1,0 +1,101 @@
+"""The verdict on a run: whether it finished within its limits, with its parameters and figures."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from convoy.client.base.wording import count, unfinished, warned
+from convoy.scenario.resolve.settings import Setting
+from convoy.wire.messages.status import RunStatus, State, Warnings
+from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
+
+Verdict = Literal["passed", "broke a limit", "did not finish", "not judged"]
+
+
+class RunReport(Struct):
+    """`not judged`: it finished, but its checks do not fit it, or one's span holds none of its rows."""
+
+    name: str
+    id: str
+    state: State
+    passed: bool
+    verdict: Verdict
+    reason: str | None  # why it did not pass, as a sentence
+    parameters: dict[str, Setting]  # those in which the reported runs differ; of one run, all its settings
+    checks: list[CheckResult]
+    figures: list[FigureResult]
+    step_s: float
+    stopped_by: str | None  # why it finished early
+    warnings: dict[str, Warnings] = {}  # by unit
+    parameter_units: dict[str, str] = {}  # of those that have one, and do not name it
+
+    @property
+    def is_unchecked(self) -> bool:
+        """It passed only because it finished."""
+        return self.passed and not self.checks
+
+    @property
+    def label(self) -> str:
+        """The verdict for people, who take "passed" to mean that something was checked."""
+        return "finished with no checks" if self.is_unchecked else self.verdict
+
+    @property
+    def remarks(self) -> list[str]:
+        return list(filter(None, (self.reason, self.stopped_by, warned(self.warnings))))
+
+
+def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> RunReport:
+    whole = run.state == "finished" and run.served_step == run.saved_step
+    for check in judgement.checks:
+        if check.passed and (check.worst is None or not whole):
+            check.passed = None
+    reasons = [breach(check, judgement.step_s) for check in judgement.checks if check.passed is False]
+    verdict: Verdict = "broke a limit" if reasons else "passed" if whole else "did not finish"
+    if not whole:
+        reasons.append(f"it {unfinished(run.state, run.error)}" if reasons or not run.error else run.error)
+    elif not reasons:
+        empty = (check.name for check in judgement.checks if check.passed is None)
+        reasons = [f"{name}: the run ended before its span began" for name in empty]
+        if reasons or judgement.error:
+            verdict = "not judged"
+    reason = "; ".join(filter(None, [*reasons, judgement.error])) or None
+    parameters = {name: judgement.settings[name] for name in shown if name in judgement.settings}
+    measured = judgement.basis.units
+    units = {name: unit for name in parameters if name in measured and (unit := measured[name].unit)}
+    return RunReport(
+        run.name, run.id, run.state, verdict == "passed", verdict, reason, parameters,
+        judgement.checks, judgement.figures, judgement.step_s, run.stopped_by, run.warnings, units,
+    )  # fmt: skip
+
+
+def counts(runs: Sequence[RunReport]) -> dict[Verdict, int]:
+    """The commonest first."""
+    return dict(Counter(run.verdict for run in runs).most_common())
+
+
+def headline(runs: Sequence[RunReport]) -> str:
+    labels = Counter(run.label for run in runs).most_common()
+    text = f"{count(len(runs), 'run')}: " + ", ".join(f"{number:,} {label}" for label, number in labels)
+    doubtful = sum(bool(run.warnings) for run in runs)
+    return f"{text}; {doubtful:,} with warnings" if doubtful else text
+
+
+def breach(check: CheckResult, step_s: float) -> str:
+    """How a check failed."""
+    assert check.first_step is not None and check.worst is not None
+    above = check.max is not None and check.worst > check.max
+    limit, unit = check.max if above else check.min, f" {check.unit}" if check.unit else ""
+    worst = number(check.worst) if number(check.worst) != number(limit) else repr(check.worst)
+    return (
+        f"{check.name}: {check.signal} is outside from {check.first_step * step_s:.12g} s, and reaches "
+        f"{worst}{unit} against a {'max' if above else 'min'} of {number(limit)}"
+    )
+
+
+def number(value: Setting | None) -> str:
+    """A value for people."""
+    if isinstance(value, bool):
+        return str(value).lower()
+    return "" if value is None else f"{value:.6g}" if isinstance(value, float) else str(value)

@@ -1,0 +1,1 @@
+"""One run's values, and their export."""

@@ -1,0 +1,87 @@
+import csv
+from xml.etree import ElementTree
+
+import pyarrow.parquet
+import pytest
+from bs4 import BeautifulSoup
+from support.client import status_of
+
+from convoy.client.reports.report import assemble
+from convoy.wire.messages.status import Warnings
+from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement, Plot
+
+ODD = "=1+1 <script>alert(1)</script> & \x1b"
+
+
+def judgement(worst=1.0, first_step=None, figures=(), plot=None, **settings):
+    check = CheckResult("cool", first_step is None, worst, first_step, 0, "u.x", "K", None, 2.0, plot)
+    return Judgement(0.1, settings, [check], [FigureResult(*each) for each in figures])
+
+
+def report_of(*judgements, **status):
+    runs = [status_of(id=f"b1-{n}", **status) for n in range(len(judgements))]
+    return assemble(runs, lambda id: judgements[int(id[3:])])
+
+
+@pytest.mark.parametrize(
+    ("found", "status", "verdict", "check"),
+    [
+        (judgement(), {}, "passed", [True]),
+        (judgement(3.0, 7), {}, "broke a limit", [False]),
+        (judgement(3.0, 7), {"state": "failed"}, "broke a limit", [False]),
+        (judgement(), {"state": "cancelled"}, "did not finish", [None]),
+        (judgement(), {"confirmed_step": 10}, "did not finish", [None]),
+        (None, {"state": "stalled", "saved_step": None}, "did not finish", []),
+        (judgement(None), {}, "not judged", [None]),
+        (Judgement(error="no such signal", refused=True), {}, "not judged", []),
+    ],
+)
+def test_only_a_finished_run_whose_checks_saw_their_rows_passes(found, status, verdict, check):
+    (run,) = report_of(found, **status).runs
+    assert (run.verdict, run.passed, bool(run.reason)) == (verdict, verdict == "passed", verdict != "passed")
+    assert [each.passed for each in run.checks] == check
+
+
+def test_text_stays_text_in_every_file(tmp_path):
+    plot = Plot(1, 1, [0.0, float("inf")], [0.0, float("inf")])
+    report = report_of(judgement(float("inf"), 1, plot=plot, label=ODD), judgement(label="-"), name=ODD)
+    for kind in ("csv", "xml", "html"):
+        report.write(tmp_path / f"r.{kind}")
+    with (tmp_path / "r.csv").open() as file:
+        assert [row["label"] for row in csv.DictReader(file)] == [f"'{ODD}", "'-"]
+    assert ElementTree.parse(tmp_path / "r.xml").find(".//testcase").get("name").startswith(ODD[:-1])
+    page = BeautifulSoup((tmp_path / "r.html").read_text(), "html.parser")
+    assert not page.script and ODD[:-1] in page.h2.text and "inf" not in page.polygon["points"]
+
+
+def test_columns_that_clash_or_mix_types_lose_nothing(tmp_path):
+    first = judgement(figures=[("name", 1, None), ("peak", 2**64 - 1, "K")], setting=1.5)
+    second = judgement(figures=[("name", 0.5, None), ("peak", 7.0, "degC")], setting="two")
+    report_of(first, second).write(tmp_path / "r.parquet")
+    table = pyarrow.parquet.read_table(tmp_path / "r.parquet")
+    assert table.select(["setting", "name~2", "peak", "peak~2"]).to_pydict() == {
+        "setting": ["1.5", "two"], "name~2": [1, 0.5], "peak": [2**64 - 1, None], "peak~2": [None, 7],
+    }  # fmt: skip
+    assert table.schema.field("peak~2").metadata == {b"unit": b"degC"}
+
+
+def test_a_page_calls_no_run_passed_that_had_no_checks(tmp_path):
+    report_of(Judgement(), Judgement(), judgement()).write(tmp_path / "r.html")
+    page = BeautifulSoup((tmp_path / "r.html").read_text(), "html.parser")
+    assert page.h1.text == "3 runs: 2 finished with no checks, 1 passed"
+    assert [cell.text for cell in page.select("td.passed")] == ["passed"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "text"),
+    [
+        ("html", "u warned in 5 steps, first in step 6"),
+        ("xml", "u warned in 5 steps, first in step 6"),
+        ("csv", "u.warnings,u.first_warning_step"),
+        ("json", '"first_step": 6'),
+    ],
+)
+def test_every_file_has_the_warnings_of_a_run_that_passed(tmp_path, kind, text):
+    report = report_of(judgement(), warnings={"u": Warnings(5, 6)})
+    report.write(path := tmp_path / f"r.{kind}")
+    assert report.passed and text in path.read_text()
