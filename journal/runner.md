@@ -23,7 +23,7 @@ With the policy key `images`, a model whose probe stays *contained* lives in a *
 | The master | Rows after an image are saved at once. In all else it is a restored copy: it never counts as a second computation, and never judges a difference. | It is a change of a few lines, and the second computation still starts from its own step 0. |
 | A late call outside | The runner is killed, and the master starts that group's copies confined from then on. | The worker does not keep the inputs that a replay needs. |
 
-Three answers do not come from the kernel, as they must hold after a restore: the pid stays the first one, a file's inode is a hash of its name, and the working
+Three answers do not come from the kernel, as they must hold after a restore: the pid stays the first one, inodes are [numbered by the guard](bugs/883-inodes-follow-names.md), and the working
 folder is `/proc/self/fd/902/...`. The inode matters because ld.so takes two files with one inode for one library, and a new folder reuses the old one's numbers.
 
 ### Scouts and files
@@ -73,6 +73,5 @@ Sending changed pages would not help either, as all 12,800 change within seconds
 - Moves and second computations start at step 0, and a restore first initialises the model again. Pure models are still computed twice.
 - Open models still live in Python. Units that need a process each still exchange their signals through it at every step.
 - A restored model sees another host's clocks. One whose rows depend on them saves those, and fails only in its second computation (bug 884).
-- An inode number that follows the name hides a replaced file from its model, which is a wrong answer (bug 883). The number must follow the file: through the guard, images and scouts.
-- Bugs 885 to 887. A model that orders its objects by address also differs between Python's process, a runner and a scout.
+- Bug 887. A model that orders its objects by address also differs between Python's process, a runner and a scout.
 - The C has grown by an eighth, where the aim was a tenth. `logs.c` and `saver.c` can go only with Python's process.

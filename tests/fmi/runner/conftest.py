@@ -7,7 +7,7 @@ from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.runner import process
 from convoy.scenario.model.plan import GroupSpec
 
-HEADERS = "dlfcn errno fenv malloc math pthread signal sys/socket sys/stat sys/time sys/shm"
+HEADERS = "dirent dlfcn errno fenv malloc math pthread signal sys/socket sys/stat sys/time sys/shm"
 
 
 @pytest.fixture(autouse=True, scope="session")

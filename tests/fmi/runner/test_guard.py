@@ -23,6 +23,8 @@ from convoy.fmi.runner.guard import Uncontained
         ('mmap(0, 1, 3, MAP_SHARED, open("/dev/zero", O_RDWR), 0);', "mmap"),
         ("madvise(mmap(0, 1, 3, 0x22, -1, 0), 4096, MADV_WIPEONFORK);", "madvise"),
         ('flock(creat("x", 0600), LOCK_EX);', "flock"),
+        ('open(".", O_TMPFILE | O_RDWR, 0600);', "no name"),
+        ('mmap(0, 1, 1, MAP_PRIVATE, open("x", O_CREAT, 0600), 0), creat("x", 0600);', "has mapped"),
         ('dup(creat("x", 0600));', "dup"),
         ("for (int fd = 3; fd < 1024; fd++) close(fd);", "close"),
         ('symlink("OUTSIDE", "x");', "symlink"),

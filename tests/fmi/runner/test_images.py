@@ -224,11 +224,26 @@ def test_a_runner_reads_characters_as_a_worker_does(model, contained, monkeypatc
     assert take(contained(model(step=r'y = (long)mbstowcs(0, "20 \xc2\xb0", 0);')), [0]) == [4]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 883")
-def test_a_renamed_file_keeps_its_inode(model, contained):
-    step = """struct stat a, b; fstat(creat("log", 0600), &a), rename("log", "old");
-        fstat(creat("log", 0600), &b), y = a.st_ino != b.st_ino;"""
-    assert take(contained(model(step=step)), [0]) == [1]
+def test_an_inode_number_follows_its_file_and_is_never_given_again(model, contained, tmp_path):  # bug 883
+    step = """struct stat now, held, moved; close(creat("new", 0600)), rename("x", "old"), rename("new", "x");
+        stat("x", &now), stat("old", &moved), fstat(fd, &held);
+        y = (now.st_ino > last) + 2 * (moved.st_ino == last) + 4 * (held.st_ino == first);
+        last = now.st_ino;"""
+    start = 'struct stat s; fstat(fd = creat("x", 0600), &s), first = last = s.st_ino;'
+    group = contained(model("int fd; ino_t first, last;", start, step))
+    for _ in range(3):
+        assert take(group, [0] * 5) == [7] * 5
+        group.save(tmp_path / "image")
+        group.restore(tmp_path / "image")
+
+
+def test_a_folders_entries_have_those_numbers_too(model, contained):
+    start = """char name[300];
+        for (int i = 0; i < 500; i++) sprintf(name, "%0200d", i), close(creat(name, 0600));
+        d = opendir(".");"""
+    step = """struct dirent *e; struct stat s; rewinddir(d), y = 0;
+        while ((e = readdir(d))) y += !stat(e->d_name, &s) && s.st_ino == e->d_ino && e->d_type == DT_REG;"""
+    assert take(contained(model("DIR *d;", start, step)), [0, 0]) == [500, 500]
 
 
 @pytest.mark.xfail(strict=True, reason="bug 884")
@@ -240,11 +255,18 @@ def test_the_cpu_clock_does_not_go_back_at_a_restore(model, contained, tmp_path)
     assert take(group, [0]) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 885")
-def test_a_scout_sees_what_it_writes_to_a_mapped_file(model, contained):
+def test_a_scout_sees_what_it_writes_to_a_mapped_file(model, contained):  # bug 885
     start = 'fd = open("x", O_RDWR | O_CREAT, 0600), ftruncate(fd, 8), p = mmap(0, 8, 1, MAP_PRIVATE, fd, 0);'
     group = contained(model("int fd; double *p;", start, "pwrite(fd, &u, 8, 0), y = *p;"))
     assert floats(group.scout(pack([7]), 1, 60).signals) in ([], [7])
+    assert take(group, [7]) == [7]
+
+
+def test_a_scout_ends_before_it_opens_a_mapped_file_for_writing(model, contained):  # bug 885
+    start = 'p = mmap(0, 8, 1, MAP_PRIVATE, open(resource("table"), 0), 0);'
+    step = 'if (u) write(open(resource("table"), O_WRONLY), "a", 1); y = p[0] + 1;'
+    group = contained(model("char *p;", start, step, files=FILES))
+    assert floats(group.scout(pack([0, 1]), 2, 60).signals) == [1]
 
 
 def test_units_that_share_a_runner_keep_their_globals_and_delays(bench, contained, tmp_path):

@@ -87,6 +87,7 @@ typedef struct {
     uintptr_t start, end;
     int protection;
     bool shared;
+    ino_t inode;
 } Mapping;
 bool each_mapping(bool (*visit)(Mapping, void *), void *argument);
 bool protect(uintptr_t start, uintptr_t end, int protection); /* the only mprotect that the seal allows */

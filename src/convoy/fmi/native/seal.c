@@ -59,6 +59,7 @@ bool each_mapping(bool (*visit)(Mapping, void *), void *argument) {
             mapping.protection =
                 (at[1] == 'r' ? PROT_READ : 0) | (at[2] == 'w' ? PROT_WRITE : 0) | (at[3] == 'x' ? PROT_EXEC : 0);
             mapping.shared = at[4] == 's';
+            mapping.inode = strtoull(strchr(strchr(at + 6, ' ') + 1, ' '), NULL, 10); /* after the offset and the device */
             ok = visit(mapping, argument);
         }
         memmove(text, line, held = end - line);

@@ -14,15 +14,18 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 
+import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
 from convoy.fmi.runner import script
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK, name_of
+from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
 
 # These never leave the kernel. A descriptor was judged when it was made.
 _ALLOWED = """
-    read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate getdents64
+    read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
     mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
     futex set_robust_list set_tid_address exit exit_group
     gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
@@ -45,6 +48,7 @@ _NOTE, _RESPONSE = struct.Struct("QI4xi12x6q"), struct.Struct("QqiI")
 _STAT = struct.Struct("3Q3I4x4q6q24x")
 _UNAME = struct.Struct("65s" * 6)
 _RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 0x40082104
+_ADD_FD, _IN_ITS_PLACE, _ADDED_FD = 0x40182103, 1, struct.Struct("Q4I")
 _SWITCH_AT_ONCE = 1
 _WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
 _FROM_A_FOLDER = ("openat", "newfstatat", "unlinkat", "mkdirat")
@@ -63,10 +67,12 @@ class Identity(Struct, array_like=True):
     user: int
     group: int
     uname: bytes
+    file_numbers: SavedNumbers
 
 
 def identity_here(pid: int) -> Identity:
-    return Identity(pid, os.getuid(), os.getgid(), _UNAME.pack(*map(os.fsencode, os.uname()), b"(none)"))
+    uname = _UNAME.pack(*map(os.fsencode, os.uname()), b"(none)")
+    return Identity(pid, os.getuid(), os.getgid(), uname, SavedNumbers())
 
 
 def _filter() -> bytes:
@@ -90,41 +96,45 @@ def _filter() -> bytes:
 FILTER = _filter()
 
 
-def _inode_of(name: bytes) -> int:
-    """A hash in the manner of FNV, as scout_folder.c has it too."""
-    number = 0
-    for letter in name:
-        number = (number ^ letter) * 0x100000001B3 % (1 << 64)
-    return number
-
-
 class Guard:
     """Judges the calls that the filter does not allow by itself."""
 
     def __init__(self, listener: int, pid: int, folder: Path, identity: Identity) -> None:
         self.listener = listener
         self._identity = identity
+        self.numbers = FileNumbers(pid)
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
+        self._key = 0  # of the call that is being judged
         self._base = "cwd"  # in /proc, of the relative paths in the call that is being judged
         self._folder = f"{folder}/"
         with suppress(OSError):  # before Linux 6.6
             fcntl.ioctl(listener, _SET_FLAGS, _SWITCH_AT_ONCE)
 
+    def identity(self) -> Identity:
+        """For an image. Legal between two commands."""
+        return replace(self._identity, file_numbers=self.numbers.save())
+
     def answer(self) -> None:
         """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
         with suppress(FileNotFoundError):  # it has been killed, or stopped
             fcntl.ioctl(self.listener, _RECEIVE, note := bytearray(_NOTE.size))
-            key, self._caller, number, *arguments = _NOTE.unpack(note)
+            self._key, self._caller, number, *arguments = _NOTE.unpack(note)
             name, result = name_of(number), None
-            if self._caller == self._pid or name in ("fstat", "newfstatat"):  # others are sealing themselves
+            self.numbers.settle()
+            if self._caller != self._pid and name == "tuxcall":  # Linux has no such call; see scout_folder.c
+                result = self._tell_numbers(*arguments[:2])
+            elif self._caller == self._pid or name in (
+                "fstat",
+                "newfstatat",
+            ):  # others are sealing themselves
                 try:
                     result = self._judge(name, *arguments[:5])
                 except OSError as error:
                     fcntl.ioctl(self.listener, _STILL_WAITS, bytes(note[:8]))
                     raise Uncontained(f"its call of {name} cannot be judged: {error}") from error
-            fcntl.ioctl(self.listener, _SEND, _RESPONSE.pack(key, result or 0, 0, result is None))
+            fcntl.ioctl(self.listener, _SEND, _RESPONSE.pack(self._key, result or 0, 0, result is None))
 
     def _judge(self, name: str, a: int, b: int, c: int, d: int, e: int) -> int | None:
         """The call's result if it is answered here, or None to have the kernel make it."""
@@ -144,11 +154,19 @@ class Guard:
                 return self._describe(f"/proc/{self._caller}/fd/{fd}", b)
             case "stat":
                 return self._describe(self._readable(a), b)
+            case "getdents64":
+                return self._list(fd, b, c % (1 << 32))
             case "access":
                 self._readable(a)
-            case "creat" | "unlink" | "mkdir" | "rmdir" | "truncate" | "chmod" | "chdir":
+            case "creat":
+                self._open(a, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            case "truncate":
+                self._require_unmapped(self._require_own(a))
+            case "mkdir" | "mkdirat":
+                self.numbers.expect(self._require_own(a if name == "mkdir" else b))
+            case "unlink" | "rmdir" | "chmod" | "chdir":
                 self._require_own(a)
-            case "unlinkat" | "mkdirat":
+            case "unlinkat":
                 self._require_own(b)
             case "rename":
                 self._require_own(a)
@@ -211,10 +229,17 @@ class Guard:
             raise Uncontained(f"it leaves its folder for {named}")
         return path if named else "", True
 
-    def _require_own(self, address: int) -> None:
+    def _require_own(self, address: int) -> str:
         path, is_own = self._find(address)
         if not is_own:
             raise Uncontained(f"it changes or enters {path}")
+        return path
+
+    def _require_unmapped(self, path: str) -> None:
+        """Its scouts would see the change, even once they had gone back to a step before it."""
+        with open(f"/proc/{self._pid}/maps", "rb", buffering=0) as maps:
+            if b" %s\n" % os.fsencode(os.path.normpath(path)) in maps.readall():
+                raise Uncontained(f"it writes {path}, which it has mapped")
 
     def _readable(self, address: int) -> str:
         path, is_own = self._find(address)
@@ -226,6 +251,11 @@ class Guard:
 
     def _open(self, address: int, flags: int) -> None:
         path = self._readable(address)
+        if flags & os.O_TMPFILE == os.O_TMPFILE:
+            raise Uncontained("it makes a file with no name")
+        if path.startswith(self._folder) and flags & _CHANGES:
+            self._require_unmapped(path)
+            self.numbers.expect(path)
         if not path or path.startswith(self._folder) or path in (script.PROGRAM, *_DEVICES):
             return
         self.opened_files += 1
@@ -241,13 +271,39 @@ class Guard:
         except OSError:
             return None
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
-        inode = _inode_of(os.fsencode(name.removeprefix(self._folder)))
+        if f"{name}/".startswith(self._folder):
+            inode = self.numbers.of(found.st_ino)
+        else:
+            inode = xxhash.xxh3_64_intdigest(os.fsencode(name))
         owner, times = (found.st_uid, found.st_gid), divmod(found.st_mtime_ns, 10**9) * 3
         if found.st_uid == os.geteuid():
             owner = self._identity.user, self._identity.group
         sizes = found.st_size, script.PAGE_BYTES, -(-found.st_size // 512)
         answer = _STAT.pack(1, inode, found.st_nlink, found.st_mode, *owner, found.st_rdev, *sizes, *times)
         return 0 if self._write(address, answer) else None
+
+    def _list(self, fd: int, address: int, room_bytes: int) -> int | None:
+        """The kernel would give true inode numbers. The folder's position counts its entries."""
+        if not os.path.isdir(link := f"/proc/{self._pid}/fd/{fd}"):
+            return None
+        _, position, _, flags, *_ = Path(f"/proc/{self._pid}/fdinfo/{fd}").read_text().split()
+        entries, end = self.numbers.entries(link, int(position), room_bytes)
+        if entries:
+            moved = os.open(link, os.O_RDONLY)
+            try:
+                os.lseek(moved, end, os.SEEK_SET)
+                change = _ADDED_FD.pack(self._key, _IN_ITS_PLACE, moved, fd, int(flags, 8) & os.O_CLOEXEC)
+                fcntl.ioctl(self.listener, _ADD_FD, change)
+            finally:
+                os.close(moved)
+        return len(entries) if self._write(address, entries) else -errno.EFAULT
+
+    def _tell_numbers(self, address: int, count: int) -> int:
+        """Puts the numbers that the runner has been told in the place of true ones, and gives the last."""
+        with open(f"/proc/{self._caller}/mem", "rb", buffering=0) as memory:
+            inodes = memoryview(os.pread(memory.fileno(), 8 * count, address)).cast("Q")
+        self._write(address, struct.pack(f"{len(inodes)}Q", *map(self.numbers.known, inodes)))
+        return self.numbers.last
 
     def _tell_working_folder(self, address: int, room_bytes: int) -> int:
         real = os.readlink(f"/proc/{self._caller}/cwd")

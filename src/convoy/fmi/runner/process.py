@@ -79,13 +79,15 @@ class Runner:
         with self.ending_on_error():
             with theirs:
                 self._spawn(planned, theirs)
-            self.identity = identity or guard.identity_here(self.pid)
+            identity = identity or guard.identity_here(self.pid)
             first, listeners, _, _ = socket.recv_fds(self._socket, 1, 1)
             for listener in listeners:
                 os.set_inheritable(listener, False)
-                self._guard = guard.Guard(listener, self.pid, self.folder, self.identity)
+                self._guard = guard.Guard(listener, self.pid, self.folder, identity)
                 self._events.register(listener, select.POLLIN)
             (self.entry,) = _WORD.unpack(self._reply(b"" if listeners else first))  # for a restore
+            assert self._guard
+            self._guard.numbers.restore(identity.file_numbers)
 
     def _spawn(self, planned: bytes, control: socket.socket) -> None:
         with ExitStack() as stack:
@@ -108,6 +110,12 @@ class Runner:
                 setsigdef=signal.valid_signals(),
                 setsigmask=(),
             )
+
+    @property
+    def identity(self) -> guard.Identity:
+        """With all else that its guard must know after a restore. Legal between two commands."""
+        assert self._guard, "it has ended"
+        return self._guard.identity()
 
     @property
     def opened_files(self) -> int:

@@ -26,6 +26,7 @@ typedef struct {
     struct stat found;     /* its mode is 0 while this entry is free */
     char *bytes;           /* all of them, or NULL */
     bool is_on_disk;       /* unless the real unit has changed it since */
+    bool is_mapped;        /* the mapping would not show a change in this view */
 } File;
 
 typedef struct {
@@ -42,6 +43,7 @@ static struct {
     File *working, *holders[MOST_HELD];
     Open opens[MOST_OPEN];
     File files[MOST_FILES];
+    ino_t numbers[MOST_FILES], last_number; /* as file_numbers.py gives them; 0 until one is asked for */
     char held[MOST_HELD][SMALL_BYTES];
 } view;
 
@@ -52,6 +54,7 @@ static File *add(struct stat found) {
     while (file < view.files + view.file_count && file->found.st_mode) file++;
     if (file == view.files + MOST_FILES) return NULL;
     view.file_count += file == view.files + view.file_count;
+    view.numbers[file - view.files] = 0;
     return *file = (File){.found = found}, file;
 }
 
@@ -116,6 +119,21 @@ static bool list(const char *name, time_t now) {
     return ok && !size;
 }
 
+static bool note_mapped(Mapping mapping, void *unused) {
+    if (mapping.inode) EACH_FILE(file) file->is_mapped |= file->found.st_ino == mapping.inode;
+    return true;
+}
+
+/* The guard answers a call that Linux lacks. A mapping would show what the real unit writes later, so none may. */
+static bool note_numbers_and_mappings(void) {
+    EACH_FILE(file) view.numbers[file - view.files] = file->found.st_ino;
+    view.last_number = syscall(SYS_tuxcall, view.numbers, (long)view.file_count, 0L, 0L, 0L, 0L);
+    bool ok = each_mapping(note_mapped, NULL);
+    for (const Open *open = view.opens; open < view.opens + MOST_OPEN; open++)
+        if (open->file && open->file->is_mapped && open->flags & O_ACCMODE) scout_end(FORBIDDEN_CALL, SYS_mmap);
+    return ok;
+}
+
 /* The real unit waits meanwhile. The folder's descriptor comes after the models'. */
 bool logs_note(int fd) {
     struct stat found;
@@ -123,6 +141,7 @@ bool logs_note(int fd) {
         view.opens[0].is_taken = view.opens[1].is_taken = view.opens[2].is_taken = true;
         view.mask = OWN_CALL(SYS_umask, 0);
         view.is_whole = list(".", OWN_CALL(SYS_time)) && !OWN_CALL(SYS_stat, ".", &found) && (view.working = with_inode(found));
+        view.is_whole &= note_numbers_and_mappings();
     } else if (fd < MOST_OPEN && !OWN_CALL(SYS_fstat, fd, &found) && !S_ISFIFO(found.st_mode)) { /* pipes are ours */
         int flags = fcntl(fd, F_GETFL);
         File *file = S_ISREG(found.st_mode) && !(flags & O_PATH) ? with_inode(found) : NULL;
@@ -173,6 +192,7 @@ static long open_file(Path path, int flags, mode_t mode) {
     long fd = 0, error = flags & ~PLAIN_FLAGS ? UNKNOWN : 0;
     if (!error && flags & O_CREAT && (!path.file || flags & O_EXCL)) error = create(&path, S_IFREG | (mode & 0777)), flags |= O_TRUNC;
     if (error || (error = unless_plain(&path))) return error;
+    if (path.file->is_mapped && flags & (O_ACCMODE | O_CREAT | O_TRUNC)) return UNKNOWN;
     while (view.opens[fd].is_taken)
         if (++fd == MOST_OPEN) return UNKNOWN;
     if (flags & O_TRUNC) resize(path.file, 0);
@@ -191,8 +211,9 @@ static long rename_file(Path from, Path to) {
 static long describe(const File *file, struct stat *answer) {
     if (!*file->name) return UNKNOWN;
     *answer = file->found;
-    answer->st_dev = 1, answer->st_ino = 0, answer->st_blksize = 4096, answer->st_blocks = (answer->st_size + 511) / 512;
-    for (const char *letter = file->name + 2; *letter; letter++) answer->st_ino = (answer->st_ino ^ (uint8_t)*letter) * 0x100000001b3;
+    ino_t *number = view.numbers + (file - view.files);
+    answer->st_ino = *number = *number ?: ++view.last_number;
+    answer->st_dev = 1, answer->st_blksize = 4096, answer->st_blocks = (answer->st_size + 511) / 512;
     return answer->st_atim = answer->st_ctim = answer->st_mtim, 0;
 }
 
