@@ -26,4 +26,6 @@ fix would have to break.
 **Narrowed in 0.6.0,** by [stated inputs](../stated-inputs.md). A table is one block, and uses that block's times; `range` names any other. `time,speed,x,grade` is one block, and so by definition one table.
 The test is now in `tests/scenario/read/tables/test_blocks_and_times.py`.
 
-**Still open.** Two tables of one length are misread if the second's times have a heading that shows none, or if `time` is given. So is a MAT-file's vector with times of its own of that length. That has a test which is expected to fail.
+**Closed.** By structure: an unused column may be a second table's times if it rises in every row (two rows may be equal, as in a jump), differs from the table's times, and states no unit
+of another kind. Then the scenario must give `time`, and that is the user's statement for the whole block. Only a column that no layout could make such times is exempt: one before the time and all
+used columns, or after them all where the time comes first. In a MAT-file any unused vector of that length counts. The cost is one line for a log with a plain `distance` before its speed.

@@ -6,6 +6,8 @@
 
 **Fix.** A blanket statement does not cover a column with unread text under its heading, or right above it in a row with a unit and no number. A unit of time proves a row of units above the header too.
 
+That first held only for the nearest row, so a row of groups or keys between the units and the header hid them again, as did a unit `1`. Now every row above the header counts.
+
 **Cost.** Plain columns over a row of keys need a line each. To take every such row for units would refuse those files with no way out.
 
 **Test.** Under `tests/scenario/read`, by this bug's number.

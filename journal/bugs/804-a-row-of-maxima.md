@@ -2,6 +2,7 @@
 
 **How it showed.** In `phase,time,v`, a last row `Max,2,7` makes a jump at the last time, which `extend` then holds. Release 0.5.0 does the same. Found by a tester (a model) of [stated inputs](../stated-inputs.md).
 
-**Open.** By its structure it is a jump into a phase called Max. Only a longer list of words would tell them apart.
+**Fix.** By its structure it is a jump into a phase called Max, and only a list of words would tell them apart. So a last row that repeats the last time with other values needs a `range` with a last row.
+The refusal gives both. A row that merely repeats the one before it, as simulators write, passes.
 
 **Test.** Under `tests/scenario/read`, by this bug's number.

@@ -24,7 +24,7 @@ _KEYS = {
     "scenario": {"step", "stop", "units", "connections", "resolutions", "stops", "keep", "tables", "events"},
     "event": {"input", "at", "until", "set", "add"},
     "table": {"file"},
-    "unit": {"model", "parameters", "start", "tolerance", "may_end", "step", "any_step"},
+    "unit": {"model", "parameters", "start", "tolerance", "may_end", "step", "any_step", "needs_stop"},
     "stop": {"signal", "min", "max", "from", "to", "longer_than"},
     "connection": {"from", "to", "delay_steps", "sample_steps", "factor", "offset", "resolution", "map"}
     | {"delay", "period", "average"},

@@ -83,7 +83,9 @@ class System:
         steps = round(self._scenario["stop"] / self._scenario["step"])
         for name, table in self._scenario["units"].items():
             settings = table.get("parameters", {}), table.get("start", 0.0), table.get("tolerance")
-            self._call(name).initialise(*settings, steps * (name in told_stop))
+            self._call(name).initialise(
+                *settings, steps * (name in told_stop or table.get("needs_stop", False))
+            )
 
     def read_row(self, asleep: Collection[str] = ()) -> Row:
         """A sleeper's outputs have their start values, or None."""

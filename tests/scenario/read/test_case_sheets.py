@@ -111,7 +111,7 @@ def test_another_step_does_not_rescale_a_delay_or_a_period(tmp_path, key, second
         ("name,pack.soc0,comment,\nlow,0.2,,\nhigh,0,8,,", "line 3: has more values"),
         ("name;note;pack.soc0;pack.T0\na;;1;\nb;wet; cold;1;", "line 3: has more values"),
         ("name,pack.soc0,comment\nlow,0.2,\nhigh,,0.8,", "line 3: has more values"),
-        ("Interval,1,min\nname,pack.soc0,stop\nwarm,1,20", '"min" in line 1 may be its unit'),
+        ("Interval,1,min\nname,pack.soc0,stop\nwarm,1,20", '" in line 1 may be its unit'),
         ("stop in min\nname,stop\nwarm,20", '"min" in line 1 may be its unit'),
         (",name,stop\n-20,cold,1\n2.5,warm,1", "column 1 has values but no heading"),
     ],

@@ -114,10 +114,11 @@ def test_a_loops_lag_is_the_time_that_a_change_takes_around_it(tmp_path, text, l
     assert loop_lags(plans(tmp_path, text) + plans(tmp_path, wired(""))) == [(("pack", "inverter"), lag_s)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 861")
-def test_a_slow_cycle_is_shown_beside_a_quick_one_through_the_same_units(tmp_path):
+def test_a_slow_cycle_is_shown_beside_a_quick_one_through_the_same_units(tmp_path):  # bug 861
     text = loop() + wire("pack.T", "inverter.coolant", "delay = 0.5\nfactor = 1")
     assert [each.lag_s for each in loop_lags(plans(tmp_path, text))] == [0.6, 0.2]
+    text = vehicle(wire("pack.T", "pack.current", "delay = 0.5\nfactor = 1"))
+    assert loop_lags(plans(tmp_path, text)) == [(("pack",), 0.5)]
 
 
 def test_a_consumer_may_go_exactly_as_far_as_the_rows_that_it_has():
@@ -209,7 +210,8 @@ def test_a_model_that_declares_one_fixed_step_gets_no_other_unless_the_unit_says
         assert resolve(again, [interface(lab.models["fixed"], "s")]).groups == plan.groups
 
 
-@pytest.mark.xfail(strict=True, raises=ModelError, reason="journal/bugs/a-slow-unit-misses-its-stop-time.md")
-def test_a_slow_unit_that_misses_its_stop_time_only_in_its_first_step_is_told_it(tmp_path):
+def test_a_slow_unit_is_told_the_stop_time_only_if_it_says_that_it_needs_it(tmp_path):
     (lab := tiny.Lab(tmp_path)).model("m", [Y], step="if (!m->has_stop) return ERROR; V[2] = 1")
-    assert lab.run({"a": "m\nstep = 0.2"})["a.y"][-1] == 1
+    assert lab.run({"a": "m\nstep = 0.2\nneeds_stop = true"})["a.y"][-1] == 1
+    with pytest.raises(ModelError):
+        lab.run({"a": "m\nstep = 0.2"})

@@ -27,6 +27,7 @@ class UnitManifest(Struct, omit_defaults=True):
     start_s: float | None = None
     tolerance: float | None = None
     step_s: float | None = None  # if it is not the scenario's
+    needs_stop: bool = False
 
 
 class ConnectionManifest(Struct, omit_defaults=True):
@@ -90,6 +91,7 @@ def describe(plan: Plan) -> ScenarioManifest:
             unit.start_s or None,
             unit.tolerance,
             float(f"{unit.stride * plan.step_s:.15g}") if unit.stride > 1 else None,
+            unit.needs_stop,
         )
     connections = [
         ConnectionManifest(

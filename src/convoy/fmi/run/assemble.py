@@ -75,7 +75,7 @@ def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:
     )
     return pace._replace(
         start=start,
-        stop=stop if told_stop else pace.stop,
+        stop=stop if told_stop or unit.needs_stop else pace.stop,
         tolerance=unit.tolerance or 0.0,
         last_step=care.last_step,
         ended_cell=next((cell for each, cell in member.kept if each is sized_variables.ENDED), -1),

@@ -50,6 +50,7 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     numbered_for: str | None = None  # the build for which a plan of edition 0 held these values
     step_s: float | None = None  # its own, if that is not the scenario's
     any_step: bool = False  # its model takes other steps than the fixed one that it declares
+    needs_stop: bool = False  # its model is told the stop time, unasked
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):

@@ -75,6 +75,7 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     may_end: bool = False  # its outputs then end with `fitting.ENDED`
     text_cells: int = 0  # of each String or Binary value. 0: it has none, or an earlier release planned it
     stride: int = 1  # its own step, in the scenario's
+    needs_stop: bool = False  # it is told the stop time from the first attempt
 
     @property
     def instance_name(self) -> str:

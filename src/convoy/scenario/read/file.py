@@ -39,6 +39,7 @@ class _UnitEntry(Struct):
     may_end: bool = False
     step: float | None = None
     any_step: bool = False
+    needs_stop: bool = False
 
 
 class _VehicleFile(Struct):
@@ -201,7 +202,7 @@ class _Vehicle:
                 entry.model, parameters, entry.version, entry.platform,
                 {key: Origin.of(value) for key, value in parameters.items()},
                 start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
-                step_s=entry.step, any_step=entry.any_step,
+                step_s=entry.step, any_step=entry.any_step, needs_stop=entry.needs_stop,
             )  # fmt: skip
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
         self._effective_patterns: set[str] = set()

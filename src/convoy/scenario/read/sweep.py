@@ -272,6 +272,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             if name_place is not None:
                 said = {"case": str(cells[name_place])} | said
             found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming))
+        over = stated_units.over(sheet)
         for place, (key, unit) in columns.items():
             values = [_cell(cells[place], key, unit, mark) for _, cells in sheet.rows if cells[place]]
             if any(map(_is_plain, values)):
@@ -279,7 +280,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                     require_all_or_no_units(values)
                     _allow_plain(whole, key, columns, entry.units)
                 if entry.units == "inputs" and not unit:
-                    text = stated_units.unread(stated_units.over(sheet), place)
+                    text = stated_units.unread(over, place)
                     stated_units.refuse_inputs(sheet.header.cells[place], _spelled(key), text)
     return found
 

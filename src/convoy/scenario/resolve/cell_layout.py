@@ -116,7 +116,7 @@ class Layout:
             )
             unit = UnitSpec(
                 name, *pin, parameters, tuple(feeds), self._outputs[name], self._namesakes[name],
-                stated.start_s, stated.tolerance, stated.may_end, text_cells, stride,
+                stated.start_s, stated.tolerance, stated.may_end, text_cells, stride, stated.needs_stop,
             )  # fmt: skip
             units.append(unit)
         sources = inputs.sources

@@ -27,6 +27,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             numbered_for=unit.sha256 if current_models and not plan.edition else None,
             step_s=unit.stride * plan.step_s if unit.stride > 1 else None,
             any_step=unit.name in stated.any_step,
+            needs_stop=unit.needs_stop,
         )
         for supplier, unit in plan.unit_specs()
     }

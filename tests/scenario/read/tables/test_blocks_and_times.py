@@ -33,9 +33,9 @@ def driven(folder, csv, options=""):
      '"17 inch wheels\ntime,v' + ROWS, "Time [sec],v [km/h]\ntimes,velocities" + ROWS,
      "time,v\n\n0,1\n,\n\n\n2,3\nEnd of data", "time,v\nTown,\n0,1\nRoad,\n2,3", "time,v\ns,1" + ROWS,
      "time,v,,Notes\n0,1,,dry\n2,3\n,,,by the track", "time,w,,time,v\n0,9,,0,1\n5,9,,2,3\n7,9,,,",
-     "CYCLE.TXT\tA schedule\nTime, secs v, mph\n0\t1\n2\t3", "t,a,s,v\n0,1,0,1\n2,1,200,3",
+     "CYCLE.TXT\tA schedule\nTime, secs v, mph\n0\t1\n2\t3", "t,a,s [m],v\n0,1,0,1\n2,1,200,3",
      "Speed in km/h, flow in l / min, 1/min\ntime,v" + ROWS, "stamp,t,v\n23:59:59,0,1\n00:00:01,2,3",
-     "time,gear,GPS time [s],time_ms,T_min,v\n0,1,900,0,9,1\n2,1,902,2000,8,3",
+     "time,gear,clock [ms],T_min,v,distance\n0,1,0,9,1,0\n2,1,2000,8,3,4",
      "No,T,v\n-,s,m\n1,0,1\n2,2,3"],
     ids=range(15),
 )  # fmt: skip
@@ -218,17 +218,27 @@ def test_a_second_table_is_noticed_within_a_range_or_by_its_length(tmp_path, csv
     assert read(tmp_path, csv, time="time [s]", **options)[0] == [0, 9]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 294")
-@pytest.mark.parametrize(("header", "time"), [("time,w,x,v", None), ("tw [s],w,tv [s],v", "tw")])
-def test_so_is_one_of_the_same_length_whatever_the_headings(tmp_path, header, time):
-    with pytest.raises(Refused):
-        read(tmp_path, f"{header}\n0,0,0,1\n9,5,2,3", time=time)
+@pytest.mark.parametrize(
+    "csv",
+    ["time,w,x,v\n0,0,0,1\n9,5,2,3", "time,x,w,v\n0,0,0,1\n9,2,0,3", "x,v,time,w\n0,1,0,0\n2,3,9,0",
+     "w,time,v,x\n0,0,1,0\n0,9,3,2", "time,w,x [ms],v\n0,0,0,1\n9,0,9,3",
+     "time,w,x,v\n0,0,900,1\n9,0,909,3", "time,w,x,v\n0,0,0:00:00,1\n9,0,0:00:02,3",
+     "time,w,x,v\n0,0,0,1\n1,0,2,1\n2,0,2,3\n9,0,4,3"],
+)  # fmt: skip
+def test_so_is_one_of_the_same_length_whatever_the_headings(tmp_path, csv):  # bug 294
+    with pytest.raises(Refused, match='may hold the times; add time = "time"'):
+        read(tmp_path, csv, time_unit="s")
+    assert read(tmp_path, csv, time_unit="s", time="time")[0][-1] == 9
 
 
-@pytest.mark.xfail(strict=True, reason="bug 804")
-def test_a_row_of_maxima_is_no_sample(tmp_path):
-    with pytest.raises(Refused):
-        read(tmp_path, "phase,time,v\ntown,0,7\nroad,2,3\nMax,2,7")
+def test_a_row_of_maxima_is_no_sample(tmp_path):  # bug 804
+    csv = ",s,m/s\nphase,time,v\ntown,0,7\nroad,2,3\nMax,2,7"
+    for within in None, "A:C":
+        with pytest.raises(Refused, match=r'"A1:C4" if it is a summary.*"A1:C5" if it is a jump'):
+            read(tmp_path, csv, range=within)
+    assert read(tmp_path, csv, range="A1:C4") == ([0, 2], [7, 3])
+    assert read(tmp_path, csv, range="A1:C5") == ([0, 2, 2], [7, 3, 7])
+    assert read(tmp_path, csv.replace("Max,2,7", "end,2,3"))[1] == [7, 3, 3]
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="bugs 370, 386 and 448")

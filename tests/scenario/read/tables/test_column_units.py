@@ -257,7 +257,9 @@ def test_a_stored_case_keeps_the_unit_of_its_title_on_current_models(tmp_path): 
 @pytest.mark.parametrize(
     ("top", "options"),
     [("time,v,fuel\n,km/h,l/100km", ""), ("time,v,gear\nUnit,km/h,enum", ""), ("time,v\n,in kmh", ""),
-     (",km/h,l/h\ntime,v,fuel", ""), ("s,km/h\ntime,v", 'range = "A2:B"\n')],
+     (",km/h,l/h\ntime,v,fuel", ""), ("s,km/h\ntime,v", 'range = "A2:B"\n'),
+     (",km/h,l/h\nLog,front,tank\ntime,v,fuel", ""), ("s,km/h\nLog,front\ntime,v", 'range = "A3:B"\n'),
+     (",km/h,1,l/h\ntime,v,pedal,fuel", "")],
 )  # fmt: skip
 def test_inputs_does_not_overrule_what_may_be_a_row_of_units(tmp_path, top, options):  # bug 800
     with pytest.raises(Refused, match=r'may be its unit.*units\.v = "UNIT"'):

@@ -165,10 +165,17 @@ def test_lists_of_uncounted_records_are_read(tmp_path):
     assert len(read(unfinalised(path, path.read_bytes(), 0x11))) == 50
 
 
-@pytest.mark.parametrize("others", [{"T": 300}, {"T": [300, 301]}, {"V": 400}, {"time": [0, 2], "t": 2}])
+@pytest.mark.parametrize("others", [{"T": 300}, {"T": [301, 300]}, {"V": 400}, {"time": [0, 2], "t": 2}])
 def test_a_workspace_may_hold_other_variables_with_like_names(tmp_path, others):  # bug 803
     savemat(tmp_path / "c.mat", others | {"t": [0, 2], "v": [1, 3]} | others)
     assert read(tmp_path / "c.mat") == {0: 1, 2: 3}
+
+
+def test_a_vector_does_not_run_on_anothers_times_of_the_same_length(tmp_path):  # bug 294
+    savemat(tmp_path / "c.mat", {"t": [0, 9], "w": [0, 0], "x": [0, 2], "v": [1, 3]})
+    with pytest.raises(Refused, match='add time = "t" or time = "x"'):
+        read(tmp_path / "c.mat")
+    assert read(tmp_path / "c.mat", time="x", time_unit="s") == {0: 1, 2: 3}
 
 
 def test_a_struct_does_not_run_on_the_times_beside_it(tmp_path):  # bug 803

@@ -32,6 +32,10 @@ def parse(text: str | None) -> CellRange:
     raise Refused(f'range: must be like "A3:D50", "A3:D" or "A:D", not {quoted(text)}')
 
 
+def has_last_line(text: str | None) -> bool:
+    return parse(text).lines.stop != sys.maxsize
+
+
 def line_to_add(columns: range, top: int, bottom: int | None = None) -> str:
     return f'range = "{_letters(columns[0])}{top}:{_letters(columns[-1])}{bottom or ""}"'
 

@@ -36,6 +36,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Sheet:
             sizes = listed(f"{name} has {arrays[name].size:,}" for name in names)
             raise Refused(f"its vectors differ in length: {sizes}")
         limits.require(sum(arrays[name].size for name in names), limits.TABLE_CELLS, "numbers")
+        if not entry.time:
+            _refuse_second_times(names, arrays)
     numbers = np.column_stack([arrays[name].astype(float) for name in names]).tolist()
     rows = [
         Row(n, ["" if math.isnan(each) else repr(each) for each in row]) for n, row in enumerate(numbers, 1)
@@ -45,6 +47,18 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Sheet:
         (quoted(name), text) for name, each in texts.items() for text in each.flat if isinstance(text, str)
     )
     return Sheet(",", Row(0, names), rows, [], False, tuple(notes))
+
+
+def _refuse_second_times(names: list[str], arrays: dict[str, Any]) -> None:
+    """Vectors have no order, so any unused one of the same length may be another's times."""
+    time = arrays[names[0]]
+    for name, each in arrays.items():
+        is_like = name not in names and each.dtype.kind in "iuf" and each.shape == time.shape
+        if is_like and time_columns.are_other_times(each.tolist(), time.tolist()):
+            raise Refused(
+                f"both {quoted(names[0])} and {quoted(name)} may hold the times; add "
+                f"time = {quoted(names[0])} or time = {quoted(name)}"
+            )
 
 
 def _matches(name: str, names: Collection[str]) -> list[str]:

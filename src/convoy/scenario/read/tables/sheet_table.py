@@ -3,6 +3,7 @@
 import itertools
 import math
 import re
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -51,6 +52,8 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
         name: _column(sheet, place, times_s, units[place], mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
+    if sheet.header.line and not cell_range.has_last_line(entry.range):  # a MAT-file's vectors have no lines
+        _refuse_last_jump(sheet, block, times_s, columns.values())
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     return samples.series(entry, columns, ends_count=True)
 
@@ -100,14 +103,20 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
 
 
 def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[float]) -> None:
-    """Two tables with no empty column between them look like one, but the second has times of its own."""
+    """Two tables with no empty column between them look like one, but the second has times of its own.
+
+    Those may follow its values only where the first table's do, so never if the times are the first numbers.
+    """
     cells, used = sheet.header.cells, set(block.used)
-    last_before = max((place for place in used if place < block.time), default=0)
+    start = block.columns.start if min(used) < block.time else block.time + 1
+    is_leading = not any(map(numerals.starts_number, sheet.rows[0].cells[block.columns.start : block.time]))
+    stop = max(used) if is_leading else block.columns.stop
     last = sheet.rows[-1].cells
-    for place in (*range(block.columns.start, last_before), *range(block.time + 2, max(used))):
+    for place in reversed(range(start, stop)):
         is_shorter = not last[place] and not all(last[each] for each in used if each > place)
         if (
             place not in used
+            and place != block.time
             and cells[place]
             and time_columns.may_start_table(sheet, place, block.units[place], mark, times_s, is_shorter)
         ):
@@ -117,6 +126,19 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
                 f"may hold the times; add time = {quoted(cells[block.time])} if this is one table, or "
                 f"time = {quoted(cells[place])} and {second} if a second one starts there"
             )
+
+
+def _refuse_last_jump(sheet: Sheet, block: Block, times_s: list[float], columns: Iterable[Samples]) -> None:
+    """A row of maxima repeats the last time, just as a jump does."""
+    if times_s[-2:-1] == times_s[-1:] and any(
+        each.values[-1] != each.values[-2] and not math.isnan(each.values[-1]) for each in columns
+    ):
+        top = min(row.line for row in (*sheet.above, sheet.header))  # a row of units may stand above
+        before, last = (cell_range.line_to_add(block.columns, top, row.line) for row in sheet.rows[-2:])
+        raise Refused(
+            f"line {sheet.rows[-1].line}: repeats the last time with other values; add {before} if it is a "
+            f"summary, such as a row of maxima, or {last} if it is a jump"
+        )
 
 
 def _refuse_change_of_unit(sheet: Sheet, block: Block) -> None:

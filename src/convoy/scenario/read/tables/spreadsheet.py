@@ -43,7 +43,7 @@ class Sheet(NamedTuple):
     above: list[Row]  # those before the header
     overlong: bool  # every row ends in more separators than the header does
     notes: tuple[tuple[str, str], ...] = ()  # texts outside those rows, each after its place
-    over: tuple[Row, ...] = ()  # the last row before the header, even if that is outside the range
+    over: tuple[Row, ...] = ()  # all rows before the header, even those above the range
 
 
 def read(
@@ -217,7 +217,7 @@ def _under(
     if separator == "," and not any(row.cells[-1] for row in rows):
         _refuse_split_headings(header, path)
     titles = ((f"line {line}", " , ".join(cells)) for line, cells in above if within != CellRange())
-    over = tuple(Row(line, within.inside(cells)) for line, cells in above[-1:])
+    over = tuple(Row(line, within.inside(cells)) for line, cells in above)
     return Sheet(
         separator, header, rows, list(_inside(above, within)), shortest > header_length, tuple(titles), over
     )

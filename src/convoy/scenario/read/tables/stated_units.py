@@ -51,8 +51,13 @@ def in_row(cells: list[str], columns: range, time: int | None = None) -> dict[in
 
 
 def over(sheet: Sheet) -> list[Row]:
-    """The row right above the header, if it may be one of units."""
-    return [row for row in sheet.over if not holds_number(row) and any(map(unit_words.is_unit, row.cells))]
+    """The rows above the header that may be ones of units, the nearest first. A 1 is a unit too."""
+    return [
+        row
+        for row in reversed(sheet.over)
+        if not holds_number(Row(row.line, [cell for cell in row.cells if cell != "1"]))
+        and any(map(unit_words.is_unit, row.cells))
+    ]
 
 
 def unread(rows: Iterable[Row], place: int) -> str | None:

@@ -56,7 +56,7 @@ def find(sheet: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Block:
             raise Refused(f"line {sheet.header.line}: has no column {quoted(name)} beside that of the times")
     rows, texts = _samples_and_texts(sheet, columns, time, used)
     unit_rows = [
-        stated_units.in_row(row.cells, columns, time if _has_units_in(row, sheet, {*used} - {time}) else None)
+        stated_units.in_row(row.cells, columns, time if _has_units_in(row, {*used} - {time}) else None)
         for row in sheet.above
     ]
     unit_rows += [
@@ -82,14 +82,15 @@ def find(sheet: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Block:
         )
     remarks = [row for row in texts if rows[0].line < row.line < rows[-1].line]
     under = [row for row in texts if row.line < rows[0].line and _speaks_of_columns(row, time, used)]
-    unread = {place: stated_units.unread([*under, *stated_units.over(sheet)], place) for place in used}
+    around = [*under, *(stated_units.over(sheet) if entry.units == "inputs" else ())]
+    unread = {place: stated_units.unread(around, place) for place in used}
     unread[time] = stated_units.unread(under, time)
     return Block(columns, time, used, rows, remarks, units, unread)
 
 
-def _has_units_in(row: Row, sheet: Sheet, used: set[int]) -> bool:
+def _has_units_in(row: Row, used: set[int]) -> bool:
     """Above the header, `Min` or `h` in the column of the times is no proof of a row of units by itself."""
-    return row in sheet.over and any(unit_words.is_unit(row.cells[p]) for p in used if p < len(row.cells))
+    return any(unit_words.is_unit(row.cells[p]) for p in used if p < len(row.cells))
 
 
 def _speaks_of_columns(row: Row, time: int, used: list[int]) -> bool:

@@ -97,13 +97,35 @@ def _units_in(text: str) -> Iterator[str]:
             yield found["unit"]
 
 
+def are_other_times(numbers: Sequence[float], times: Sequence[float]) -> bool:
+    """Whether they rise in every row, except for jumps of two rows, and are not the same as the times."""
+    return (
+        len(numbers) > 1
+        and numbers[0] < numbers[-1]
+        and all(a <= b for a, b in itertools.pairwise(numbers))
+        and all(a < c for a, c in zip(numbers, numbers[2:], strict=False))
+        and not all(map(math.isclose, numbers, times))
+    )
+
+
 def may_start_table(
     sheet: Sheet, place: int, unit: str | None, mark: Mark, times_s: Sequence[float], is_shorter: bool
 ) -> bool:
-    """Whether an unused column may hold a second table's times. One headed like `time` must start alike.
+    """Whether an unused column may hold a second table's times: it rises as times do, or is another clock.
 
-    So must one that `is_shorter` than the table, together with a used column, whatever its heading.
+    A clock that is headed like `time` must start alike. So must any column that `is_shorter` than the table,
+    together with a used one.
     """
+    if unit and measures.usual(unit) and not is_unit(unit):
+        return False
+    scale = measures.COMMON[measures.of_time(unit or "") or "s"].factor
+    pairs = [
+        (_number(cell, mark) * scale if (clock := clock_s(cell)) is None else clock, own_s)
+        for row, own_s in zip(sheet.rows, times_s, strict=True)
+        if (cell := row.cells[place].removesuffix(f" {unit}"))
+    ]
+    if are_other_times([pair[0] for pair in pairs], [pair[1] for pair in pairs]):
+        return True
     is_namesake = is_shorter or bool(_LIKE_TIME.match(sheet.header.cells[place]))
     return runs_apart(sheet, place, unit, mark, times_s, is_namesake)
 
