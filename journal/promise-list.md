@@ -177,7 +177,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | After M | Directed tests of the fixes found 654, which is fixed, and further forms of 488 and 652, which are open. |
 | N | No record had a wrong or lost row. |
 | O | No record had a wrong or lost row. 712, which is open. Directed tests found 710, 711 and 713 to 728. |
-| R, S | No record had a wrong or lost row. 900 and 901, which are open. |
+| R, S | No record had a wrong or lost row. 900, since fixed, and 901. |
 | T, U | No record had a wrong or lost row. Twice, a failing run rebuilt a sound reader of a lost unit after a takeover, as in 712. A review at T found 960 and 961, which give wrong rows and are open at least in part, and 962, which is fixed. |
 
 At R, the chaos's rules were read against those of 0.5.0. A lost site now excuses less, and a failed or cancelled run's manifest must say `partial`. One with every row may now say so until its run is seen to have finished, as R18 requires. Nothing else is excused.

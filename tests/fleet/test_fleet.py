@@ -214,11 +214,22 @@ def test_up_keeps_off_other_peoples_files_and_other_clusters_data(tmp_path):
         Fleet.up(describe(tmp_path, "[brokers]\ncount = 5"), tmp_path / "fleet")
 
 
+def test_up_says_when_a_wider_policy_opens_nothing(lab):
+    lab.fmu("m", [Y])
+    lab.up(hosts=2, more="defaults.seats = 1")
+    lab.down()
+    assert "Still closed" not in lab.up(hosts=2, more="defaults.seats = 2")
+    lab.down()
+    shutil.rmtree(lab.dir / "nodes/s-2/data")  # so it cannot tell an edit from a restore
+    said = " ".join(lab.up(hosts=2, more="defaults.seats = 3").split())
+    assert "Still closed: s/m: it is limited by s-2: seats is 3 here and 2 there" in said
+
+
 def test_a_report_from_before_the_models_were_ready_does_not_make_their_folder_empty(lab, monkeypatch):
     lab.fmu("m", [Y])
     lab.up()
     monkeypatch.setattr(
-        "convoy.host.owner.status_file.read", lambda _: SimpleNamespace(models=[], problems={})
+        "convoy.host.owner.status_file.read", lambda _: SimpleNamespace(models=[], problems={}, closed={})
     )
     assert Fleet(lab.dir).model_problems() == []
     (lab.folder / "models/s/m.fmu").unlink()

@@ -42,6 +42,5 @@ def test_it_must_if_its_run_failed(tmp_path, partial):
     assert is_kept(tmp_path, 5, 6, False, "failed", 501, partial) == partial
 
 
-@pytest.mark.xfail(strict=True, reason="bug 900")
 def test_it_must_if_its_run_is_later_seen_running(tmp_path):
     assert not is_kept(tmp_path, 5, 0.5, False, steps=501, partial=False)

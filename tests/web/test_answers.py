@@ -203,6 +203,20 @@ def test_a_deletion_shows_on_the_pages_that_are_open(page, fleet):
     expect(page.locator("#view")).to_contain_text(f"{batch} was deleted")
 
 
+def test_a_reload_does_not_put_an_older_batch_in_a_deleted_ones_place(page, fleet):
+    ended(fleet, car(fleet, "older"))
+    batch = ended(fleet, car(fleet, "newer"))
+    page.goto("about:blank")
+    page.goto(page.origin)
+    expect(page.locator("h1")).to_have_text(f"Batch {batch}")
+    fleet.client.delete(batch)
+    page.reload()
+    expect(page.locator("#view")).to_contain_text(f"{batch} was deleted")
+    newest = ended(fleet, car(fleet, "newest"))
+    page.reload()
+    expect(page.locator("h1")).to_have_text(f"Batch {newest}")
+
+
 def test_the_comparison_is_completed_when_the_baseline_finishes(page, fleet):
     done = ended(fleet, car(fleet, "quick", stop=4, p=1))
     fleet.fleet("cut", "s")

@@ -70,7 +70,10 @@ def results_say_what_they_are(record: Record) -> Iterator[str]:
         if fetch.manifest:
             # A run has all its rows some time before it has finished, and may yet fail.
             seen = sightings[fetch.run]
-            if any(r.state in ("failed", "cancelled") for _, r in seen):
+            later = (r for call, r in seen if call.asked_s > fetch.answered_s and r.saved_step is not None)
+            if any(r.state in ("failed", "cancelled") for _, r in seen) or any(
+                r.state != "finished" for r in later
+            ):
                 partial = True
             elif not any(r.state == "finished" and call.answered_s <= fetch.asked_s for call, r in seen):
                 partial |= fetch.manifest.partial and not fetch.whole

@@ -11,6 +11,7 @@ import fcntl
 import os
 import shutil
 import signal
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -37,6 +38,8 @@ from convoy.fleet.layout import (
 )
 from convoy.fleet.switchboard import Switchboard
 from convoy.text import quoted, suggestion
+
+_NEWS_S = 1.0  # by then a host has heard what the brokers have saved
 
 
 class NodeStatus(Struct):
@@ -173,6 +176,21 @@ class Fleet:
                 if not (now.models or now.problems or any(settings.models.glob("*.fmu"))):
                     problems.append(f"{settings.models}: holds no .fmu file")
         return problems
+
+    def closings(self) -> list[str]:
+        """The recorded limits that are stricter than the description, and how to lift them."""
+        from convoy.host.owner import config, status_file
+
+        found, asked_at = [], time.time()
+        for supplier in self.layout.lines:
+            settings = config.load(path := node_folder(self.folder, f"{supplier}-1") / "host.toml")
+            with suppress(Unavailable):
+                # A host that started later may have lifted its limit since this one's last report.
+                while (now := status_file.read(settings)).closed and now.written_at < asked_at + _NEWS_S:
+                    time.sleep(0.1)
+                for model, texts in now.closed.items():
+                    found += [f"{supplier}/{model}: {text}, with --config {path}" for text in texts]
+        return found
 
     def kill(self, *names: str, lose_memory: bool = False) -> None:
         """SIGKILL. With `lose_memory`, a broker's witness goes too, as when its machine restarts."""

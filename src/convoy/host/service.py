@@ -92,6 +92,7 @@ class Service:
         self._tasks = Background()
         self._fetches: dict[Path, asyncio.Task[None]] = {}
         self._ready = self._told_to_drain = False
+        self._reporting = asyncio.Lock()
         self._chore_beats = 0  # since the chores last went to the disk and came back
 
     # What the agent asks of the machine.
@@ -302,13 +303,21 @@ class Service:
                 continue
             if settled and self._agent.heard_from(self._dialers):
                 self._ready = True
-                self._tasks.start(_persist(partial(in_thread, (self._config.data / "ready").touch)))
+                self._tasks.start(_persist(self._declare_ready))
+
+    async def _declare_ready(self) -> None:
+        await self._publish_report()  # whoever waited for this host reads it next
+        await in_thread((self._config.data / "ready").touch)
+
+    async def _publish_report(self) -> None:
+        async with self._reporting:
+            await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
 
     async def _do_chores(self) -> None:
         while True:
             await self._read_drain_order()
             await self._broker_file.save()
-            await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
+            await self._publish_report()
             self._chore_beats = 0
             await asyncio.sleep(_CHORES_S)
 

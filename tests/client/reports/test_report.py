@@ -72,6 +72,22 @@ def test_a_page_calls_no_run_passed_that_had_no_checks(tmp_path):
     assert [cell.text for cell in page.select("td.passed")] == ["passed"]
 
 
+def test_nor_does_a_table(tmp_path):
+    report = report_of(Judgement(), judgement())
+    report.write(tmp_path / "r.csv")
+    verdicts = [row["verdict"] for row in csv.DictReader((tmp_path / "r.csv").read_text().splitlines())]
+    assert verdicts == report.table()["verdict"].to_pylist() == ["finished with no checks", "passed"]
+
+
+def test_an_axis_has_the_digits_that_tell_its_labels_apart(tmp_path):
+    plot = Plot(last_step=4_000_002, stride=2_000_002, low=[101324.98, 101325.0], high=[101325.0, 101325.04])
+    check = CheckResult("tight", False, 101325.04, 1, 1, "u.p", "Pa", None, 101325.0, plot)
+    report_of(Judgement(1.0, {}, [check], [])).write(tmp_path / "r.html")
+    labels = [each.text for each in BeautifulSoup((tmp_path / "r.html").read_text(), "html.parser")("text")]
+    assert labels[:3] == ["101325 Pa", "101325.04 Pa", "101324.98 Pa"]
+    assert (labels[3], labels[-1]) == ("0 s", "4000002 s")
+
+
 @pytest.mark.parametrize(
     ("kind", "text"),
     [

@@ -32,6 +32,8 @@ def up(description: Annotated[Path, typer.Argument(metavar="FLEET.toml")], folde
     fleet = Fleet.up(description, folder, show_progress)
     for problem in fleet.model_problems():
         say(f"Not on offer: {problem}", colour="yellow", err=True)
+    for closing in fleet.closings():
+        say(f"Still closed: {closing}", colour="yellow", err=True)
     layout = fleet.layout
     brokers = len(layout.brokers)
     say(f"The fleet is up. Brokers: {brokers}. Hosts: {len(layout.nodes) - brokers}. To use it:")

@@ -48,7 +48,7 @@ def write(runs: Sequence[RunReport], path: Path) -> None:
 def _columns(runs: Sequence[RunReport]) -> list[Column]:
     """All of them, under different names."""
     own = [
-        Column(key, None, [getattr(run, key) for run in runs])
+        Column(key, None, [getattr(run, "label" if key == "verdict" else key) for run in runs])
         for key in ("name", "id", "state", "passed", "verdict", "reason", "stopped_by")
     ]
     parameters = report_columns.parameters(runs, with_units=False)  # programs know them by a sweep's names

@@ -79,7 +79,9 @@ def _plot(check: CheckResult, plot: Plot, step_s: float) -> str:
     limits = [limit for limit in (check.min, check.max) if limit is not None]
     finite = [value for value in (*plot.low, *plot.high, *limits) if math.isfinite(value)]
     low, high, last_step = min(finite), max(finite), max(plot.last_step, 1)
-    labels = {value: f"{number(value)} {check.unit or ''}".strip() for value in (*limits, high, low)}
+    marks = dict.fromkeys((*limits, high, low))
+    digits = next(n for n in range(6, 18) if len({f"{value:.{n}g}" for value in marks}) == len(marks))
+    labels = {value: f"{value:.{digits}g} {check.unit or ''}".strip() for value in marks}
     left = _MARGIN + _CHARACTER_WIDTH * max(map(len, labels.values()))
     right, bottom = left + _PLOT_WIDTH, _HEIGHT - _BOTTOM
     width = right + _MARGIN
@@ -106,6 +108,6 @@ def _plot(check: CheckResult, plot: Plot, step_s: float) -> str:
             labelled.append(y(value))
             shapes.append(_tag("text", label, x=left - 6, y=y(value) + 4, text_anchor="end"))
     for share, anchor in ((0, "start"), (0.25, "middle"), (0.5, "middle"), (0.75, "middle"), (1, "end")):
-        label = f"{share * last_step * step_s:g} s"
+        label = f"{share * last_step * step_s:.9g} s"
         shapes.append(_tag("text", label, x=x(share * last_step), y=_HEIGHT - 6, text_anchor=anchor))
     return f'<svg role="img" width="{width}" viewBox="0 0 {width} {_HEIGHT}">{"".join(shapes)}</svg>'

@@ -283,8 +283,12 @@ export function nightPage(view, signal, id, settings) {
         { value: b.id },
         `${moment(b.submitted_at, true)} · ${count(b.runs, "run")} · ${several ? `${b.customer} · ` : ""}${b.id}`,
       );
-    const newest = batches[0]?.id;
-    if (!location.hash.startsWith("#/batch/") && (!known || (newest && !known.has(newest)))) open(newest);
+    if (!location.hash.startsWith("#/batch/")) {
+      const [before, [newest]] = [history.state, batches]; // the state outlives a reload
+      const isNewer = newest && !known?.has(newest.id) && !(newest.submitted_at < before?.submitted_at);
+      if (isNewer) history.replaceState(newest, "");
+      if (isNewer || !known) open(history.state?.id);
+    }
     known = new Set(batches.map((batch) => batch.id));
     const blank = !known.has(shown) && h("option", { value: shown, disabled: true }, "Choose a batch");
     show(picker, blank, batches.map(option));
