@@ -135,3 +135,25 @@ the client, and resolving on a broker.
 | The same as one sweep | 0.03 | 0.30 |
 | 1,000 units and 50,000 connections | 0.78 | 0.28 |
 | A table of 500,000 rows | 3.3 | under 0.01 |
+
+## The evening and the morning, in full
+
+`python -m bench morning`, and with `--streamed --runs 400 --steps 180000`, at `f17f05e` on 8 shared cores, with three checks and four
+figures a run. The full night's first two lines are from `ce295a8`. Six verdicts and three comparisons were checked against their rows.
+The full night's loops are opened, so its rows lie in larger records than a real night's, which flatters the lines that read them.
+
+| Seconds | 12 runs of 3,000 steps | Full night | Target |
+| --- | --- | --- | --- |
+| `check`, `submit` | 0.42, 0.80 | 1.1, 1.6 | |
+| `report`, as the last run ends | 0.36 | 0.93 | 5 |
+| Again, as JSON, XML, CSV, HTML or Parquet | 0.32 to 0.68 | 0.50 to 1.1 | 5 |
+| `report --checks`, with a new limit and signal | 0.36 | 1.5 | 5 |
+| `report --checks`, on runs submitted without checks | 0.31 | 1.6 | 5 |
+| The same with a new `minus`, which reads every row | 0.32 | **17** | 5 |
+| `report`, after the notes were deleted | 0.33 | **27** | 5 |
+| `rerun --failed`, until 1 or 8 runs are accepted | 0.31 | 0.52 | |
+| `compare` with tolerances: two equal nights | 0.36 | 43 | |
+| With a night in which every run differs | 0.59 | 94 | |
+
+On a busier machine, at `ce295a8`, the two `--checks` reports without a new `minus` took 4.1 and **5.3 s**. Noting a night without
+checks took the judges 30 CPU-seconds.

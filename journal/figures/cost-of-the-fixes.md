@@ -1,7 +1,7 @@
 # Figures: what the fixes of 0.5.0 cost
 
 `86f7b32`, from before the fixes, against `ecf05cf`, on seeds never used before. Every result equalled `convoy reference`, bit for bit, and no run is left out.
-Cells list the three turns in order. Later fixes are [timed below](#with-the-later-fixes). [The docs](../../docs/performance.md#what-the-fixes-cost) have the medians and ratios of [the last timing](#the-last-timing).
+Cells list the three turns in order. Later fixes are [timed below](#with-the-later-fixes). [The docs](../../docs/performance.md#what-the-fixes-cost) have the ratios of [the last timing](#the-last-timing).
 
 The machine was virtual, with 32 AMD EPYC cores (family 25), and ran nothing else. Each commit was built by `make install`, and ran its own `python -m bench`.
 They took turns, the older first, with no warm-up. A turn ran the four batches one after another, and then both recoveries at once, each on 16 cores of its own.
@@ -134,3 +134,33 @@ A turn ran `night`, `hard` and the chain one after another. It then ran `costly`
 On this seed `costly` is slower, as it should be. Its earlier ratio of 0.47 did not repeat.
 
 The pause after a restore is now longer than that of a plain replay. Saving waits for the audit, which replays from step 0. Why it takes over 4 s more than that replay alone was not traced.
+
+## Medians of the last timing
+
+`86f7b32` is from before the fixes of 0.5.0. It and a later commit took three turns each on one quiet machine, on new seeds, and every result was checked.
+Cells give the median and the range. A ratio above 1 is a cost. The journal has [every run](../figures/cost-of-the-fixes.md), earlier ones too.
+
+| `python -m bench ...` | Figure | `86f7b32` | `07ec8d4` | Ratio |
+| --- | --- | --- | --- | --- |
+| `night --runs 48 --steps 20000 --seed 990701` | The batch, s | 37.8 (37.1 to 39.8) | 43.3 (41.6 to 43.9) | 1.15 |
+| | Workers' CPU, s | 656 (645 to 684) | 814 (794 to 816) | 1.24 |
+| | Brokers' CPU, s | 59 (58 to 59) | 72 (69 to 72) | 1.22 |
+| `night --example hard --runs 16 --steps 5000 --seed 990702` | The batch, s | 12.4 (12.1 to 12.5) | 14.3 (13.2 to 14.9) | 1.15 |
+| | Workers' CPU, s | 63 (62 to 67) | 80 (78 to 82) | 1.27 |
+| | Brokers' CPU, s | 11 (11 to 12) | 13 (13 to 14) | 1.18 |
+| `night --example costly --runs 15 --steps 2000 --seed 990703` | The batch, s | 30.6 (29.8 to 37.7) | 36.5 (36.2 to 41.2) | 1.19 |
+| | Workers' CPU, s | 122 (117 to 132) | 146 (143 to 146) | 1.20 |
+| | Brokers' CPU, s | 13 (12 to 14) | 20 (19 to 21) | 1.54 |
+| A chain: `night --example chain --seed 990704` | The batch, s | 4.3 (4.1 to 4.3) | 5.0 (4.9 to 5.2) | 1.16 |
+| | Workers' CPU, s | 1 | 2 | about 2 |
+| A host dies, snapshots on: `recovery heavy --no-scouts --runs 1 --together --round-trip-ms 90 --steps 72000 --seed 990705` | The pause, s | 5.8 (5.6 to 6.7) | **11.3** (11.0 to 11.3) | **1.94** |
+| | The run, to its end, s | 73 (73 to 74) | 84 (83 to 84) | 1.15 |
+| Snapshots off: the same with `--replay` | The pause, s | 6.6 (6.4 to 6.6) | 6.7 (6.7 to 6.9) | 1.02 |
+| | The run, to its end, s | 73 | 79 | 1.08 |
+
+- **Times are rough.** The ranges of `costly` overlap. Other seeds at earlier commits gave `night` 1.08 to 1.29, and a chain up to 1.25.
+- **Workers' CPU includes scouts.** Real steps are [computed twice](../../docs/architecture.md#computing-twice), so the ratio is higher without scouts, as for the chain.
+  CPU is rounded to whole seconds, so the chain's ratio is coarse.
+- **Here a restore paused the run for longer than a replay.** Saving waits for the restored copy's [audit](../../docs/snapshots.md#restoring). The model takes about 80 µs a step, and its host died near step 60,000.
+- **The last fixes were not timed.** One of them adds about a second to the pause after a restore.
+- **`costly` and the two recoveries ran side by side,** on 16, 8 and 8 cores of their own.

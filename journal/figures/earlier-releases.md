@@ -42,3 +42,23 @@ as long and `hard` 1.13, on about 1.25 times the workers' CPU.
 
 Two [chaos](../../docs/chaos.md) records of `production` on one machine, at `708a81d` and `eb5e659`, made 75 faults, compared 0.7 million rows and broke no rule.
 Three more, at `b45c2c2` (5 brokers and seats), `3218cda` (`production`) and `2b590b3`, made 41 faults, compared 0.9 million rows and broke none.
+
+## Nights against release 0.3.0
+
+Most of the night's last runs are drivers with a 50 µs pack, whose scout needs a whole core. Release 0.3.0 took [9.9 minutes](../figures/separate-machines.md), on the
+example's own fleet of 256 cores. No later release has been timed on that fleet, whose ten cores at `durasim` need about 10 minutes to compute their real steps once.
+
+These were shortened. Release 0.3.0 ran on other machines and on the example's own fleet, so ratios to it include the layout's gain.
+
+| What | Measured | Target | Runs; steps; cores; commit |
+| --- | --- | --- | --- |
+| `hard`, against 0.3.0, scaled from its steady pace | 8.2 min against 43: 5.3 times as fast | 5 | The batch above, against 100; 12,000; 64 |
+| `hard`, with a broker machine and 5 of 86 hosts dead after 60 s | 191 s against 165: **15% longer**; the median run 6%. The longest pause was 7.8 s | 10% | 288; 60,000; 184; `63b9106` |
+| `production`, against `hard` | 212 s against 170: 1.25 times as long | 1.5 | 100; 60,000; 64; `0907a6a` and `523cf74` |
+| `costly`, against 0.3.0's 332 s on the same seed | 93 s: **3.6 times** as fast; 81 s on other machines at `c69487d` | 4 | 60; 6,000; 62, with 20 for the packs; `80361f2` |
+
+## A night against the first baseline
+
+| What | Measured | Target | Method |
+| --- | --- | --- | --- |
+| A shortened night of 400 runs, against the baseline `6f4c737` | 7.9 times the steps a second (7.9 to 10.1) | 3 | `bench night --steps 7000 --seed 835203`, `63b9106`, against 1,000 steps; three turns each, quiet |

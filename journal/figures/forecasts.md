@@ -49,3 +49,19 @@ same forecast.
   range of their guess; all 105 other runs with a guess did.
 - Before submission, it also leaves out that no group runs over 65,536 steps ahead of the saved step. That sets the pace of a long chain
   of cheap models.
+
+## With the present scouts
+
+The aim is an error of at most 25% once a tenth is done. At `bb4d220`, on unused seeds and five shared cores:
+
+| Batch | Its finish at a tenth | At a quarter | At a half |
+| --- | --- | --- | --- |
+| 20 of `hard`, 16,000 steps | none until 16%, then **+26%** | -9% | -3% |
+| 24 of `night`, 30,000 steps | +19% | +19% | +7% |
+| 32 of `night`, 24,000 steps | **+102%**, and +22% 3 s later | +17% | +20% |
+
+Of their 76 runs, 65 were within the aim (-36% to +36%). Forecasts of a whole night have not been measured with these scouts.
+
+Of 12 tables of resolutions that `explain` suggested for the OpenModelica vehicles at `522a36d`, 10 took a time within the range that it gave.
+One took 7% longer, and one **slowed** its run from 19 to 32 s, and is no longer suggested. Of five more, mostly for `hard`, four were in range and one 4% over.
+The scripts are `journal/experiments/follow_advice.py` and `forecast*.py`.

@@ -77,11 +77,6 @@ def family_by_pid(pid: int) -> int | None:
     return _mark(pid) >> _PID_BITS or None
 
 
-def families() -> dict[int, int]:
-    """Of all the marked processes on this machine, by pid."""
-    return {pid: mark >> _PID_BITS for pid, mark in _marks()}
-
-
 def _mark(pid: int) -> int:
     """0 if it has none."""
     try:
