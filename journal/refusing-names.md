@@ -41,5 +41,4 @@ that does not begin with `_`. So they show little, and we made the other three.
 **Cost.** Intake takes 8 ms more for a usual model, and 0.2 s for the one with OpenBLAS. Each instance's folder is listed once more. Some models that ran rightly are now refused:
 one with a weak `y1` of its own, a Python model with its own `long timezone`, one with an installed `rand` behind libc, and one that works with either build of `libz`.
 
-**Limits.** Intake sees the FMU, and the host's libraries that the model is linked to. A host also judges those that its probe saw opened. One that only a run opens is not judged, so a
-weak stand-in there is still used. Three lists of names are in both C and Python; `tests/fmi/sandbox/test_libc_names.py` has models on each side of them.
+**Limits.** Intake sees the FMU, and the host's libraries that the model is linked to. Any other is judged [as it is loaded](bugs/960-a-closed-library-is-not-judged.md), by the first and third rule. Three lists of names are in both C and Python; `tests/fmi/sandbox/test_libc_names.py` has models on each side of them.

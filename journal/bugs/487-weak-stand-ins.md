@@ -12,6 +12,6 @@ Calls from other libraries followed in [575](575-a-stand-in-in-another-library.m
 **Closed in 0.6.0.** A weak stand-in for another function of libc, such as `getpagesize`, was used. It looks just like a weak default for a model's own `error`, which bug 12 would
 take away. Both are now [refused](../refusing-names.md).
 
-A library of the host's that only a run opens is judged by the same rules, in the worker, before its rows leave. That costs one more intake check for each block that loads such a library. [960](960-a-closed-library-is-not-judged.md) and [961](961-a-model-heard-a-child-end.md) are left.
+A library that only a run opens is judged by the same rules [as it is loaded](960-a-closed-library-is-not-judged.md).
 
 **Test.** `tests/fmi/sandbox/test_libc_names.py`, "a weak exp2", and "one that no probe saw".

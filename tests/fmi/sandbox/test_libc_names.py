@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from fmi.sandbox.test_ctypes import B_FIRST, CALLS_STEP, NEEDS_B, SIX, STEP, build
-from support.lab import Lab, Y
+from support.lab import GAIN, Lab, Y
 
 from convoy.errors import Refused
 from convoy.fmi.package import symbols
@@ -231,46 +231,80 @@ def test_a_weak_function_that_is_not_standard_is_refused_at_intake(lab, kind, na
     refused_at_intake(lab, f'defines "{name}".*weakly.*rename it')
 
 
-def opens_a_stand_in_of_the_hosts(lab):
-    text = "__attribute__((weak)) int getpagesize() { return 0; } int six() { return 6 * !!getpagesize(); }"
-    installed = lab.write("installed/a.so", lab.compile(text, "a.so"))
-    step = f'R[2] = ((int (*)(void))dlsym(dlopen("{installed}", RTLD_NOW), "six"))();'
-    lab.fmu("m", [Y], top="#include <dlfcn.h>", step=step)
+STAND_IN = "__attribute__((weak)) int getpagesize() { return 0; } int six() { return 6 * !!getpagesize(); }"
+OPENING = """#include <dlfcn.h>\n#include <fcntl.h>\n#include <signal.h>\n#include <unistd.h>
+    long sendfile(int, int, void *, long); int memfd_create(char *, int);
+    volatile int ended; void hear(int n) { ended++; }
+    int ask(void *library) { return ((int (*)(void))dlsym(library, "six"))(); }
+    int once(char *path) { void *it = dlopen(path, RTLD_NOW); int six = ask(it); return dlclose(it), six; }
+    void *copy(int fd, char *path) { sendfile(fd, open(A, 0), 0, 1 << 30); return dlopen(path, RTLD_NOW); }"""
+OPENINGS = {
+    "kept": "R[2] = ask(dlopen(A, RTLD_NOW));",
+    "closed": "R[2] = once(A);",
+    "deleted": 'R[2] = ask(copy(creat("a", 0700), "/proc/self/cwd/a")), unlink("a");',
+    "in memory": 'R[2] = ask(copy(dup2(memfd_create("a", 0), 77), "/proc/self/fd/77"));',
+}
+
+
+def opens_one_of_the_hosts(lab, step, text=STAND_IN, *options):
+    installed = lab.write("installed/a.so", lab.compile(text, "a.so", "-fno-builtin", *options))
+    lab.fmu("m", [Y], top=f'#define A "{installed}"\n{OPENING}', step=step)
     lab.scenario("run", {"a": "m"})
+    lab.shares_folder = True
 
 
-def test_a_host_also_judges_its_own_libraries_that_the_probe_saw_opened(lab):
-    opens_a_stand_in_of_the_hosts(lab)
+def test_a_host_also_judges_its_own_libraries_that_the_probe_opens(lab):
+    opens_one_of_the_hosts(lab, OPENINGS["closed"])
     lab.fmu("other", [Y])
     assert 'installed/a.so defines "getpagesize"' in " ".join(lab.up().split())
 
 
-def test_a_stand_in_is_not_used_in_one_that_no_probe_saw(lab):
-    opens_a_stand_in_of_the_hosts(lab)
-    done = lab.convoy(
-        "reference", "run.toml", "--models", "models", "-o", "o.csv", "--shared-path", lab.folder
+@pytest.mark.parametrize("how", OPENINGS)
+def test_a_stand_in_is_not_used_in_one_that_no_probe_saw(lab, how):  # bugs 487 and 960
+    opens_one_of_the_hosts(lab, OPENINGS[how])
+    assert 'defines "getpagesize"' in " ".join(refusal(lab, "--shared-path", lab.folder).split())
+
+
+def test_nor_in_one_without_start_up_code_that_binds_itself(lab):
+    opens_one_of_the_hosts(
+        lab, OPENINGS["closed"].replace("once(A)", "ask(dlopen(A, 10))"), STAND_IN, "-nostartfiles"
     )
-    assert done.returncode and 'installed/a.so defines "getpagesize"' in " ".join(done.stderr.split())
+    assert 'defines "getpagesize"' in " ".join(refusal(lab, "--shared-path", lab.folder).split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 960")
-def test_nor_in_one_that_is_closed_within_the_step(lab):
-    opens_a_stand_in_of_the_hosts(lab)
-    step = f"""void *opened = dlopen("{lab.folder}/installed/a.so", RTLD_NOW);
-        R[2] = ((int (*)(void))dlsym(opened, "six"))(), dlclose(opened);"""
-    lab.fmu("m", [Y], top="#include <dlfcn.h>", step=step)
-    done = lab.convoy(
-        "reference", "run.toml", "--models", "models", "-o", "o.csv", "--shared-path", lab.folder
-    )
-    assert "getpagesize" in done.stderr or lab.read("o.csv")["a.y"][-1] == 6
+@pytest.mark.parametrize("images", ["false", "true"])
+def test_nor_on_a_fleet_in_a_worker_or_a_runner(lab, images):
+    copy = 'FILE *f = fopen("p", "w"); fwrite(bytes, 1, sizeof bytes, f), fclose(f);'
+    top = f'#define A ""\n{OPENING} char bytes[] = {{{str([*lab.compile(STAND_IN, "a.so")])[1:-1]}}};'
+    lab.fmu("m", [Y, GAIN], top=top, step=f'if (R[3] == 7) {{ {copy} R[2] = once("./p"), unlink("p"); }}')
+    lab.up(more=f"defaults.images = {images}")
+    status = lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 7 }")})))
+    assert status["state"] == "failed" and "cannot be told from its host's" in status["error"]
 
 
-def test_a_model_hears_of_no_child_when_it_opens_a_harmless_one(lab):  # bug 961
-    installed = lab.write("installed/a.so", lab.compile("int six(void) { return 6; }", "a.so"))
-    top = "#include <dlfcn.h>\n#include <signal.h>\nvolatile int ended; void hear(int n) { ended++; }"
-    step = f'signal(SIGCHLD, hear); R[2] = ((int (*)(void))dlsym(dlopen("{installed}", 2), "six"))() + ended;'
-    lab.fmu("m", [Y], top=top, step=step)
-    lab.scenario("run", {"a": "m"})
+def test_a_variable_that_may_lack_an_extern_is_refused_in_such_a_library(lab):
+    opens_one_of_the_hosts(lab, OPENINGS["closed"], OPTION.replace("parse();", ""))
+    assert "declare it extern" in refusal(lab, "--shared-path", lab.folder)
+
+
+HARMLESS = {
+    "no name of libc": "int six(void) { return 6; }",
+    "its own gamma": GAMMA,
+    "its own getopt": 'char *optarg; int getopt() { optarg = "6"; } int six() { return 6 + !!optarg; }',
+    "an unused stand-in": STAND_IN.replace("!!getpagesize()", "1"),
+}
+
+
+@pytest.mark.parametrize("how", HARMLESS)
+def test_a_model_hears_of_no_child_when_it_opens_a_harmless_one(lab, how):  # bug 961
+    opens_one_of_the_hosts(lab, "signal(SIGCHLD, hear); R[2] = ask(dlopen(A, 2)) + ended;", HARMLESS[how])
+    assert lab.reference()["a.y"][-1] == 6
+
+
+def test_a_standard_stand_in_gives_way_in_a_library_of_the_hosts_too(lab):
+    b = lab.write("installed/b.so", lab.compile(f"__attribute__((weak)) {STRNLEN} {{ return 0; }}", "b.so"))
+    text = STRNLEN + '; int six(void) { return strnlen("abcdef", 9); }'
+    opens_one_of_the_hosts(lab, OPENINGS["kept"], text, "-L.", "-l:b.so", f"-Wl,-rpath,{b.parent}")
     assert lab.reference()["a.y"][-1] == 6
 
 

@@ -15,13 +15,17 @@
 #include <dlfcn.h>
 #include <fnmatch.h>
 #include <gnu/lib-names.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/auxv.h>
+#include <unistd.h>
 
 #define GETOPT "@(?(__posix_)getopt?(_long|_long_only)|argp_parse)"
 #define STDIO "?(__|__isoc??_)?(v)f@(printf|puts|putc|write|flush|gets|getc|read|scanf)?(_chk|_unlocked)"
 #define TZSET "@(tzset|mktime|localtime?(_r)|ctime?(_r))"
+
+enum { OLD_VERSION = 0x8000 }; /* a flag of a symbol's version */
 
 /* Each is libc's if it has that size, and the model takes one of those functions from libc. */
 static struct Variable {
@@ -50,6 +54,7 @@ static struct Variable {
 
 static Object libc, libm;
 static void *libm_handle;
+static unsigned long long loads_judged;
 
 static bool matches(const char *pattern, const char *name) { return !fnmatch(pattern, name, FNM_EXTMATCH); }
 
@@ -78,9 +83,13 @@ static bool is_behind_libc(const Object *object) {
     return is_behind;
 }
 
+static bool allocates(const Object *owner, const char *name) {
+    return object_find(owner, "malloc", NULL) && matches("*@(alloc*|memalign|free|dup|realpath|asprintf)", name);
+}
+
 /* A weak definition yields to any that a program could mean, and an allocator's functions cannot take libc's blocks. */
 static bool yields(const Object *owner, const Elf64_Sym *entry, const char *name) {
-    if (object_find(owner, "malloc", NULL) && matches("*@(alloc*|memalign|free|dup|realpath|asprintf)", name)) return true;
+    if (allocates(owner, name)) return true;
     if (ELF64_ST_BIND(entry->st_info) != STB_WEAK) return false;
     return object_find(&libm, name, NULL) ? libc_name_is_standard(name) : look_up(libm_handle, name, NULL) != NULL;
 }
@@ -157,15 +166,29 @@ static bool has_rival(const Object *object, const char *name) {
     return has;
 }
 
+static bool is_function(const Elf64_Sym *entry) {
+    return ELF64_ST_TYPE(entry->st_info) == STT_FUNC || ELF64_ST_TYPE(entry->st_info) == STT_GNU_IFUNC;
+}
+
 static bool is_weak_function(const Elf64_Sym *entry) {
-    return entry && ELF64_ST_BIND(entry->st_info) == STB_WEAK && ELF64_ST_TYPE(entry->st_info) == STT_FUNC;
+    return entry && ELF64_ST_BIND(entry->st_info) == STB_WEAK && is_function(entry);
+}
+
+static const Elf64_Sym *unversioned(const Object *owner, const char *name) {
+    const Elf64_Sym *entry = object_find(owner, name, NULL);
+    return entry && !object_version(owner, entry) ? entry : NULL;
+}
+
+/* Unless another unit brings it. */
+static bool is_near(const Object *other, const Object *object) {
+    return !path_is_brought(other->path) || path_is_brought_with(other->path, object->path);
 }
 
 static bool has_stand_in(const Object *object, const char *name) {
-    Objects family = family_of(object);
+    Objects all = objects_loaded();
     bool has = false;
-    EACH(each, &family) has |= is_weak_function(object_find(each, name, NULL));
-    free(family.items);
+    EACH(each, &all) has |= is_near(each, object) && is_weak_function(unversioned(each, name));
+    free(all.items);
     return has;
 }
 
@@ -250,9 +273,72 @@ void libc_names_restore(const Object *object) {
     }
 }
 
+/* A function that libc or libm has for new programs. */
+static bool is_offered(const Object *part, const char *name) {
+    for (const Elf64_Sym *entry = NULL; (entry = object_find(part, name, entry));)
+        if (is_function(entry) && !(part->versions[entry - part->symbols] & OLD_VERSION)) return true;
+    return false;
+}
+
+static bool has_such_a_name(const Object *owner, const Elf64_Sym *entry, const void *pattern) {
+    return matches(pattern, owner->names + entry->st_name);
+}
+
+/* is_libcs_variable decides once, by the functions that are in use by then. */
+static bool may_be_set_later(const Object *owner, const Elf64_Sym *entry, const char *name) {
+    bool may = false;
+    for (const struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++) {
+        if (strcmp(name, each->name) || each->is_preset || entry->st_size != each->bytes || is_function(entry)) continue;
+        for (const Elf64_Phdr *part = owner->parts; part < owner->parts_end; part++) /* it must start at 0 */
+            may |= part->p_type == PT_LOAD && entry->st_value - part->p_vaddr - part->p_filesz < part->p_memsz - part->p_filesz;
+        Objects family = family_of(owner);
+        EACH(user, &family) may &= !takes_from_libc(user, &family, each->functions) && !object_defines(user, has_such_a_name, each->functions);
+        free(family.items);
+    }
+    return may;
+}
+
+/* The rules of symbols.py that need no order of search, for the libraries that intake cannot see. */
+static const char *doubt_about(const Object *owner, const char *name) {
+    const Elf64_Sym *entry = unversioned(owner, name);
+    if (is_weak_function(entry) && (is_offered(&libc, name) || is_offered(&libm, name)) && !libc_name_is_standard(name) && !allocates(owner, name))
+        return "but weakly, so either may be meant; rename it, or remove it if it is a stand-in";
+    if (entry && own_names_come_first && may_be_set_later(owner, entry, name))
+        return "and a library that is loaded later may set theirs; declare it extern, or rename it";
+    return NULL;
+}
+
+static void judge(const Object *object, const Objects *all) {
+    EACH_RELOCATION(each, object) {
+        const Elf64_Sym *symbol = object->symbols + ELF64_R_SYM(each->r_info);
+        const char *name = object->names + symbol->st_name, *doubt;
+        if (!*name || *name == '_' || object_version(object, symbol)) continue;
+        if (object_find(&libc, name, NULL) || object_find(&libm, name, NULL))
+            EACH(owner, all) if (is_near(owner, object) && (doubt = doubt_about(owner, name))) {
+                dprintf(STDERR_FILENO, "\n%s defines \"%s\", as libc or libm does, %s\n", owner->path, name, doubt);
+                _exit(UNBOUND_STATUS);
+            }
+    }
+}
+
+/* The loader adds to the end of its list, and takes nothing off it during this call. */
+static int judge_the_newest(struct dl_phdr_info *info, size_t size, void *unused) {
+    size_t newest = loads_judged ? info->dlpi_adds - loads_judged : 0;
+    Objects all = newest ? objects_loaded() : (Objects){0};
+    loads_judged = info->dlpi_adds;
+    EACH(each, &all) if (each - all.items + newest >= all.count) judge(each, &all);
+    free(all.items);
+    return 1;
+}
+
+void libc_names_judge(void) {
+    if (libc.entries) dl_iterate_phdr(judge_the_newest, NULL);
+}
+
 void libc_names_begin(void) {
     libm_handle = dlopen(LIBM_SO, RTLD_NOW);
     for (struct Variable *each = VARIABLES; each < VARIABLES + sizeof VARIABLES / sizeof *each; each++)
         each->address = look_up(RTLD_DEFAULT, each->name, NULL);
     if (!object_at(dlsym(libm_handle, "cbrt"), &libm) || !object_at(dlsym(libm_handle, "gnu_get_libc_version"), &libc)) abort();
+    libc_names_judge(); /* the first call only notes what the process has */
 }

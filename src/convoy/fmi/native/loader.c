@@ -47,6 +47,7 @@ __attribute__((noinline)) static bool is_models_code(const void *address) {
 /* For any library, the system's too. It must also end in tail calls. */
 static void *discerning_dlopen(const char *file, int mode) {
     if (path_is_a_models(file) || is_models_code(__builtin_return_address(0))) return models_dlopen(file, mode);
+    more_may_be_loaded = true;
     return plain_dlopen(file, mode);
 }
 

@@ -132,17 +132,19 @@ const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64
     return NULL;
 }
 
-bool object_is_global(const Object *object) {
-    void *program = dlopen(NULL, RTLD_NOW);
+bool object_defines(const Object *object, bool (*is_sought)(const Object *, const Elf64_Sym *, const void *), const void *argument) {
     for (uint32_t bucket = 0; bucket < count_buckets(object); bucket++)
-        for (uint32_t index = buckets(object)[bucket]; index; index = next_in_bucket(object, index)) {
-            const Elf64_Sym *symbol = object->symbols + index;
-            if (ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) continue; /* looking it up would run its resolver */
-            void *address = (void *)(object->base + symbol->st_value);
-            if (symbol->st_value && dlsym(program, object->names + symbol->st_name) == address) return true;
-        }
+        for (uint32_t index = buckets(object)[bucket]; index; index = next_in_bucket(object, index))
+            if (object->symbols[index].st_value && is_sought(object, object->symbols + index, argument)) return true;
     return false;
 }
+
+static bool is_found_from(const Object *object, const Elf64_Sym *symbol, const void *handle) {
+    if (ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) return false; /* looking it up would run its resolver */
+    return dlsym((void *)handle, object->names + symbol->st_name) == (void *)(object->base + symbol->st_value);
+}
+
+bool object_is_global(const Object *object) { return object_defines(object, is_found_from, dlopen(NULL, RTLD_NOW)); }
 
 /* The lists of versions are linked by offsets, and end with 0. */
 static const void *linked(const void *from, uint32_t offset) { return offset ? (const char *)from + offset : NULL; }
@@ -221,5 +223,5 @@ void object_write(const Object *object, const void *word, uintptr_t value) {
 
 void object_refuse(const char *path, const char *name, const char *problem, const char *more) {
     dprintf(STDERR_FILENO, "%s uses %s, which both the model and the process define, and %s%s\n", path, name, problem, more);
-    _exit(86); /* symbols.UNBOUND_STATUS */
+    _exit(UNBOUND_STATUS);
 }

@@ -13,6 +13,8 @@
 #define HOLDS_ADDRESS(type) (IS_CALL(type) || type == R_AARCH64_GLOB_DAT || type == R_AARCH64_ABS64)
 #endif
 
+enum { UNBOUND_STATUS = 86 }; /* as in symbols.py */
+
 typedef struct {
     const char *path;
     uintptr_t base;
@@ -51,6 +53,7 @@ void *look_up(void *handle, const char *name, const char *version); /* dlsym or 
 
 /* The next entry that the loader could bind this name to. A name has one for each version. `after` is NULL at first. */
 const Elf64_Sym *object_find(const Object *object, const char *name, const Elf64_Sym *after);
+bool object_defines(const Object *object, bool (*is_sought)(const Object *, const Elf64_Sym *, const void *), const void *argument);
 bool object_is_global(const Object *object);
 const char *object_version(const Object *object, const Elf64_Sym *symbol); /* or NULL */
 bool object_needs(const Object *object, const Object *other);

@@ -30,7 +30,7 @@ typedef struct Awaited {
 
 int __cxa_atexit(int (*)(void *), void *, const void *);
 
-bool own_names_come_first;
+bool own_names_come_first, more_may_be_loaded;
 static Objects process; /* what was global before the model came */
 static regex_t never_own, allocating;
 static Awaited *awaited;
@@ -237,6 +237,7 @@ static bool has_loaded_more(void) {
 /* It is called in any process that has loaded a model, Python or not. Also for the modules that libc loads by itself,
  * as for iconv_open: a lookup then loses the message that dlerror has for the model, so none is made without need. */
 EXPORTED void __gmon_start__(void) {
+    libc_names_judge();
     if (has_loaded_more()) rebind_new(true);
     Object caller;
     if (!object_at(__builtin_return_address(0), &caller)) return;
@@ -274,6 +275,7 @@ void own_names_check_start_up(void) {
 }
 
 void own_names_look_for_missed(void) {
+    if (own_names_come_first || more_may_be_loaded) libc_names_judge();
     if (has_loaded_more() && !dlsym(program, "convoy_look_for_missed")) abort();
 }
 

@@ -5,6 +5,7 @@
 #include "object.h"
 
 extern bool own_names_come_first;
+extern bool more_may_be_loaded; /* by a library of the host's */
 
 void own_names_hook_start_up(void); /* of each library that is loaded from now on */
 bool own_names_saw_start_up(const Object *object); /* of a library that a model brings */

@@ -81,11 +81,6 @@ def check(folder: Path, binary: Path, opened: Iterable[str] = ()) -> None:
                 raise ValueError(f'{library.title} defines "{name.decode()}", as libc or libm does, {doubt}')
 
 
-def shares_a_name(library: Path) -> bool:
-    """With libc or libm. Unlike `check`, this starts no process, whose end a model could hear."""
-    return _is_library(library) and bool(_Library(library, library.parent).clashes)
-
-
 def _is_library(file: Path) -> bool:
     """A program that the model starts has a process of its own, where nothing is rebound."""
     with suppress(ValueError):

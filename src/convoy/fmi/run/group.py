@@ -12,7 +12,6 @@ from convoy.fmi.run import state
 from convoy.fmi.run.assemble import assemble
 from convoy.fmi.run.deferred_init import Waking
 from convoy.fmi.run.homes import Home, ThisProcess
-from convoy.fmi.run.late_libraries import LateLibraries
 from convoy.fmi.run.loop import Failure
 from convoy.fmi.run.loop import Rows as Rows
 from convoy.fmi.run.scout_process import ScoutProcess, Window
@@ -66,7 +65,6 @@ class Group:
         self.failure: ModelError | None = None
         self._spec = spec
         self._watch = host_libraries.Watch(models, home.count_loads)
-        self._late_libraries = LateLibraries(models, home)
         self._reading: bytes | None = None
         self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
@@ -148,7 +146,6 @@ class Group:
         """
         done, rows = self._loop.advance(inputs, count, budget_s)
         self._watch.check(has_failed=done < count and bool(self._loop.failure()))
-        self._late_libraries.check()
         if self._scouts.process:
             self._scouts.follow(self._first_rows(inputs, done))
         if done < count and (failure := self._loop.failure()):
@@ -226,4 +223,3 @@ class Group:
             self._watch.check(has_failed=True)
             raise self._fail(*failure.args) from None
         self._watch.check(has_failed=False)
-        self._late_libraries.check()
