@@ -8,7 +8,7 @@ from setuptools.command.build_ext import build_ext
 
 SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
-NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c"}
+NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c", "addresses.c"}
 # A fused multiply-add would round `factor * x + offset` once, not twice.
 FLAGS = ["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-Wall"]
 

@@ -45,13 +45,13 @@ We had hoped for 2 ms, which bare namespaces take. The root adds a folder and a 
 | **A forked forwarder for each instance that lists servers** | The server's real addresses are put on the instance's loopback interface, so an answer that names one still works. Its name is in the instance's `/etc/hosts`. |
 
 - The forwarder is not killed with its worker. It gets 2 s to pass on the last bytes, which may give a licence back, and the seat is free only after that.
-- **A silent fallback is the new risk:** a model that misses its server may go on in a mode for demonstrations. So a probe reads its own network's counters. If a call had no route, or met only vacant ports, the model is
-  not offered until its owner has forwarded that server or written `network`. We had thought a probe enough, but [runs must read them too](bugs/820-a-missed-server.md). Counters do not tell the address, so [refused TCP calls are captured too](bugs/821-a-miss-that-counters-hide.md).
+- **A silent fallback is the new risk:** a model that misses its server may go on in a mode for demonstrations. So a model that uses any socket beyond its owner's lists is
+  not offered until its owner has written `network`. We had thought a probe enough, but [runs must be watched too](bugs/820-a-missed-server.md). We first inferred misses from counters, which [had gaps](bugs/821-a-miss-that-counters-hide.md).
 - `unconfined` counts only where namespaces are refused, so one `host.toml` is as safe as can be on unlike machines.
 
 ## What it costs
 
 Owners must list their licence servers. A server cannot call a model back, a licence that is tied to a network card needs `network = "host"`, and a forwarded `connect` succeeds even if the
-server is down. In a container, a model that only opens its own log needs a line: of 47 public FMUs, [30](confinement.md) would. [741](bugs/741-locks-and-process-names.md) and [821](bugs/821-a-miss-that-counters-hide.md) remain.
+server is down. In a container, a model that only opens its own log needs a line: of 47 public FMUs, [30](confinement.md) would. [741](bugs/741-locks-and-process-names.md) remains.
 
 **What failed.** The first trial of whether namespaces work had a fault of its own. It passed for a refusal, and 16 tests skipped. A test now compares it with `unshare`.

@@ -1,28 +1,26 @@
-# 821: a model can miss a server unnoticed
+# 821: a model could miss a server unnoticed
 
-**Open in part.** [Namespaces](../own-namespaces.md) brought it in. Shown on a fleet, where both models finished with 0 in place of 2.
+**Fixed before 0.6.0.** [Namespaces](../own-namespaces.md) brought it in. Shown on a fleet, where both models finished with 0 in place of 2.
 
-**How it showed.** A model has a solver of its own, and calls a licence server on `localhost` that is not listed. Or its licence manager is listed, but not the vendor daemon
-on the same machine. If it then went on with other results, nothing was said.
+**How it showed.** A model called a server that was not listed, and went on with other results. Nothing was said if that was at a Unix socket, by UDP once another datagram had arrived,
+or by TCP after some 250 refused calls to its own solver.
 
-**Cause.** The network's counters name no port, so one call that was answered excused all that were refused.
+**Cause.** We inferred a miss from what came of the calls: first from counters, then from captured refusals that no answer excused. Each source had gaps, and Unix sockets leave no trace at all.
 
-**Fix, for TCP.** An address that refused a call is excused only by an answer of its own, and the error names it in the line to add. An earlier answer counts too, as a model may check that its solver has ended.
-`127.0.0.1`, `::1` and the machine's addresses count as one. Raw sockets in the instance's network queue only refusals and answers, and are read with the counters.
+**The rule.** Until its owner has written `network`, an instance may name to the kernel only what `forward` and `shared_paths` list, and may not serve. Whether a call is answered plays no part.
+A seccomp filter stops `connect`, `bind`, `listen` and sends that may have an address. A thread of the instance notes the address and lets the call go on. Python judges the notes before any rows leave.
+Port 0 is nobody's. The look of the system's libraries at nscd, sssd, systemd, `/dev/log` and uuidd does not count; we had not expected the last, which every PythonFMU model makes. An address that cannot be read, as in a 32-bit program, does.
 
-**What it costs.** For an ordinary user on a busy machine, in one measurement of the queues alone: four descriptors and 0.3 ms an instance, 11 µs a slice of rows, and 0.8 ms if a queue is full.
-A unit in a child process is also asked once a slice. Root now needs `CAP_NET_RAW` for namespaces. A model that calls a port only to see that it is vacant, and never uses it, needs `network = "own"`.
-
-**What remains.**
-
-- A server at a socket file or an abstract socket.
-- A server by UDP, once any other datagram has arrived. A solver that only receives gives no answer to wait for.
-- A queue held 256 refusals. If a model polls more often than that within a slice, a miss that follows in that slice is lost. Lost answers are made up for by the kernel's table of ports in use.
-
-| Considered, and not built | Why not |
+| Option | Why not |
 | --- | --- |
-| Counting every refused call, or taking a full queue for a miss | A model that waits for its own solver would be refused, or would fail only on a busy host. |
-| A process for each instance that empties the queues | It would narrow the third gap, but the forwarder shows that it costs 10 ms an instance. |
+| Excusing calls to what the instance binds | It would again depend on who is first, the model or its solver. A model would pass its probe and fail on a busy night. |
+| Killing at `socket()`, with no thread | `getpwuid` opens a Unix socket, so `bash` would be refused. A killed child is also silent. |
+| Judging imports | A program or a Python model can do anything, and many runtimes import `socket` for a debug server that is never used. |
+| A watching process | A fork costs 10 ms, and under Yama only an ancestor may read a process's memory. |
 
-**Tests.** `test_a_missed_server_is_named_beside_one_that_answers` and `test_a_solver_that_answers_excuses_only_the_calls_to_itself` in `tests/host/sandbox/test_fixed_ports.py`.
-Three cases of the second are expected to fail.
+**What it costs.** A model with its own solver on a socket needs `network = "own"`. Declared models have no filter, so [343](343-a-timer-interrupted-a-watched-call.md) cannot return for them.
+For the others, a signal whose handler lacks `SA_RESTART` can interrupt a stopped call, as it could on a real network. Root no longer needs `CAP_NET_RAW`.
+
+**What is assumed.** `network` is its owner's word that the lists are complete. The error names every address seen, so that the owner can tell.
+
+**Tests.** `test_each_use_of_a_socket_that_is_not_declared_is_named` and `test_a_missed_server_is_named_beside_one_that_answers` in `tests/host/sandbox/test_fixed_ports.py`.

@@ -9,6 +9,7 @@ from support.lab import GAIN, Y
 from convoy.fmi.sandbox import namespaces
 
 needs_namespaces = pytest.mark.skipif(bool(namespaces.refusal()), reason="namespaces are refused here")
+OWN = 'defaults.network = "own"\n'
 
 # The solver is a process of its own, which gives the gain. If its address is taken, it is not started.
 SOLVER = """#include <arpa/inet.h>
@@ -76,7 +77,7 @@ def two_runs(lab, start):
     """The first holds still, half way, until the second has finished. Gives the values of each."""
     gate = lab.write("gate", "")
     model(lab, start, step=f'while (R[3] == 2 && t > 0.5 && !access("{gate}", F_OK)) usleep(9999);')
-    lab.up(more="cores = 4")
+    lab.up(more=OWN + "cores = 4")
     first = lab.submit(lab.scenario("a", {"a": ("m", "parameters.gain = 2")}))
     lab.wait(first, lambda status: status["state"] == "running" and status["saved_step"] >= 0)
     second = lab.columns(lab.submit(lab.scenario("b", {"a": ("m", "parameters.gain = 7")})))

@@ -44,6 +44,12 @@ def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -
     The second counts only for the definitions of a library that also defines `malloc`.
     """
 
+def watch_addresses() -> None:
+    """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
+
+def noted_addresses() -> bytes:
+    """Each distinct use so far, in order: a letter, and the address padded to 111 bytes."""
+
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""
 

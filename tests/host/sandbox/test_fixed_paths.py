@@ -118,12 +118,12 @@ def test_shared_paths_are_shared_by_the_models_that_have_them(lab):
     assert log.stat().st_size == 30
 
 
-def shell(lab, script):
+def shell(lab, script, *options):
     """The exit status of a program that a model starts."""
     start = 'char line[3000]; sprintf(line, "sh -e %s/script", m->resources + 7); R[2] = system(line) >> 8;'
     lab.fmu("m", [Y], leave=start, files={"resources/script": script})
     lab.scenario("run", {"a": "m"})
-    return lab.reference()["a.y"][-1]
+    return lab.reference(*options)["a.y"][-1]
 
 
 @needs_namespaces
@@ -193,7 +193,7 @@ def test_a_socket_file_of_the_host_is_reached_only_in_a_shared_path(lab, has_lan
     path = str(mount("/media") / "solver")
     with socket.create_server(path, family=socket.AF_UNIX):
         code = f'import socket; exit(bool(socket.socket(socket.AF_UNIX).connect_ex("{path}")) + 5)'
-        assert shell(lab, f"test -e {path}; {sys.executable} -c '{code}'") == 6
+        assert shell(lab, f"test -e {path}; {sys.executable} -c '{code}'", "--network", "own") == 6
         assert lab.reference("--shared-path", "/media")["a.y"][-1] == 5
 
 

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 import pytest
 from host.sandbox.test_fixed_paths import findings, host_file
 from support.lab import GAIN, U, Y
-from support.solvers import SOLVER, model, needs_namespaces, two_runs, until
+from support.solvers import OWN, SOLVER, needs_namespaces, two_runs, until
 from support.solvers import port as port
 
 from convoy.fmi.probe.describe import unpack
@@ -64,9 +64,10 @@ def test_each_unit_gets_the_values_of_its_own_solver(lab):
     for number, parts in enumerate([*models, BY_DATAGRAM]):
         lab.fmu(f"m{number}", [U, Y, GAIN], top=f"#include <sys/prctl.h>\n{SOLVER}", **parts)
         units |= {f"u{number}_{gain}": (f"m{number}", f"parameters.gain = {gain}") for gain in (2, 7)}
+    lab.up(more=OWN)
     found = lab.run(units, [("u0_2.y", "u0_7.u"), ("u0_7.y", "u0_2.u")])
     assert [set(found[f"{unit}.y"][1:]) for unit in units] == [{2}, {7}] * (len(models) + 1)
-    assert found == lab.reference()
+    assert found == lab.reference("--network", "own")
 
 
 # A program with a quick timer has a port for a moment, again and again: a fixed one, or one by chance.
@@ -91,6 +92,7 @@ def test_no_call_of_a_program_is_interrupted_or_meets_the_passing_port_of_anothe
     subprocess.run(["cc", lab.write("busy.c", BUSY), "-o", busy := lab.folder / "busy"], check=True)
     start = 'char it[3000]; sprintf(it, "%s/busy", m->resources + 7); R[2] = system(it) >> 8;'
     lab.fmu("m", [Y], leave=start, files={"resources/busy": busy.read_bytes()})
+    lab.up(more=OWN)
     found = lab.run(dict.fromkeys("abc", "m"))
     assert [found[f"{unit}.y"][-1] for unit in "abc"] == [6, 6, 6]
 
@@ -136,7 +138,8 @@ def test_a_model_that_misses_its_server_is_not_offered_until_that_is_forwarded(l
         lab.fmu("other", [Y])
         lab.up(more=f'defaults.forward = ["localhost:{udp}"]')
         assert lab.convoy("submit", "run.toml").returncode == 2
-        for said in findings(lab), lab.convoy("qualify", "models/s/m.fmu", "--steps", 100).stdout:
+        qualified = lab.convoy("qualify", "models/s/m.fmu", "--steps", 100, "--forward", f"localhost:{udp}")
+        for said in findings(lab), qualified.stdout:
             assert f'forward = ["localhost:{tcp}"]' in " ".join(said.split())
         assert not asked
         with host_file(lab).open("a") as file:
@@ -186,13 +189,6 @@ def test_a_call_of_a_server_that_is_down_fails(lab, port):
 
 
 @needs_namespaces
-@pytest.mark.parametrize(("start", "misses"), [("ask(R), on_port(5000, 1);", False), ("", True)])
-def test_a_model_that_waits_for_its_own_solver_misses_no_server(lab, start, misses):
-    vacant = "at.in = (struct sockaddr_in){AF_INET, htons(5000), {htonl(INADDR_LOOPBACK)}}, size = 16;"
-    assert probe(unpack(model(lab, vacant + start), lab.folder / "unpacked")).misses_a_server == misses
-
-
-@needs_namespaces
 def test_a_run_and_the_reference_fail_if_a_model_misses_a_server_that_no_probe_called(lab):  # bug 820
     step = 'if (R[3] > 1 && m->s.k == 10) R[2] = dial("localhost", "5053", SOCK_STREAM);'
     lab.fmu("m", [U, Y, GAIN], top=CLIENT, step=step)
@@ -203,46 +199,51 @@ def test_a_run_and_the_reference_fail_if_a_model_misses_a_server_that_no_probe_c
         )
         assert status["state"] == "failed" and status["saved_step"] < 10
         assert '"b" (s/m) called a server' in status["error"]
-    with pytest.raises(AssertionError, match="b failed, as it calls a server"):
+    with pytest.raises(AssertionError, match="b failed, as it calls"):
         lab.reference()
     assert lab.reference("--network", "own")["b.y"][-1] == -1
 
 
 @needs_namespaces
-@pytest.mark.parametrize("host", ["localhost", "127.0.0.9"])
-def test_a_missed_server_is_named_beside_one_that_answers(lab, host):  # bug 821
-    calls = f'for (int i = 0; i < 2000; i++) ask(R); dial("{host}", "5053", SOCK_STREAM);'
+def test_a_missed_server_is_named_beside_one_that_answers(lab):  # bug 821
+    calls = 'for (int i = 0; i < 2000; i++) ask(R); dial("127.0.0.9", "5053", SOCK_STREAM);'
     lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave=f"on_port(5000, 1); {calls}")
     done = lab.convoy("reference", lab.scenario("run", {"a": "m"}), "-o", "o.csv")
-    assert done.returncode and f'forward = ["{host}:5053"]' in " ".join(done.stderr.split())
-
-
-def unnoticed(calls):
-    return pytest.param(
-        calls, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 821")
+    assert done.returncode and 'forward = ["127.0.0.9:5053", "localhost:5000"]' in " ".join(
+        done.stderr.split()
     )
 
 
-POLL = 'for (int i = 0; i < 2000; i++) dial("localhost", "5000", SOCK_STREAM);'
+FILE = 'at.un = (struct sockaddr_un){AF_UNIX, "%s"}, size = sizeof at.un, ask(R);'
+VACANT = "at.in = (struct sockaddr_in){AF_INET, htons(5053), {htonl(INADDR_LOOPBACK)}};"
+DATAGRAMS = "socket(AF_INET, SOCK_DGRAM, 0)"
+USES = {
+    "after a long wait": (
+        'for (int i = 0; i < 2000; i++) dial("localhost", "5000", SOCK_STREAM);'
+        'dial("localhost", "5053", SOCK_STREAM), on_port(5000, 1), ask(R);',
+        "localhost:5053",
+    ),
+    "socket file": (FILE % "/run/licences", 'shared_paths = ["/run/licences"]'),
+    "abstract socket": ('at.un = (struct sockaddr_un){AF_UNIX, "\\0licences"}, size = 11, ask(R);', "Unix"),
+    "connected datagram": ('doubled(dial("127.0.0.1", "5053", SOCK_DGRAM), 1);', "localhost:5053"),
+    "sendto": (f'{VACANT} sendto({DATAGRAMS}, "?", 1, 0, &at.any, 16);', "localhost:5053"),
+    "sendmsg": (f"{VACANT} sendmsg({DATAGRAMS}, &(struct msghdr){{&at, 16}}, 0);", "localhost:5053"),
+    "waits to be called": ("listen(socket(AF_INET, SOCK_STREAM, 0), 1);", "server of its own"),
+    "waits for a datagram": (f"{VACANT} bind({DATAGRAMS}, &at.any, 16);", "server of its own"),
+    "a program": ("system(\"bash -c 'echo >/dev/udp/127.0.0.1/5053'\");", "localhost:5053"),
+    "libc's own": (
+        'getpwuid(0), syslog(LOG_DEBUG, "m"), gethostid(), system("bash -c id >/dev/null");',
+        None,
+    ),
+}
 
 
 @needs_namespaces
-@pytest.mark.parametrize(
-    ("calls", "misses"),
-    [
-        (POLL, False),
-        (POLL + "on_port(5001, 1); for (int i = 0; i < 2000; i++) ask(R);", False),
-        ('dial("localhost", "5053", SOCK_STREAM);' + POLL, True),
-        unnoticed(POLL + 'dial("localhost", "5053", SOCK_STREAM);'),
-        unnoticed('at.un = (struct sockaddr_un){AF_UNIX, "/run/licences"}, size = sizeof at.un, ask(R);'),
-        unnoticed("""int s = socket(AF_INET, SOCK_DGRAM, 0); on_port(5001, 1), bind(s, &at.any, size);
-            connect(s, &at.any, size), doubled(s, 1), doubled(dial("127.0.0.1", "5053", SOCK_DGRAM), 1);"""),
-    ],
-    ids=["slow solver", "two solvers", "before a long wait", "after a long wait", "socket file", "datagram"],
-)
-def test_a_solver_that_answers_excuses_only_the_calls_to_itself(lab, calls, misses):
-    fmu = lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave=f"{calls} on_port(5000, 1);", step="ask(&R[2]);")
-    assert probe(unpack(fmu, lab.folder / "unpacked")).misses_a_server == misses
+@pytest.mark.parametrize(("calls", "named"), USES.values(), ids=USES)
+def test_each_use_of_a_socket_that_is_not_declared_is_named(lab, calls, named):  # bug 821
+    top = f"#include <pwd.h>\n#include <syslog.h>\n{SOLVER}\n{CLIENT}"
+    found = probe(unpack(lab.fmu("m", [Y], top=top, leave=calls), lab.folder / "unpacked"))
+    assert not found.problem and (named in found.missed_server if named else found.missed_server is None)
 
 
 def test_a_licence_that_is_tied_to_the_machine_finds_its_host_id(lab):  # bug 824

@@ -11,7 +11,7 @@ from contextlib import suppress
 import psutil
 from host.sandbox.test_fixed_ports import CLIENT, licence_server
 from support.lab import GAIN, U, Y, var
-from support.solvers import PARTS, SOLVER, needs_namespaces, until
+from support.solvers import OWN, PARTS, SOLVER, needs_namespaces, until
 
 from convoy.fleet import startup
 from convoy.fleet.layout import Node
@@ -62,7 +62,7 @@ def test_no_run_or_reference_asks_the_solver_that_a_killed_probe_has_left(lab):
         for (close(l); !access("{gate}", F_OK);) usleep(9999);"""
     lab.fmu("other", [Y])
     lab.shares_folder = True
-    lab.up()
+    lab.up(more=OWN)
     lab.fmu("m", [Y, GAIN], top=f"#include <sys/resource.h>\n{PARTS}", leave=start, step=ASK)
     solver = noted(seen)
     try:
@@ -78,7 +78,9 @@ def test_no_run_or_reference_asks_the_solver_that_a_killed_probe_has_left(lab):
         release(lab)
         startup.start(lab.dir, Node("s-1", "host", "s"))  # `fleet start` would end what is left by itself
         until(lambda: not lab.convoy("models", "s/m").returncode)
-        assert set(lab.run({"a": SEVEN})["a.y"][1:]) == set(lab.reference()["a.y"][1:]) == {7}
+        assert (
+            set(lab.run({"a": SEVEN})["a.y"][1:]) == set(lab.reference("--network", "own")["a.y"][1:]) == {7}
+        )
         assert solver.status() == psutil.STATUS_SLEEPING
     finally:
         with suppress(psutil.NoSuchProcess):
@@ -88,7 +90,7 @@ def test_no_run_or_reference_asks_the_solver_that_a_killed_probe_has_left(lab):
 def test_a_solver_that_outlives_its_worker_answers_no_other_run(lab):
     lab.fmu("m", [Y, GAIN], top=SOLVER, leave=START, step=ASK + hold(lab))
     lab.fmu("m", [Y, GAIN], supplier="t", top=SOLVER, leave=START, step=ASK)
-    lab.up()
+    lab.up(more=OWN)
     first = lab.submit(lab.scenario("first", {"a": TWO}))
     worker = noted(lab.folder / "held")
     (fork_server := worker.parent()).suspend()  # as if it were slow
@@ -105,7 +107,7 @@ def test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone(lab):
     counting = SOLVER.replace("write(c, &gain, 8);", "write(c, &gain, 8), gain++;")
     parts = {"top": counting, "leave": START, "step": ASK + hold(lab)}
     lab.fmu("m", [Y, GAIN], **parts)
-    lab.up()
+    lab.up(more=OWN)
     run = lab.submit(lab.scenario("run", {"a": TWO}))
     noted(lab.folder / "held")
     lab.fmu("m", [Y, GAIN, var("brand_new", 4, "parameter", 0)], **parts)
@@ -116,7 +118,7 @@ def test_the_probe_of_a_new_build_leaves_the_solver_of_a_run_alone(lab):
 
 def test_a_unit_is_rebuilt_while_another_of_its_run_has_the_same_port(lab):  # bug 628
     lab.fmu("m", [U, Y, GAIN], top=SOLVER, leave=START, step=ASK + hold(lab))
-    lab.up(more="cores = 4")
+    lab.up(more=OWN + "cores = 4")
     run = lab.submit(lab.scenario("run", {"a": TWO, "b": SEVEN}, [("a.y", "b.u")]))
     noted(lab.folder / "held").kill()
     release(lab)
@@ -127,7 +129,7 @@ def test_a_unit_that_moves_on_its_machine_does_not_find_its_port_in_use(lab):  #
     step = f'R[2] = R[9]; if (R[3] == 2 && !access("{lab.write("gate", "")}", F_OK)) usleep(20000);'
     start = "R[9] = R[3] * on_port(5000, R[3]);"
     lab.fmu("m", [U, Y, GAIN], top=SOLVER, leave=start, step=step)
-    lab.up(hosts=2, more="cores = 4")
+    lab.up(hosts=2, more=OWN + "cores = 4")
     run = lab.submit(lab.scenario("run", {"a": TWO, "b": SEVEN}, [("a.y", "b.u")], stop=1000))
     host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)["units"]["b"]["host"]
     assert not lab.convoy("host", "drain", "--config", lab.dir / f"nodes/{host}/host.toml").returncode

@@ -1,4 +1,4 @@
-/* What the files that know Python share: module.c, line.c and platform.c. */
+/* What the files that know Python share: module.c, line.c, platform.c and addresses.c. */
 #ifndef CONVOY_MODULE_H
 #define CONVOY_MODULE_H
 
@@ -11,5 +11,7 @@
 
 PyObject *maths_features(PyObject *, PyObject *);
 PyObject *count_loads(PyObject *, PyObject *);
+PyObject *watch_addresses(PyObject *, PyObject *);
+PyObject *noted_addresses(PyObject *, PyObject *);
 
 #endif

@@ -40,8 +40,7 @@ class Probe(Struct, frozen=True):
     start: ProbedStart = ""
     loadable: bool = True
     conduct: Conduct | None = None  # only what any probe on a like host would find
-    misses_a_server: bool = False  # it called one that its own network lacks
-    missed_address: str = ""  # of that server, if it is known
+    missed_server: str | None = None  # what it did with sockets that its owner has not declared
     images_problem: str | None = "it was not tried in a runner"  # why it can have none
 
 
@@ -139,8 +138,7 @@ def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Pr
         problem=first.problem or second.problem,
         restore_problem=restore_problem if repeatable else "it does not repeat itself",
         scouts_problem=second.scouts_off,
-        misses_a_server=first.missed_server is not None,
-        missed_address=first.missed_server or "",
+        missed_server=first.missed_server,
     )
 
 

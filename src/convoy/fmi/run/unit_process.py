@@ -88,9 +88,9 @@ class Household:
     def missed_server(self, step: int) -> ModelError | None:
         """Ask before giving out the rows from `step` on: a model may go on without its server."""
         for unit, model, pid in self._callers:
-            address = network.missed_server() if pid == os.getpid() else self._forked[pid].missed_server()
-            if address is not None:
-                return ModelError(unit, step, "server", confinement.missed_server_advice(model.name, address))
+            doing = network.missed_server() if pid == os.getpid() else self._forked[pid].missed_server()
+            if doing:
+                return ModelError(unit, step, "server", confinement.missed_server_advice(model.name, doing))
         return None
 
     def cpu_s(self) -> float:

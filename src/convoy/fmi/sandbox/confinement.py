@@ -50,6 +50,12 @@ def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> P
             network.set_up()
     if landlock_version >= landlock.USABLE:
         landlock.restrict({*writable, *_spellings(_COVERED)})
+    if network and not model.access.network:
+        try:
+            network.watch(_spellings(model.access.shared_paths))
+        except OSError as error:
+            advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
+            raise OSError(error.errno, advice) from None
     return Path(namespaces.UNITS_FOLDER)
 
 
@@ -73,18 +79,12 @@ def require(model: Model) -> None:
         )
 
 
-def network_advice(name: str, address: str = "") -> str:
-    """For the owner of a model that may have missed a server."""
+def missed_server_advice(name: str, doing: str) -> str:
     return (
-        f'If it needs a server, as for its licence, add `forward = ["{address or "HOST:PORT"}"]` '
-        f'or `network = "host"` {_in_policy(name)}'
-    )
-
-
-def missed_server_advice(name: str, address: str) -> str:
-    return (
-        f"it calls a server that is not forwarded to its own network. {network_advice(name, address)}. "
-        'If it can do without, add `network = "own"` there'
+        f"{doing}. It has a network of its own, so list each server that it needs, as for its licence, "
+        f'{_in_policy(name)}: as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
+        'If it needs no others but those that it starts itself, add `network = "own"` there. '
+        'For this machine\'s network, add `network = "host"`'
     )
 
 

@@ -171,7 +171,6 @@ if __name__ == "__main__":
     try:
         with entering(own_ipc=True, own_network=True, sees_later_mounts=False):
             add_address(socket.AF_INET, "127.0.1.1")
-            socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).close()
             call("mount", "tmpfs", "/tmp", "tmpfs", 0, None)
             change_root("/tmp", [], [])
     except OSError as refused:

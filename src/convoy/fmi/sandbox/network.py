@@ -2,9 +2,8 @@
 
 import os
 import socket
-from collections import Counter
-from collections.abc import Iterable
-from functools import cache, lru_cache
+from collections.abc import Collection, Iterable
+from functools import cache
 from pathlib import Path
 
 from convoy.fmi.sandbox import forwarder, namespaces
@@ -13,7 +12,7 @@ from convoy.fmi.sandbox.calls import Calls
 _NAMES = "/etc/hosts"
 _OWN_NAMES = "/run/hosts"
 _MACHINE = "127.0.1.1"  # with no address but 127.0.0.1, getaddrinfo would take IPv4 to be switched off
-_calls: Calls | None = None  # once this process has its own network
+_calls: Calls | None = None  # once they are watched
 
 
 class OwnNetwork:
@@ -29,8 +28,6 @@ class OwnNetwork:
         self._line = forwarder.start(self._servers) if self._servers else None
 
     def set_up(self) -> None:
-        global _calls
-        _calls = Calls({"127.0.0.1", "::1", _MACHINE, *self._machine[1]})
         for address in _MACHINE, *self._machine[1]:
             namespaces.add_address(socket.AF_INET, address)
         names = *self._names.items(), self._machine
@@ -42,6 +39,11 @@ class OwnNetwork:
             with self._line:
                 for address, port in self._servers:
                     _stand_in(address, port, self._line)
+
+    def watch(self, shared_paths: Collection[str]) -> None:
+        """For `missed_server`. Call it last, as it starts a thread."""
+        global _calls
+        _calls = Calls(self._servers, shared_paths)
 
 
 @cache
@@ -67,7 +69,7 @@ def addresses_of(host: str) -> list[str]:
 def _stand_in(address: str, port: int, line: socket.socket) -> None:
     """Opens a server's address here, and hands the sockets to the forwarder."""
     family = socket.AF_INET6 if ":" in address else socket.AF_INET
-    if family == socket.AF_INET6 and not _table("if_inet6"):  # it is switched off
+    if family == socket.AF_INET6 and not _has_ipv6():
         return
     namespaces.add_address(family, address)
     with (
@@ -78,33 +80,11 @@ def _stand_in(address: str, port: int, line: socket.socket) -> None:
         socket.send_fds(line, [b"\0"], [stream.fileno(), datagrams.fileno()])
 
 
+def _has_ipv6() -> bool:
+    addresses = Path("/proc/self/net/if_inet6")
+    return addresses.exists() and bool(addresses.read_bytes())
+
+
 def missed_server() -> str | None:
-    """The address of a server that this process's own network lacks, or "" if only counters show the call.
-
-    A model that waits for its own solver calls a vacant port too, but is answered there in the end.
-    """
-    if not _calls:
-        return None
-    return _calls.unanswered() or ("" if _show_a_miss(_table("snmp"), _table("snmp6")) else None)
-
-
-@lru_cache(maxsize=16)  # most instances' counters never change
-def _show_a_miss(ipv4: str, ipv6: str) -> bool:
-    pairs = map(str.split, ipv6.splitlines())
-    counts = Counter({name.replace("6", ":", 1): int(count) for name, count in pairs})
-    lines = [line.split() for line in ipv4.splitlines()]
-    for (protocol, *names), (_, *numbers) in zip(lines[::2], lines[1::2], strict=True):
-        counts.update({protocol + name: int(count) for name, count in zip(names, numbers, strict=True)})
-    return bool(
-        counts["Ip:OutNoRoutes"]
-        or (counts["Tcp:AttemptFails"] and not counts["Tcp:PassiveOpens"])
-        or (counts["Udp:NoPorts"] and not counts["Udp:InDatagrams"])
-    )
-
-
-def _table(name: str) -> str:
-    try:
-        with open(f"/proc/self/net/{name}", "rb", buffering=0) as file:
-            return file.readall().decode()
-    except FileNotFoundError:
-        return ""
+    """What this process's instance has done with sockets, beyond what its owner has declared."""
+    return _calls.undeclared() if _calls else None

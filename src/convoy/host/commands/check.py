@@ -248,13 +248,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     model = prepared.model
     if prepared.problem:
         yield Finding("problem", name, f"it is on offer, but with its default parameters {prepared.problem}")
-    if prepared.misses_a_server or (prepared.problem and confinement.has_own_network(model)):
-        text = (
-            "it calls a server that is not forwarded"
-            if prepared.misses_a_server
-            else "it has its own network"
-        )
-        yield Finding("note", name, f"{text}. {confinement.network_advice(name)}")
+    if prepared.problem and model.access.network == "own" and confinement.is_confined(model):
+        yield Finding("note", name, 'it reaches only the servers that it lists as `forward = ["HOST:PORT"]`')
     if not interface.repeatable:
         yield Finding(
             "problem", name, "it gives different results from the same inputs, so no run may use it"

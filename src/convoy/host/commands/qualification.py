@@ -12,7 +12,7 @@ from convoy.errors import Refused
 from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import Evidence, evidence
-from convoy.fmi.sandbox.confinement import network_advice
+from convoy.fmi.sandbox.confinement import missed_server_advice
 
 _LONG_RUN_STEPS = 150_000
 _NOISY = 1e-12  # some thousands of last bits
@@ -30,10 +30,9 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     probe = found.probe
     inputs = "moving inputs" if found.inputs_varied else "its inputs at their start values"
     yield f"{name}: {found.steps:,} steps of {found.step_s:g} s, with default parameters and {inputs}"
-    if probe.misses_a_server:
-        advice = network_advice(name, probe.missed_address)
-        yield "It calls a server that is not forwarded to its own network."
-        yield f"{advice}. This command takes them as --forward and --network."
+    if probe.missed_server:
+        yield f"No host would offer it, as {missed_server_advice(name, probe.missed_server)}."
+        yield "This command takes them as --forward, --shared-path and --network."
     if probe.problem:
         yield f"It did not run to the end: {probe.problem}"
         return

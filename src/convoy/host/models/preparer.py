@@ -75,9 +75,9 @@ def prepare(order: Order) -> Answer:
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     model = replace(model, access=order.access)
     found = probe(model, order.hang_timeout_s, order.seats)
-    if found.misses_a_server and not order.access.network:
+    if found.missed_server:
         # It may go on with other results, as in a mode for demonstrations.
-        raise Refused(confinement.missed_server_advice(model.name, found.missed_address))
+        raise Refused(confinement.missed_server_advice(model.name, found.missed_server))
     opened = found.conduct.libraries if found.conduct else {}
     try:  # again, as the host's libraries may have changed, and only now are all known
         symbols.check(Path(model.folder), Path(model.folder, model.binary.path), opened)
@@ -85,7 +85,7 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
         raise Refused(str(error)) from None
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
     model, facts = replace(model, is_contained=not found.images_problem), asdict(found)
-    del facts["conduct"], facts["missed_address"]
+    del facts["conduct"], facts["missed_server"]
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 
 

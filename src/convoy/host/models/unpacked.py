@@ -42,7 +42,6 @@ class Prepared(Struct):
     restore_problem: str | None
     scouts_problem: str | None
     start: ProbedStart
-    misses_a_server: bool = False
     images_problem: str | None = None
     fmu_checksum: int = 0
     loadable: bool = True

@@ -1,0 +1,134 @@
+/* A thread that notes each socket address that this process, or any that it starts, names to the kernel.
+ * It lets every call go on, and judges none: sandbox/calls.py does.
+ */
+#include "module.h"
+
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/un.h>
+
+#if defined(__x86_64__)
+#define ARCHITECTURE AUDIT_ARCH_X86_64
+enum { SOCKET_OF_32_BITS = 359 };
+#else
+#define ARCHITECTURE AUDIT_ARCH_AARCH64
+enum { SOCKET_OF_32_BITS = 281 };
+#endif
+enum { SOCKETCALL = 102, MOST_NOTES = 2048, STACK_BYTES = 1 << 18, SWITCH_AT_ONCE = 1 };
+
+typedef struct {
+    char use; /* 'c' it calls the address, 's' it serves, '?' unknown */
+    char address[sizeof(struct sockaddr_un) + 1];
+} Note;
+
+static Note notes[MOST_NOTES];
+static atomic_int count;
+static int listener;
+
+static void keep(Note note) {
+    for (int i = 0; i < count; i++)
+        if (!memcmp(&notes[i], &note, sizeof note)) return;
+    if (count == MOST_NOTES) return;
+    notes[count] = count == MOST_NOTES - 1 ? (Note){'?'} : note;
+    count++;
+}
+
+static bool peek(pid_t caller, uintptr_t from, void *to, size_t size) {
+    struct iovec ours = {to, size}, theirs = {(void *)from, size};
+    if (process_vm_readv(caller, &ours, 1, &theirs, 1, 0) == (ssize_t)size) return true;
+    if (errno != ESRCH) keep((Note){'?'});
+    return false;
+}
+
+static void note_address(pid_t caller, char use, uintptr_t at, socklen_t size) {
+    struct sockaddr_un given = {0};
+    if (!at || size < sizeof given.sun_family || !peek(caller, at, &given, Py_MIN(size, sizeof given))) return;
+    Note note = {use};
+    /* Without the padding, which callers leave as they find it. */
+    size = given.sun_family == AF_INET    ? 8
+           : given.sun_family == AF_INET6 ? 24
+                                          : 3 + strnlen(given.sun_path + 1, sizeof given.sun_path - 1);
+    memcpy(note.address, &given, size);
+    if (given.sun_family != AF_UNSPEC && given.sun_family != AF_NETLINK) keep(note);
+}
+
+static void note_call(pid_t caller, const struct seccomp_data *call) {
+    const __u64 *arguments = call->args;
+    struct msghdr message;
+    switch (call->arch == ARCHITECTURE ? call->nr : -1) {
+    case SYS_connect: return note_address(caller, 'c', arguments[1], arguments[2]);
+    case SYS_sendto: return note_address(caller, 'c', arguments[4], arguments[5]);
+    case SYS_bind: return note_address(caller, 's', arguments[1], arguments[2]);
+    case SYS_listen: return keep((Note){'s'});
+    case SYS_sendmsg: case SYS_sendmmsg:
+        for (unsigned i = 0; i < (call->nr == SYS_sendmsg ? 1 : Py_MIN((unsigned)arguments[2], UIO_MAXIOV)); i++)
+            if (peek(caller, arguments[1] + i * sizeof(struct mmsghdr), &message, sizeof message))
+                note_address(caller, 'c', (uintptr_t)message.msg_name, message.msg_namelen);
+        return;
+    default: keep((Note){'?'});
+    }
+}
+
+static void *watch(void *unused) {
+    while (true) {
+        struct seccomp_notif call = {0};
+        if (!ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call)) {
+            note_call(call.pid, &call.data);
+            struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+            while (ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer) && errno == EINTR) continue;
+        } else if (errno != ENOENT && errno != EINTR) { /* the model has closed the listener */
+            return keep((Note){'?'}), NULL;
+        }
+    }
+}
+
+#define LOAD(at) BPF_STMT(BPF_LD | BPF_W | BPF_ABS, at)
+#define RETURN(action) BPF_STMT(BPF_RET | BPF_K, action)
+#define SKIP_UNLESS(value, lines) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, lines)
+#define STOP(number) SKIP_UNLESS(number, 1), RETURN(SECCOMP_RET_USER_NOTIF)
+
+PyObject *watch_addresses(PyObject *module, PyObject *unused) {
+    struct sock_filter rules[] = {
+        LOAD(offsetof(struct seccomp_data, arch)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARCHITECTURE, 6, 0),
+        LOAD(offsetof(struct seccomp_data, nr)),
+        STOP(SOCKETCALL), STOP(SOCKET_OF_32_BITS),
+        RETURN(SECCOMP_RET_ALLOW),
+        LOAD(offsetof(struct seccomp_data, nr)),
+        STOP(SYS_connect), STOP(SYS_bind), STOP(SYS_listen), STOP(SYS_sendmsg), STOP(SYS_sendmmsg),
+        SKIP_UNLESS(SYS_io_uring_setup, 1), RETURN(SECCOMP_RET_ERRNO | ENOSYS), /* its calls pass no filter */
+        SKIP_UNLESS(SYS_sendto, 3),
+        LOAD(offsetof(struct seccomp_data, args[5])), /* the address's size */
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 1, 0),
+        RETURN(SECCOMP_RET_USER_NOTIF),
+        RETURN(SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog program = {sizeof rules / sizeof *rules, rules};
+    int flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+        (listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program)) < 0)
+        return PyErr_SetFromErrno(PyExc_OSError);
+    ioctl(listener, SECCOMP_IOW(4, __u64), SWITCH_AT_ONCE); /* from Linux 6.6 */
+    pthread_t thread;
+    pthread_attr_t small;
+    sigset_t all, before;
+    sigfillset(&all), pthread_sigmask(SIG_SETMASK, &all, &before); /* signals are for the model's threads */
+    pthread_attr_init(&small), pthread_attr_setstacksize(&small, STACK_BYTES);
+    int error = pthread_create(&thread, &small, watch, NULL);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    if (error) return errno = error, PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+PyObject *noted_addresses(PyObject *module, PyObject *unused) {
+    return PyBytes_FromStringAndSize((char *)notes, count * sizeof(Note));
+}
