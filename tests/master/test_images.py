@@ -5,6 +5,8 @@ from master.test_restores import Story
 from support import toys
 from support.stepping import Host
 
+from convoy.wire.formats.records import Kind
+
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 
 
@@ -14,24 +16,21 @@ def story(monkeypatch):
     return Story(monkeypatch)
 
 
-def test_a_run_does_not_finish_on_an_image_that_went_wrong_late(story):
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_an_image_that_went_wrong_late_is_named_and_its_rows_are_withheld(story, fails_over):  # bug 884
     story.lose_host(flawed=True)
-    while story.log.status().state == "running":
-        assert story.world.now_s < 2000
-        story.world.run(1)
-    assert story.log.status().state == "failed"
-    assert f"step {story.new_step}" in story.log.status().error
+    story.world.until(lambda: story.log.status().saved_step > story.new_step)
+    if fails_over:
+        story.world.fail_over()
+    story.world.until(lambda: story.log.last(Kind.END), 2000)
+    status = story.log.status()
+    assert status.state == "failed" and status.confirmed_step == story.new_step - 1
+    assert "restored from an image" in status.error and f"at step {story.new_step}" in status.error
+    story.world.run(5)
+    assert all(host.agent.unfaithful for host in story.birch if host.agent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 884")
-def test_an_image_that_goes_wrong_late_costs_only_time(story):
-    story.lose_host(flawed=True)
-    story.finish()
-
-
-@pytest.mark.parametrize(
-    "hangs", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bug 886"))]
-)
+@pytest.mark.parametrize("hangs", [False, True])  # bug 886
 def test_a_sound_image_is_not_blamed(story, monkeypatch, hangs):
     story.lose_host()
     pauses = [None] * hangs
@@ -44,3 +43,23 @@ def test_a_sound_image_is_not_blamed(story, monkeypatch, hangs):
 
     monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     assert not story.finish().notes
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_foreign, fails_over):
+    """A foreign one gives the saved rows, and goes wrong in the first new step."""
+    story.world.hosts[story.log.status().units["u1"].host].kill()
+    story.world.run(0.1)
+    if fails_over:
+        story.world.fail_over()
+    wrong_step = story.log.status().computed_step + 20
+
+    def restore(group, path, restore=toys.ToyGroup.restore):
+        restore(group, path)
+        group.input_sum ^= is_foreign
+        group.flaw = lambda what, step: is_foreign and step == wrong_step
+
+    monkeypatch.setattr(toys.ToyGroup, "restore", restore)
+    status = story.finish()
+    assert [each.from_step > 0 for each in status.recoveries] == [not is_foreign] and not status.moves

@@ -208,6 +208,7 @@ class ToyGroup:
     scouts_off = None
     awaited_scout = None
     has_ended = has_images = False
+    input_sum = 0
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw
@@ -307,11 +308,11 @@ class ToyGroup:
         return self._answer
 
     def save(self, path):
-        self.files[path] = pickle.dumps((self.toys, self.rows, self.step))
+        self.files[path] = pickle.dumps((self.toys, self.rows, self.step, self.input_sum))
         return len(self.files[path])
 
     def restore(self, path):
-        self.toys, self.rows, self.step = pickle.loads(self.files[path])
+        self.toys, self.rows, self.step, self.input_sum = pickle.loads(self.files[path])
         self.toys[0].x += 10**12 * self.flaw("restore", self.step)
 
     def close(self):

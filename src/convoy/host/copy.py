@@ -103,6 +103,8 @@ class Tenant:
         self.standstill = Standstill(self._worker)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
+        if self.has_images and start.snapshot_step:  # no later one could be checked against the log
+            start.snapshot_step = min(start.snapshot_step, start.input_sum[0] if start.input_sum else 0)
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
         self._waits_for_link = False

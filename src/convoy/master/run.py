@@ -229,6 +229,8 @@ class Run:
         if repeated:
             self._blame.note_repeated(copy, saver.steps_per_s)
         else:
+            if outputs.input_sum is not None:
+                self.roster.input_sums.note(marks.index, (marks.real, outputs.input_sum))
             self._blame.note_progress(copy)
         self._dataflow.note_rows(marks)
         if marks.stage.released >= saver.awaited_step:
@@ -285,6 +287,7 @@ class Run:
         if self._paused:
             return
         self._saver.write_rows(due)
+        self.roster.input_sums.write(self._saver.written_step)
         if any(map(self._differences.open, self.roster.slots)):
             return
         outcome = self.exact.outcome(self._saver.written_step)

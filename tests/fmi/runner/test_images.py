@@ -246,8 +246,7 @@ def test_a_folders_entries_have_those_numbers_too(model, contained):
     assert take(contained(model("DIR *d;", start, step)), [0, 0]) == [500, 500]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 884")
-def test_the_cpu_clock_does_not_go_back_at_a_restore(model, contained, tmp_path):
+def test_the_cpu_clock_does_not_go_back_at_a_restore(model, contained, tmp_path):  # bug 884
     group = contained(model(step="while (u && clock() < 50000) {} y = clock() >= 50000;"))
     take(group, [1])
     group.save(tmp_path / "image")

@@ -46,19 +46,21 @@ class ContainedGroup(Group):
 
     def save(self, path: Path) -> int:
         try:
-            self._home.write_image(msgspec.msgpack.encode((state.identity(self._spec), self.step)), path)
+            self._home.write_image(
+                msgspec.msgpack.encode((state.identity(self._spec), self.step, self.input_sum)), path
+            )
         except NoImage as error:
             raise state.Unsaved(f"no image was taken at step {self.step}: {error}") from None
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
         contents = self._home.read_image(path)
-        identity, step = msgspec.msgpack.decode(contents.note, type=tuple[bytes, int])
+        identity, step, input_sum = msgspec.msgpack.decode(contents.note, type=tuple[bytes, int, int])
         if identity != state.identity(self._spec):
             raise Refused(f"{path}: this is not an image of this group")
         self._scouts.drop()
         self._home.restore(path, contents)
-        self._loop.step = step
+        self._loop.step, self.input_sum = step, input_sum
         self._loop.share_progress(self._progress_fd)
 
     def close(self) -> None:

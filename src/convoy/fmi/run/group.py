@@ -50,6 +50,7 @@ class Group:
     """
 
     has_images = False  # so what `restore` gives may be wrong
+    input_sum = 0  # its caller's note of the inputs so far, which an image keeps
 
     def __init__(
         self,

@@ -86,7 +86,7 @@ class Ensemble:
         household: Household,
     ) -> None:
         self.failure: ModelError | None = None
-        self.step = 0
+        self.step = self.input_sum = 0
         self.warned: dict[int, int] = {}
         self.has_images = all(model.is_contained for model in models)
         self._spec = spec
@@ -173,6 +173,8 @@ class Ensemble:
         parts = [_STEP.pack(self.step) + self._history]
         for group, *_ in self._players:
             file = self._state_file(group)
+            if isinstance(group, Group):
+                group.input_sum = self.input_sum
             try:
                 group.save(file)
                 parts.append(file.read_bytes())
@@ -190,6 +192,8 @@ class Ensemble:
             (file := self._state_file(group)).write_bytes(part)
             group.restore(file)
             file.unlink()
+            if isinstance(group, Group):
+                self.input_sum = group.input_sum
         self.step, self._history = step, bytearray(own[_STEP.size :])
 
     def close(self) -> None:

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from convoy.errors import ConvoyError
 from convoy.fmi.runner import script
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK, name_of
+from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
 
 # These never leave the kernel. A descriptor was judged when it was made.
@@ -68,6 +69,7 @@ class Identity(Struct, array_like=True):
     group: int
     uname: bytes
     file_numbers: SavedNumbers
+    readings: Readings | None = None  # only in an image
 
 
 def identity_here(pid: int) -> Identity:
@@ -103,6 +105,7 @@ class Guard:
         self.listener = listener
         self._identity = identity
         self.numbers = FileNumbers(pid)
+        self._continuity = Continuity(pid, identity.readings)
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
@@ -114,7 +117,7 @@ class Guard:
 
     def identity(self) -> Identity:
         """For an image. Legal between two commands."""
-        return replace(self._identity, file_numbers=self.numbers.save())
+        return replace(self._identity, file_numbers=self.numbers.save(), readings=self._continuity.readings())
 
     def answer(self) -> None:
         """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
@@ -131,6 +134,8 @@ class Guard:
             ):  # others are sealing themselves
                 try:
                     result = self._judge(name, *arguments[:5])
+                except Broken as error:
+                    raise Uncontained(f"it was restored from an image, and then {error}") from None
                 except OSError as error:
                     fcntl.ioctl(self.listener, _STILL_WAITS, bytes(note[:8]))
                     raise Uncontained(f"its call of {name} cannot be judged: {error}") from error
@@ -140,6 +145,8 @@ class Guard:
         """The call's result if it is answered here, or None to have the kernel make it."""
         fd = a % (1 << 32)
         self._base = f"fd/{fd}" if name in _FROM_A_FOLDER and fd != _WORKING_FOLDER else "cwd"
+        if now := self._continuity.tell_time(name, a):
+            return 0 if self._write(b, now) else -errno.EFAULT
         match name:
             case "openat":
                 self._open(b, c)
@@ -247,6 +254,7 @@ class Guard:
             for spelling in {f"{path}/", f"{os.path.realpath(path)}/"}:
                 if spelling.startswith(_NOT_THE_HOSTS) and not spelling.startswith(_OF_THE_MACHINE):
                     raise Uncontained(f"it looks at {path}")
+            self._continuity.note_file(path)
         return path
 
     def _open(self, address: int, flags: int) -> None:

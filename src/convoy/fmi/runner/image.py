@@ -19,15 +19,16 @@ import xxhash
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.runner import guard, own_folder, script
+from convoy.fmi.runner import continuity, guard, own_folder, script
 from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
 from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
 
-_MAGIC = b"convoy-image-2\0\0"
+_MAGIC = b"convoy-image-3\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
 _ACTION_BYTES = 32
+_PR_SET_TSC, _PR_TSC_SIGSEGV = 26, 2
 _MOST_RUN_PAGES = 4096
 _DELETED = " (deleted)"
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_PATH
@@ -77,6 +78,7 @@ class Contents(Struct):
     descriptors: list[Descriptor]
     closed: list[int]  # of the standard streams
     working_folder: str
+    umask: int
     folder: list[Entry]
     deleted: list[Entry]  # but still open. They have names only during a restore
 
@@ -120,6 +122,7 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
             descriptors,
             [number for number in range(FIRST_FREE_FD) if number not in numbers],
             _name(runner, os.readlink(process / "cwd")),
+            int((process / "status").read_text().partition("Umask:")[2].split()[0], 8),
             own_folder.pack_folder(runner.folder, checksums, out),
             list(deleted.values()),
         )
@@ -200,6 +203,8 @@ def read(path: Path, checksums: Checksums) -> Contents:
         contents = msgspec.msgpack.decode(file.read(end - offset), type=Contents)
     if unlike := contents.instructions ^ _instructions():  # ld.so has sized its register saves by these too
         raise Refused(f"the image is from a CPU that differs in {', '.join(sorted(unlike))}")
+    if contents.identity.readings:
+        continuity.check(contents.identity.readings)
     for name, expected in contents.checksums.items():
         if not os.path.isfile(here := _on_this_host(name)) or checksums.of(here) != expected:
             raise Refused(f"the image is from a host with another {here}")
@@ -208,12 +213,14 @@ def read(path: Path, checksums: Checksums) -> Contents:
 
 def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
     """In an empty `folder`, which gets its unchanged files from `pristine`. Raises Refused and OSError."""
-    plan, entries = Script(guard.FILTER), contents.folder + contents.deleted
+    plan, entries = Script(continuity.FILTER + guard.FILTER), contents.folder + contents.deleted
     with path.open("rb") as file:
         own_folder.unpack_folder(entries, file, pristine, checksums, folder)
     _plan_memory(plan, contents.regions, path.resolve())
     _plan_kernel(plan, contents.kernel)
     plan.call("chdir", contents.working_folder)
+    plan.call("umask", contents.umask)
+    plan.call("prctl", _PR_SET_TSC, _PR_TSC_SIGSEGV)  # that counter cannot go on from the image's
     # Each is opened as the first free one, and then moved. So that one comes last.
     for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
         _plan_descriptor(plan, each)

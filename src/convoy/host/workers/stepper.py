@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import zip_longest
 from pathlib import Path
+from zlib import crc32
 
 from convoy.errors import Refused
 from convoy.fmi.run.group import Group, ModelError
@@ -64,6 +65,8 @@ class Stepper:
         self._rounds: Rounds | None = None  # once it has had a guess
         self._restored_step, self._has_images = 0, False
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
+        self._input_sum, self._logs_sum = 0, create.start.input_sum
+        self._tells_sum = False
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
@@ -103,6 +106,7 @@ class Stepper:
             self._send(Reading(self._copy, *reading, *group.doubts()))
             return
         for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
+            self._input_sum = crc32(inputs, self._input_sum)
             group.set(inputs, gaps)
             group.read()
         if self._start().row != beginning.row:
@@ -132,7 +136,23 @@ class Stepper:
                 self.group.restore(Path(path))
                 self._restored_step, self._has_images = self.group.step, self.group.has_images
                 self._keep_from(self.group.step + 1)
+                if self._has_images:
+                    self._input_sum, self._tells_sum = self.group.input_sum, True
+                    if not self._add_up(self.group.step + 1, 0, b""):
+                        return
             self._begin_turn(self._turn, self.group.step)
+
+    def _add_up(self, first: int, count: int, inputs: bytes) -> bool:
+        """Fails the copy if these steps show that its image came of other inputs than the log's."""
+        if self._has_images and self._logs_sum and 0 <= (steps := self._logs_sum[0] + 1 - first) <= count:
+            before = memoryview(inputs)[: steps * self._spec.input_cells * CELL_BYTES]
+            if crc32(before, self._input_sum) != self._logs_sum[1]:
+                detail = "its image came of other inputs than the run has saved"
+                self._fail(ModelError(self._spec.units[0].name, 0, "differs", detail), b"")
+                return False
+        if self.group.has_images:
+            self._input_sum = crc32(inputs, self._input_sum)
+        return True
 
     def _fail(self, error: ModelError, inputs: bytes) -> None:
         unit = [unit.name for unit in self._spec.units].index(error.unit)
@@ -166,6 +186,7 @@ class Stepper:
                 if not self._broke:
                     self._send(Reading(self._copy, self._outputs.get(1, 1), False))
             else:
+                self._input_sum = crc32(exchange.inputs, self._input_sum)
                 self.group.set(exchange.inputs, exchange.gaps)
                 self._send(Reading(self._copy, *self.group.read(), *self.group.doubts()))
         except ModelError as error:
@@ -199,6 +220,7 @@ class Stepper:
         """Copies of this process are asked for the states, so a failure costs only the snapshot."""
         began_s, step, size_bytes, problem = self._cpu_s() + self._children_cpu_s(), None, 0, ""
         if not (self._broke or self.group.has_ended):
+            self.group.input_sum, self._tells_sum = self._input_sum, self.group.has_images
             try:
                 size_bytes, step = self.group.save(path), self.group.step
             except (Unsaved, OSError) as error:
@@ -259,6 +281,8 @@ class Stepper:
         if count:
             self._step_cost_s = cpu_s / count
             consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
+            if not self._add_up(first, count, consumed):
+                return
             self._inputs.keep(block.saved_step + 1)
             self._outputs.keep(block.saved_step + 1)
             self._inputs.put(first, count, consumed)
@@ -281,6 +305,7 @@ class Stepper:
                     cpu_s,
                     block.bulk,
                     warned,
+                    self._input_sum if self._tells_sum else None,
                 )
             )
         if self.group.failure:

@@ -91,6 +91,9 @@ class Blame:
                     slot.history.suspicion.excused = True
                 self._repeats.give_way(slot)
                 crew.shun(copy)
+            case Action.REPLAY if copy.from_image and mishap.step > slot.history.image_failed_step:
+                slot.history.image_failed_step = mishap.step  # it may only have been paused, or killed
+                crew.drop(copy)
             case Action.REPLAY:
                 slot.history.suspicion = Suspicion(mishap.step, excused=slot.second is not None)
                 crew.drop(copy)
@@ -125,8 +128,13 @@ class Blame:
             self._condemn(slot, mishap)
 
     def _condemn(self, slot: Slot, mishap: Mishap) -> None:
-        sentence = failure.describe(slot.marks, mishap._replace(kind="differs")).sentence
-        self._fail_now(sentence + self._other_cause)
+        if slot.imaged_step and mishap.step >= slot.imaged_step:
+            self._crew.distrust_snapshots(slot, failure.culprit(slot.marks, mishap))
+            slot.right_step = mishap.step - 1
+            self._fail_now(failure.unlike_image(slot.marks, mishap, slot.imaged_step))
+        else:
+            sentence = failure.describe(slot.marks, mishap._replace(kind="differs")).sentence
+            self._fail_now(sentence + self._other_cause)
 
     def _note_contradiction(self, copy: Copy, mishap: Mishap) -> None:
         """Keeps both rows, if they came from the same inputs. The rebuilt group then gives a third."""
@@ -202,6 +210,7 @@ class Blame:
         for marks in stage.groups:
             slot = self._roster.slots[marks.index]
             self._differences.forget_blocks(slot)
+            self._roster.input_sums.rewind(marks.index)
             slot.history.crashes.clear()  # they may have come of wrong inputs
             slot.history.replays = True  # or the loop would go on from snapshots that are in doubt
             spoilt = slot.second if slot.second and slot.second.stream.sent > stage.released else None

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from convoy.master.copies.ageing import Ageing
 from convoy.master.copies.table import Role
-from convoy.master.exact.marks import Marks
+from convoy.master.exact.marks import UNLIMITED, Marks
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.host import Host
 from convoy.scenario.model.interface import CELL_BYTES
@@ -113,6 +113,7 @@ class History:
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
     restored_until_step: int = 0  # rows up to here may stem from a restored copy that is gone
+    image_failed_step: int = 0  # a copy from an image has failed there, and was given another try
     replays: bool = False  # its next copy must begin at step 0, until one has caught up
     is_open: bool = False  # it has tried to reach outside its runner, so its copies get none
     suspicion: Suspicion | None = None
@@ -141,6 +142,8 @@ class Slot:
     successor: Copy | None = None
     second: Copy | None = None
     last_host: str | None = None  # of its working copy
+    imaged_step: int | None = None  # the first that a copy from an image gave
+    right_step: int = UNLIMITED  # the rows of such a copy have proved wrong after this, so results end here
     history: History = field(default_factory=History)
     repeating: Repeating = field(default_factory=Repeating)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows

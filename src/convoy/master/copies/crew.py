@@ -87,6 +87,7 @@ class Crew:
         for slot, place in zip(roster.slots, record.places, strict=False):
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
+            slot.imaged_step = record.imaged_steps.get(slot.marks.index)
             if audit := record.audits.get(slot.marks.index):
                 roster.adopt_place(slot, audit, Role.AUDIT)
             if second := record.seconds.get(slot.marks.index):
@@ -103,11 +104,12 @@ class Crew:
         seconds = {copy.slot.marks.index: Place(copy.name, copy.host.name, None) for copy in started}
         whole = slots if self._exact.is_complete else []
         repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]
-        now = seconds, repeated, unconfirmed.keys()
-        same = now == (record.seconds, record.repeated_groups, record.unconfirmed.keys())
+        imaged = {slot.marks.index: slot.imaged_step for slot in slots if slot.imaged_step}
+        now = seconds, repeated, unconfirmed.keys(), imaged
+        same = now == (record.seconds, record.repeated_groups, record.unconfirmed.keys(), record.imaged_steps)
         if same and not (self._changed or self._differences.changed):
             return None
-        record.seconds, record.repeated_groups = seconds, repeated
+        record.seconds, record.repeated_groups, record.imaged_steps = seconds, repeated, imaged
         self._changed = self._differences.changed = False
         record.unconfirmed = unconfirmed
         record.places = [_place(slot.working) if slot.working else None for slot in slots]

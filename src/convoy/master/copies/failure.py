@@ -72,6 +72,14 @@ def describe(marks: Marks, mishap: Mishap) -> Failure:
     return Failure(mishap.step, marks.index, sentence, mishap.digest)
 
 
+def unlike_image(marks: Marks, mishap: Mishap, imaged_step: int) -> str:
+    deed = f"was restored from an image before step {imaged_step}, and replays from step 0 gave other rows"
+    return (
+        f"{_sentence(marks, mishap, deed)} Either the image was not exact, or the model does not repeat"
+        " itself. This build gets no more images, so submit the run again."
+    )
+
+
 def crash_between_calls(marks: Marks, step: int) -> Failure:
     """Any of the worker's units may have spoilt its memory."""
     sentence = f"One of {', '.join(marks.units)} keeps crashing its worker, near step {step}."

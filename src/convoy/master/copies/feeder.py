@@ -92,6 +92,8 @@ class Feeder:
             slot.timed_steps += count
         if first > marks.real:
             copy.repeats = False
+            if copy.from_image:
+                slot.imaged_step = min(slot.imaged_step or first, first)
             exact.take(marks, count, rows, outputs.digest, copy.needs_confirming)
             slot.ageing.note(marks.real, self._clock.now_s)
         else:

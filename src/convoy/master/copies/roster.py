@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from convoy.master.copies.copy import Copy, Slot, Stream
+from convoy.master.copies.input_sums import InputSums
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past
@@ -45,6 +46,7 @@ class Roster:
     ) -> None:
         """`routes` has the copies of all the broker's runs by name, and is kept up to date."""
         self.slots = [Slot(marks) for marks in exact.groups]
+        self.input_sums = InputSums(log)
         self.rank: Rank = -job.priority, job.submitted_at, job.id.zfill(_ID_WIDTH)
         self.on_turn_end: Callable[[Slot], None] = lambda slot: None  # of a working copy
         self._job = job
@@ -59,6 +61,8 @@ class Roster:
     def send(self, copy: Copy, message: Message) -> None:
         if isinstance(message, Start):
             message.is_open = copy.slot.history.is_open
+            if message.snapshot_step:
+                message.input_sum = self.input_sums.written.get(copy.slot.marks.index)
         for part in in_parts(message) if isinstance(message, Start) else [message]:
             self._around.send(copy.host.name, part)
 

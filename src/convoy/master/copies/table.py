@@ -45,7 +45,7 @@ class Action(Enum):
     SHUN = auto()  # drop it, and leave its host alone for a while
     QUEUE = auto()  # shun it; after long enough, the run gives up its places and queues for all of them
     RETRY = auto()  # shun it, and show the reason while the run waits
-    REPLAY = auto()  # drop it for a copy from step 0, which shows whether the snapshot was to blame
+    REPLAY = auto()  # drop it for a copy from step 0, which judges the snapshot; an image gets a second try
     RECHECK = auto()  # note it for a replay to judge, and drop it; if a second differs too, fail the run
     REWIND = auto()  # forget the rows that have not left the stage, and rebuild all its groups
     FAIL = auto()  # fail the run at that step, if a second copy fails there too

@@ -22,6 +22,7 @@ class Kind(IntEnum):
     END = 20  # the final RunStatus, once, after all others
     EXCHANGE_PART = 21  # of a large exchange, before the EXCHANGE record that names it; marks count them
     WARNINGS = 22  # the units' counts, if they have changed, before the ROWS of that mark; the newest counts
+    INPUT_SUMS = 23  # by which images are checked, after the ROWS of that mark; the newest counts
 
 
 class Job(Struct, frozen=True):

@@ -47,6 +47,10 @@ def fingerprint(rows: bytes) -> bytes:
     return xxh3_128_digest(rows)
 
 
+InputSum = tuple[int, int]
+"""A step, and the CRC-32 of all a group's inputs up to it, from the first of its initial exchange."""
+
+
 class Beginning(Struct, array_like=True):
     """How a group was initialised: its input row in each round of the exchange, and its row 0."""
 
@@ -95,6 +99,7 @@ class Start(ForCopy):
     moving: bool = False  # that one is at work, so no run waits for this one to catch up
     care: Care = Care()  # of a new run's copy
     is_open: bool = False  # an earlier copy has shown that no runner can contain it
+    input_sum: InputSum | None = None  # the log's, at or after `snapshot_step`. No image is restored without
 
 
 class StartPart(ForCopy):
@@ -246,6 +251,7 @@ class Outputs(ForCopy):
     cpu_s: Amount
     brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place
     warned: Warned | None = None
+    input_sum: int | None = None  # at its last step, from a copy that has taken or restored an image
 
 
 class Scouted(ForCopy):

@@ -1,0 +1,126 @@
+"""Lets a restored instance learn nothing from its host that an uninterrupted one could not have.
+
+Its CPU and monotonic clocks go on from the image's, as after a suspend. Any other question whose answer
+may have changed with the host is not answered: the instance is ended, and replays from step 0.
+"""
+
+import os
+import stat
+import struct
+import time
+
+from msgspec import Struct
+
+from convoy.errors import Refused
+from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
+from convoy.fmi.runner.own_folder import Checksums
+
+_WALL_CLOCKS = (0, 5)  # CLOCK_REALTIME, and its coarse form
+_CPU_CLOCKS = (2, 3)  # of the process, and of its one thread
+_HOST_CLOCKS = (1, 4, 6, 7)  # the three monotonic ones, and CLOCK_BOOTTIME
+_OWN_CPU_CLOCK = -6  # as clock_getcpuclockid(0) makes it
+_OF_THE_HOST = ("getrusage", "times", "sysinfo", "sched_getaffinity", "getcpu", "prlimit64")
+_TIMER_ABSTIME, _FUTEX_WAIT_BITSET, _FUTEX_COMMAND = 1, 9, 0x17F  # with FUTEX_CLOCK_REALTIME it is another
+_EVER_CHANGING = ("/proc/", "/sys/")
+_MOST_FILES = 10_000
+_TIME = struct.Struct("qq")
+
+
+class Broken(Exception):
+    """Says what a restored instance was about to ask."""
+
+
+class Readings(Struct, array_like=True):
+    """What an instance may have learnt of its host, by the time of an image."""
+
+    clocks_ns: dict[int, int]
+    files: dict[bytes, tuple[int, ...]] | None  # None if they are too many
+
+
+def _filter() -> bytes:
+    """Goes before the guard's filter, which gets each call that this one does not send to the guard."""
+    load, mask, equal, give = 0x20, 0x54, 0x15, 0x06
+    notify, number = (give, 0, 0, 0x7FC00000), (load, 0, 0, 0)
+    argument = [(load, 0, 0, 16 + 8 * index) for index in range(6)]
+    code = [number]
+    for name in _OF_THE_HOST:
+        code += (equal, 0, 1, NUMBERS[name]), notify
+    for name, bits, value in (
+        ("clock_nanosleep", _TIMER_ABSTIME, _TIMER_ABSTIME),
+        ("futex", _FUTEX_COMMAND, _FUTEX_WAIT_BITSET),
+    ):
+        code += number, (equal, 0, 4, NUMBERS[name]), argument[1], (mask, 0, 0, bits)
+        code += (equal, 0, 1, value), notify
+    code += number, (equal, 0, 4, NUMBERS["clock_gettime"]), argument[0]
+    code += (equal, 2, 0, _WALL_CLOCKS[0]), (equal, 1, 0, _WALL_CLOCKS[1]), notify
+    code[:0] = argument[5], (equal, len(code), 0, OWN_CALL_MARK)
+    return b"".join(struct.pack("HBBI", *line) for line in code)
+
+
+FILTER = _filter()
+
+
+def check(readings: Readings) -> None:
+    """Raises Refused. The wall clock is the one clock that is always given as the host has it."""
+    if time.time_ns() < readings.clocks_ns[_WALL_CLOCKS[0]]:
+        raise Refused("the image is from a host whose clock is ahead")
+
+
+class Continuity:
+    """Follows what one runner asks of its host."""
+
+    def __init__(self, pid: int, before: Readings | None) -> None:
+        """`before` is from the image, if the runner is a restored one."""
+        self._pid, self._before, self._checksums = pid, before, Checksums()
+        self._named: set[str] = set()  # the host's files, by this process
+        self._offsets_ns = dict.fromkeys(_CPU_CLOCKS + _HOST_CLOCKS, 0)
+        if before:
+            self._offsets_ns = {at: before.clocks_ns[at] - self._now_ns(at) for at in self._offsets_ns}
+
+    def _now_ns(self, clock: int) -> int:
+        here = ~self._pid << 3 | 2 if clock in _CPU_CLOCKS else clock
+        return time.clock_gettime_ns(here) + self._offsets_ns[clock]
+
+    def _state_of(self, path: str) -> tuple[int, ...]:
+        try:
+            found = os.stat(path)
+            if stat.S_ISREG(found.st_mode) and not path.startswith(_EVER_CHANGING):
+                return found.st_mode, found.st_mtime_ns, self._checksums.of(path)
+        except OSError:
+            return ()
+        return (found.st_mode,)
+
+    def readings(self) -> Readings:
+        """Legal between two commands."""
+        clocks_ns = {clock: self._now_ns(clock) for clock in self._offsets_ns}
+        files = self._before.files if self._before else {}
+        if files is not None and len(files) + len(self._named) < _MOST_FILES:
+            files = files | {os.fsencode(path): self._state_of(path) for path in self._named}
+        else:
+            files = None
+        return Readings(clocks_ns | {_WALL_CLOCKS[0]: time.time_ns()}, files)
+
+    def note_file(self, path: str) -> None:
+        """Before the runner looks at one of the host's. Raises Broken."""
+        if path in self._named:
+            return
+        if self._before:
+            files, name = self._before.files, os.fsencode(path)
+            if files is None or (
+                name in files and (path.startswith(_EVER_CHANGING) or files[name] != self._state_of(path))
+            ):
+                raise Broken(f"looks at {path}, which is not as it was")
+        if len(self._named) < _MOST_FILES:
+            self._named.add(path)
+
+    def tell_time(self, name: str, first_argument: int) -> bytes | None:
+        """The answer to a restored runner's `clock_gettime`, or None for other calls. Raises Broken."""
+        if not self._before:
+            return None
+        clock = (first_argument + (1 << 31)) % (1 << 32) - (1 << 31)
+        clock = _CPU_CLOCKS[0] if clock == _OWN_CPU_CLOCK else clock
+        if name == "clock_gettime" and clock in self._offsets_ns:
+            return _TIME.pack(*divmod(self._now_ns(clock), 10**9))
+        if name in (*_OF_THE_HOST, "clock_gettime", "clock_nanosleep", "futex"):
+            raise Broken(f"calls {name}")
+        return None
