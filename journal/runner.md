@@ -68,10 +68,8 @@ Sending changed pages would not help either, as all 12,800 change within seconds
 
 ## Why it is off by default, and what is left
 
-- An image is signed for its run, group and step, and stored only once that step is saved. It does not yet carry a digest of its inputs.
 - Each exchange has one more hop, and each real step a system call for the clock. One driver for many runners, forked from a ready one, is not built.
 - Moves and second computations start at step 0, and a restore first initialises the model again. Pure models are still computed twice.
 - Open models still live in Python. Units that need a process each still exchange their signals through it at every step.
-- A restored model sees another host's clocks. One whose rows depend on them saves those, and fails only in its second computation (bug 884).
 - Bug 887. A model that orders its objects by address also differs between Python's process, a runner and a scout.
 - The C has grown by an eighth, where the aim was a tenth. `logs.c` and `saver.c` can go only with Python's process.
