@@ -34,7 +34,29 @@ A write-off begins a generation only if it puts the directory at risk. Any other
 
 - The override first named every broker that had a store set aside. A test with backups that were merely behind showed that as a false alarm. It now compares their directories with the best.
 - Copying was first tried only for an empty log. A master that died after the job left a finished run to be computed again, by models that may be gone. Any master now goes on with a log that is the start of such a copy.
-- We first let the higher number always win. If whole machines are restored twice and no receipt tells of the first time, the undone history can have the higher one. A store now yields only to one that serves, or to a number that its own broker knew. [The rest is open](bugs/761-an-undone-generation-with-a-higher-number.md).
+- We first let the higher number always win. If whole machines are restored twice and no receipt tells of the first time, the undone history can have the higher one.
+  Yielding only to one that serves, or to a number that the broker knew, still left [761](bugs/761-an-undone-generation-with-a-higher-number.md).
+
+## Parted histories
+
+Bugs [760](bugs/760-a-rebuilt-site-founds-a-second-directory.md) and 761 are one kind: two histories, neither the other's past, and a rule that picks one by a number.
+
+| Option | Outcome |
+| --- | --- |
+| A founding token from `deploy`, used up at the first start | Rejected on paper. A site is rebuilt from the deployment's folder, which has the token again. |
+| `convoy broker found` | It closes 760 but not 761, and every script that deploys would need it. |
+| Number generations by the wall clock | Rejected: no other guarantee rests on a clock, and restored machines have the worst ones. |
+| Always ask the operator | One old backup beside a sound cluster would then cost its spare replica until somebody looks. |
+| **Ask, unless a store that may be restored meets a cluster that serves** | Chosen. |
+
+A founding is known by the epoch of the directory's first record, which now has 30 random bits. Stores of 0.5.0 have 14, so nothing is migrated.
+"Serves" includes having been vouched for. So receipts now name their generation, and a host vouches only for the history of its newest one.
+While a parted broker is up no host vouches at all, and while one serves, both sides stay in doubt.
+
+The choice is not stored. The broker that takes it tells its peers for 2 s, and those that have parted from the named broker set their stores aside. One that was down is judged when it comes back.
+At first the losers that restarted soonest caught their old history's halt from the one that was still telling the others. A new store now ignores such a broker.
+
+It costs one case its self-repair: a broker that ran on in an undone history, and is added again on that disk, waits for `--keep`.
 
 ## Cost
 

@@ -1,12 +1,13 @@
-# 760. A rebuilt site that has all the founders, and is cut off, founds a second directory (open)
+# 760. A rebuilt site that has all the founders, and is cut off, founds a second directory (no longer a loss)
 
 **How it showed.** In a simulation by the author of [sites](../sites.md), the directory's three first members were in one site, which the directory had left. They started with empty disks and credentials that had no
-count of commits, and for over 3 s reached no other broker and no host. They founded a cluster. Once the cut healed, all brokers halted, and the override warned that it would keep the new, empty directory.
+count of commits, and for over 3 s reached no other broker and no host. They founded a cluster. Once the cut healed, all brokers halted, and the override would have kept the new, empty directory.
 
-**Fixed in part.** An empty directory now elects no master until every broker that its members know of has answered. That closes it if any founder is in another site.
+**Cause.** Brokers that were added later are not in `broker.toml`, so founders with empty disks cannot tell this from their first start. And nothing told one founding from another.
 
-**Left.** Brokers that were added later are not in `broker.toml`, so founders with empty disks cannot tell this from their first start. Nothing is lost unless an operator repeats the override against its warning.
+**Fix.** An empty directory elects no master until every broker that its members know of has answered. If there is a second founding all the same, the two are [parted histories](../generations.md#parted-histories):
+neither listens to the other, neither is overwritten, and no override goes ahead until it names one.
 
-**Left to try.** Making the founding an operator's act, or letting `broker.toml` list later brokers too. A second look found no rule for the brokers alone: their files, disks and messages are exactly those of a first start.
+**Left.** A stall until the operator has chosen. While it is cut off from every host, and from every client that has a receipt, the second cluster calls all runs unknown, as any restored cluster would.
 
-**Test.** `test_a_rebuilt_site_that_cannot_reach_the_others_founds_no_second_directory` in `tests/broker/upkeep/test_sites.py` is expected to fail with three founders.
+**Test.** `test_a_second_founding_displaces_nothing_and_the_operator_must_choose` in `tests/broker/upkeep/test_sites.py`.

@@ -1,14 +1,12 @@
-# 761. An undone generation can have the higher number (open in part)
+# 761. An undone generation can have the higher number (no longer a loss)
 
-**How it shows.** Found by reasoning, and shown on a simulated cluster. Two losses are accepted. Whole machines are then restored to before both, and that loss is accepted with no receipt from the time between.
-A store from that time now outranks the present ones. Brokers that serve ignore it, so it is not refilled. One that rebooted or lost its majority set its own store aside. A tester found that one restart so took every sound store with it, and all halted.
+**How it showed.** Found by reasoning, and shown on a simulated cluster. Two losses are accepted. Whole machines are then restored to before both, and that loss is accepted with no receipt from the time between.
+A store from that time now outranked the present ones. With an emptied broker it made a majority, the sound stores were set aside, and an override would have kept the undone history.
 
-**Fixed in part.** Where histories have parted, a store yields only to one that serves, or once its own broker has seen that number on a receipt or in its file `generation`.
+**Cause.** Numbers decided between parted histories, and nothing that knew the undone number was there to be asked.
 
-**Left.** An emptied broker that hears the undone store first joins it. If those make a majority, the others set their stores aside, and all halt. The files stay, but an override would keep the undone history.
+**Fix.** [Numbers no longer decide](../generations.md#parted-histories). The fix also closed a wrong answer that nobody had noted: hosts vouched for brokers that were all restored to the undone time, as their higher number excused every receipt.
 
-**Cause.** Nothing that knew the undone number was there to be asked.
+**Left.** A stall until the operator has chosen, if neither side serves or both have run on.
 
-**Not built.** Letting whichever side serves win. A lone restored broker with one replica can serve too, and would then displace a cluster whose higher number is right.
-
-**Test.** `test_brokers_keep_their_stores_beside_an_undone_one_with_a_higher_number` in `tests/broker/restore/test_generations.py` is expected to fail with an emptied broker.
+**Tests.** Those that use `with_an_undone_time_of_a_higher_number` in `tests/broker/restore/test_generations.py`.

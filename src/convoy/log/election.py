@@ -17,6 +17,7 @@ LONGEST_RETRY_S = 3.0
 CHORES_A_TICK = 25
 _HOPEFUL_TRIES = 3
 LONGEST_STRIDE = 1 << 14
+_FIRST_STRIDE = 1 << 30  # of the directory, whose first epoch tells one founding from another
 
 
 class Elections:
@@ -177,7 +178,8 @@ class Elections:
         state, above = self._state, replica.head.promised
         if state.ledger.accepted or state.overridden(members) or state.needs_rescue(replica):
             above = max(above, ERA_EPOCHS * state.overrides)
-        return above + 1 + sum(state.ledger.lives.values()) % LONGEST_STRIDE
+        stride = LONGEST_STRIDE if above or replica.log != DIRECTORY else _FIRST_STRIDE
+        return above + 1 + sum(state.ledger.lives.values()) % stride
 
     def _members(self, replica: Replica) -> Members | None:
         """In a rescue, a broker that knows of none stands alone. It wins if nobody has a copy."""

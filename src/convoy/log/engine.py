@@ -28,6 +28,8 @@ HUNG_DISK_S = 10.0
 LONE_HUNG_DISK_S = 3.0  # if it was quick until now, and the others' still are
 _SLOW_DISK_S, _SLOW_MEMORY_S = 1.0, 60.0
 _STORE_CLAIMS_S = 1.0
+_PARTED_S = 6.0  # a broker that is up has dialled again by then, even if it is refused
+_CHOOSING_S = 2.0  # for which an operator's choice is told to the peers
 
 
 class Engine:
@@ -67,6 +69,8 @@ class Engine:
             False  # its disk may be a backup from before one, which may have undone an end
         )
         self._origins: dict[str, Origin] = {}  # the peers' latest
+        self._parted_at_s: dict[str, float] = {}  # when each peer of a parted history was last heard
+        self._keeps, self._keeps_until_s = "", 0.0
         self.is_undone = False
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = 0.0
@@ -106,11 +110,14 @@ class Engine:
         state, ledger = self._state, self._state.ledger
         # By its records, and not its promises: a host's receipt makes one before any peer has been heard.
         is_blank = ledger.is_new and not any(each.head.length for each in state.replicas.values())
-        members = state.replicas[DIRECTORY].members if DIRECTORY in state.replicas else None
-        is_serving = (
-            members is not None and not ledger.unvouched and state.majority(members, state.peers.alive)
-        )
-        return Origin(ledger.lineage, is_blank, is_serving, state.outbox.ledger_is_on_disk)
+        if (directory := state.replicas.get(DIRECTORY)) is None:
+            return Origin(ledger.lineage, is_blank, is_stored=state.outbox.ledger_is_on_disk)
+        members, saved, is_vouched = directory.members, directory.head.saved, not ledger.unvouched
+        is_serving = members is not None and is_vouched and state.majority(members, state.peers.alive)
+        return Origin(
+            ledger.lineage, is_blank, is_serving, state.outbox.ledger_is_on_disk, is_vouched,
+            directory.position_at(min(saved, 1))[0], saved, self._keeps,
+        )  # fmt: skip
 
     def meet(self, peer: str, origin: Origin) -> bool:
         """Whether to heed a peer with such a store. It may show that this store `is_undone`."""
@@ -118,11 +125,23 @@ class Engine:
         if self.is_undone or (peer in ledger.written_off and peer not in ledger.implied):
             return False
         self._origins[peer] = origin
-        if origin.lineage == ledger.lineage:
-            return True
         relation = generations.relate(self.origin, origin)
-        self.is_undone = relation is Relation.SUPERSEDING
-        return relation not in (Relation.FOREIGN, Relation.SUPERSEDING)
+        if relation is Relation.PARTED:
+            self._parted_at_s[peer] = self._state.now_s
+        else:
+            self._parted_at_s.pop(peer, None)
+        self.is_undone = relation is Relation.SUPERSEDING or origin.keeps in self._parted_at_s
+        may_be_leaving = bool(origin.keeps) and ledger.is_new  # and would pass on its history's losses
+        return not (self.is_undone or may_be_leaving or relation in (Relation.UNDONE, Relation.PARTED))
+
+    def parted(self) -> dict[str, Origin]:
+        """The brokers that are up with a store of a history that has parted from this one's."""
+        since_s = self._state.now_s - _PARTED_S
+        return {peer: self._origins[peer] for peer, at_s in self._parted_at_s.items() if at_s > since_s}
+
+    def keep_history_of(self, broker: str) -> None:
+        """Every broker that hears of it, this one last, sets its store aside if it has parted from that."""
+        self._keeps, self._keeps_until_s = broker, self._state.now_s + _CHOOSING_S
 
     def _join(self, origin: Origin) -> None:
         """Only on an envelope, which also brings the override that began the generation."""
@@ -209,6 +228,9 @@ class Engine:
             state.now_s += min(now_s - self._ticked_at_s, LONGEST_TICK_S)
             state.peers.ticked(now_s - self._ticked_at_s, state.now_s)
         self._ticked_at_s = now_s
+        if self._keeps and state.now_s > self._keeps_until_s:
+            self.is_undone |= self._keeps in self._parted_at_s
+            self._keeps = self._keeps if self.is_undone else ""
         self._judge_disk()
         if state.peers.judge(state.now_s):
             self._review_all()

@@ -4,6 +4,10 @@ An override that may undo entries of the directory begins a generation. While th
 join it, and each log goes on from the best copy on those. It is *closed* once every broker has stored it and
 said what it holds. A store that turns up after that took no part in the choice. Nothing that it says is
 believed, and its broker sets it aside.
+
+Two histories have *parted* if each has a generation that the other missed, or each was founded by itself.
+Their numbers do not say which is the present one. So a store of one is given up for the other only if an
+operator says so, or if it has just been put in beside a cluster that serves.
 """
 
 from enum import Enum, auto
@@ -19,29 +23,42 @@ class Relation(Enum):
     SAME = auto()
     EARLIER = auto()  # it will join our generation
     LATER = auto()  # we join its generation
-    FOREIGN = auto()  # it is of another history, and is not listened to
+    UNDONE = auto()  # it is of an undone time, and is not listened to
+    PARTED = auto()  # either may be of an undone time, and neither listens to the other
     SUPERSEDING = auto()  # ours is of an undone time
 
 
 def relate(own: Origin, peer: Origin) -> Relation:
-    """The higher number is the later, unless a restore left nothing that knew of the other.
-
-    So where two histories have parted, a store yields only to one that serves, or if it does not serve
-    itself and its own broker has seen proof of that number.
-    """
+    """If one side's answer is LATER or SUPERSEDING, the other's is EARLIER or UNDONE."""
+    if _supersedes(peer, own):
+        return Relation.SUPERSEDING
+    if _supersedes(own, peer):
+        return Relation.UNDONE
+    if _founded_apart(own, peer):
+        return Relation.PARTED
     ours, theirs = own.lineage.current, peer.lineage.current
     if ours == theirs:
         return Relation.SAME
     we_missed, it_missed = _has_missed(own, peer.lineage), _has_missed(peer, own.lineage)
     if not (we_missed or it_missed):
         return Relation.LATER if theirs > ours else Relation.EARLIER
-    our_rank, their_rank = (ours.number, own.is_serving), (theirs.number, peer.is_serving)
-    if their_rank > our_rank and not we_missed:
+    if theirs.number > ours.number and not we_missed:
         return Relation.LATER
-    if their_rank > our_rank:
-        is_shown = peer.is_serving or (own.lineage.highest >= theirs.number and not own.is_serving)
-        return Relation.SUPERSEDING if is_shown or not it_missed else Relation.FOREIGN
-    return Relation.EARLIER if our_rank > their_rank and not it_missed else Relation.FOREIGN
+    return Relation.EARLIER if ours.number > theirs.number and not it_missed else Relation.PARTED
+
+
+def _supersedes(store: Origin, other: Origin) -> bool:
+    if not _has_missed(other, store.lineage):
+        return False
+    past = other.lineage.generations
+    is_its_past = store.lineage.generations[: len(past)] == past
+    if other.is_vouched:
+        return is_its_past and not _founded_apart(store, other)
+    return is_its_past or store.is_serving
+
+
+def _founded_apart(one: Origin, other: Origin) -> bool:
+    return 0 != one.founding != other.founding != 0
 
 
 def _has_missed(store: Origin, other: Lineage) -> bool:

@@ -17,6 +17,7 @@ from convoy.log.model import (
     Head,
     Lineage,
     Members,
+    Origin,
     Position,
     Record,
     Spared,
@@ -390,6 +391,11 @@ class Logs(Engine):
     @property
     def open_generation(self) -> Generation | None:
         return self.lineage.current if self.lineage.closed < len(self.lineage.generations) else None
+
+    def origins(self, peers: Iterable[str]) -> dict[str, Origin]:
+        """Of those that have been heard, and of this broker."""
+        heard = {name: self._origins[name] for name in peers if name in self._origins}
+        return heard | {self._state.name: self.origin}
 
     def have_joined(self, brokers: Iterable[str]) -> bool:
         """Whether they all have the present generation on their disks."""

@@ -124,6 +124,10 @@ class Origin(Struct, frozen=True, array_like=True):
     is_blank: bool = False  # it began empty, and has heard only from others that did
     is_serving: bool = False  # it was vouched for, and hears most of its directory's members
     is_stored: bool = False  # that lineage is on its disk
+    is_vouched: bool = False  # since it last started without a witness
+    founding: int = 0  # the epoch of the directory's first record, once that is saved
+    entries: int = 0  # the directory's saved records
+    keeps: str = ""  # an operator has just chosen this broker's history over those that have parted from it
 
 
 class Ledger(Struct):

@@ -30,7 +30,8 @@ def test_of_any_two_stores_at_most_one_yields_and_none_is_heard_that_missed_a_cl
     def origin():
         numbers = sorted(random.sample(range(1, 5), random.randint(0, 3)))
         line = tuple(Generation(number, random.choice([b"a", b"b"])) for number in numbers)
-        return Origin(Lineage(line, random.randint(0, len(line))), is_serving=random.random() < 0.5)
+        lineage, trust = Lineage(line, random.randint(0, len(line))), random.randrange(3)
+        return Origin(lineage, is_serving=trust > 1, is_vouched=trust > 0, founding=random.randrange(3))
 
     random, seen = Random(0), set()
     for one, other in ((origin(), origin()) for _ in range(3000)):
@@ -38,7 +39,7 @@ def test_of_any_two_stores_at_most_one_yields_and_none_is_heard_that_missed_a_cl
         if relate(one, other) is Relation.EARLIER and one.lineage.closed:
             assert one.lineage.generations[one.lineage.closed - 1] in other.lineage.generations
     pairs = {" ".join(sorted(each.name for each in pair)) for pair in seen}
-    assert pairs == {"SAME", "EARLIER LATER", "FOREIGN SUPERSEDING", "FOREIGN"}
+    assert pairs == {"SAME", "EARLIER LATER", "SUPERSEDING UNDONE", "PARTED"}
 
 
 def test_a_broker_that_was_down_for_the_override_and_a_backup_made_since_keep_their_stores():
@@ -88,15 +89,8 @@ def test_two_restores_of_the_same_backups_that_know_nothing_of_each_other_are_to
     assert set_aside(cluster) == ["b3"] and cluster.status([run], "b3")[0].state == "finished"
 
 
-@pytest.mark.parametrize(
-    "b2",
-    [
-        "runs on",
-        "reboots",
-        pytest.param("is emptied", marks=pytest.mark.xfail(strict=True, reason="bug 761")),
-    ],
-)
-def test_brokers_keep_their_stores_beside_an_undone_one_with_a_higher_number(b2):
+def with_an_undone_time_of_a_higher_number():  # bug 761
+    """Gives the cluster, runs of both histories and of the present one alone, and the undone stores."""
     cluster, run = with_known_hosts()
     cut(cluster, cluster.hosts)
     monday = back_up(cluster)
@@ -104,26 +98,65 @@ def test_brokers_keep_their_stores_beside_an_undone_one_with_a_higher_number(b2)
         restore_and_accept(cluster, back_up(cluster))
     undone = back_up(cluster)
     restore_and_accept(cluster, monday)
+    cut(cluster, cluster.hosts, False)
+    cluster.finish(later := cluster.submit([ring(2)]))
+    cluster.run(2)
+    cut(cluster, cluster.hosts)
+    return cluster, [run, *later], undone
+
+
+def choose(cluster, broker, at):
+    """No override goes ahead until it names a history."""
+    before = set_aside(cluster)
+    for lost in [], [broker]:
+        assert "histories that have parted" in cluster.refusal(rq.Override(lost, True), at, OPERATOR)
+    assert f"{broker} (" in cluster.demand(rq.Override([], keep=broker), at, OPERATOR).text
+    cluster.run(5)
+    assert set_aside(cluster) == before
+    cluster.demand(rq.Override([], True, keep=broker), at, OPERATOR)
+    cluster.run(12)
+
+
+@pytest.mark.parametrize("rebooted", [[], ["b2"]])
+def test_brokers_keep_their_stores_and_serve_beside_an_undone_one_with_a_higher_number(rebooted):
+    cluster, runs, undone = with_an_undone_time_of_a_higher_number()
     reboot(cluster, ["b3"], undone)
     cut(cluster, cluster.hosts, False)
-    if b2 == "reboots":
-        reboot(cluster, ["b2"])
-    if b2 == "is emptied":  # and hears the undone store first
-        cluster["b2"].kill(empty_disk=True)
-        cluster.network.cut(["b1"], ["b2"])
-        cluster["b2"].boot()
-        cluster.run(1)
-        cluster.network.heal()
+    reboot(cluster, rebooted)
     cluster.run(10)
-    assert not set_aside(cluster) and cluster["b1"].logs.absent() == {"b3"}
-    if b2 != "runs on":  # it has no witness, and must hear both its peers
-        cluster["b3"].kill(empty_disk=True)
-        cluster["b3"].boot()
-        cluster.run(10)
-    assert cluster.status([run], "b1")[0].state == "finished"
+    assert set_aside(cluster) == ["b3"]
+    assert all({each.state for each in cluster.status(runs, at)} == {"finished"} for at in cluster.machines)
 
 
-def test_a_majority_from_another_history_yields_once_hosts_show_the_later_number():
+@pytest.mark.parametrize("at", ["b1", "b2", "b3"])
+def test_an_emptied_broker_that_hears_the_undone_store_first_costs_no_sound_one(at):
+    cluster, runs, undone = with_an_undone_time_of_a_higher_number()
+    cluster.network.cut(["b1"], ["b2", "b3"])
+    reboot(cluster, ["b3"], undone)
+    cluster["b2"].kill(empty_disk=True)
+    cluster["b2"].boot()
+    cut(cluster, cluster.hosts, False)
+    cluster.run(5)
+    cluster.network.heal()
+    cluster.run(10)
+    assert not set_aside(cluster)
+    choose(cluster, "b1", at)
+    cluster.ask(rq.Override([]), at, OPERATOR)
+    cluster.demand(rq.Override([], True), at, OPERATOR)
+    cluster.run(12)
+    assert "b1" not in set_aside(cluster) and {each.state for each in cluster.status(runs)} == {"finished"}
+
+
+def test_hosts_vouch_for_no_brokers_of_another_history_than_their_last():
+    cluster, runs, undone = with_an_undone_time_of_a_higher_number()
+    reboot(cluster, list(undone), undone)
+    cut(cluster, cluster.hosts, False)
+    cluster.run(10)
+    assert "cannot tell whether their data is current" in cluster.ask(rq.GetJob(runs[1])).text
+
+
+@pytest.mark.parametrize("b1_runs_on", [True, False])
+def test_a_majority_from_another_history_yields_to_a_broker_that_ran_on_or_was_chosen(b1_runs_on):
     cluster, _ = with_known_hosts()
     monday = back_up(cluster)
     restore_and_accept(cluster, monday)
@@ -131,7 +164,12 @@ def test_a_majority_from_another_history_yields_once_hosts_show_the_later_number
     restore_and_accept(cluster, monday)
     cluster.finish(runs := cluster.submit([ring(2)]))
     cluster.run(2)
-    restore_and_accept(cluster, {name: undone[name] for name in ("b2", "b3")})
+    reboot(cluster, [] if b1_runs_on else ["b1"])
+    reboot(cluster, ["b2", "b3"], undone)
+    if not b1_runs_on:
+        cluster.run(10)
+        choose(cluster, "b1", "b2")
+    restore_and_accept(cluster, {})
     assert set_aside(cluster) == ["b2", "b3"] and cluster.status(runs, "b3")[0].state == "finished"
 
 
@@ -225,10 +263,12 @@ def test_stores_of_release_0_5_get_generations_from_their_accepted_losses():
     cluster.demand(rq.Delete(run))
     cluster.run(2)
     undone = {"b3": as_stored_then(back_up(cluster)["b3"], 0)}
+    cut(cluster, cluster.hosts)  # that release's receipts name no generation
     restore_and_accept(cluster, monday)
     reboot(
         cluster, list(monday), {name: as_stored_then(image, 1) for name, image in back_up(cluster).items()}
     )
+    cut(cluster, cluster.hosts, False)
     cluster.run(10)
     assert not set_aside(cluster)
     reboot(cluster, ["b3"], undone)

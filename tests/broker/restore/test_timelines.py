@@ -322,6 +322,10 @@ def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # b
     cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
     cluster["b4"].boot()
     cluster.run(20)
+    if restores == 2:  # it was never restored, so for all that it knows, the others were
+        assert {cluster.status([run], at)[0].state for at in ("b1", "b3")} == {"finished"}
+        cluster.demand(rq.Override([], True, keep="b1"), "b1", OPERATOR)
+        cluster.run(10)
     cluster.demand(rq.RemoveBroker("b2"), "b1", OPERATOR)
     assert_serve(cluster, [run])
 

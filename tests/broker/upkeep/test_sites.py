@@ -147,14 +147,7 @@ def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
     assert "any one site" not in said.sentences()[0] and not said.sites["x"]
 
 
-@pytest.mark.parametrize(
-    "founders",
-    [
-        5,
-        pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="bug 760: they know of no other broker")),
-    ],
-)
-def test_a_rebuilt_site_that_cannot_reach_the_others_founds_no_second_directory(founders):
+def with_a_rebuilt_site_that_is_cut_off(founders):
     cluster, first = Cluster(brokers=founders), ["b1", "b2", "b3"]
     for name in ["b4", "b5"][founders - 3 :]:
         cluster.demand(rq.AddBroker(name, f"{name}:443"), who=OPERATOR)
@@ -171,9 +164,36 @@ def test_a_rebuilt_site_that_cannot_reach_the_others_founds_no_second_directory(
         cluster[name].disk.lose_power()
         cluster[name].boot()
     cluster.run(10)
+    return cluster, runs
+
+
+def test_a_rebuilt_site_that_cannot_reach_the_other_founders_founds_no_second_directory():
+    cluster, runs = with_a_rebuilt_site_that_is_cut_off(5)
     assert "waiting for b4, b5" in str(cluster.ask(rq.GetBrokers(current=True), "b1", OPERATOR))
     cluster.network.heal()
     cluster.run(15)
+    assert all(cluster.rows(run, "b1") for run in runs)
+
+
+@pytest.mark.parametrize("at", ["b1", "b4"])
+@pytest.mark.parametrize("rebooted", [[], ["b4", "b5"]])
+def test_a_second_founding_displaces_nothing_and_the_operator_must_choose(at, rebooted):  # bug 760
+    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3)
+    reboot(cluster, rebooted)
+    cluster.network.heal()
+    for host in cluster.hosts.values():
+        host.blocked = set()
+    cluster.run(15)
+    assert not cluster.ask(rq.GetJob(runs[0]), "b1").refused  # so it does not call the run unknown
+    for _ in range(2):
+        assert "--keep" in cluster.refusal(rq.Override([], True), at, OPERATOR)
+    cluster.demand(rq.Override([], True, keep="b4"), at, OPERATOR)
+    cluster.run(20)
+    if cluster["b4"].logs.losses:  # a host has shown a receipt of the second directory
+        for accept in False, True:
+            cluster.demand(rq.Override([], accept), "b4", OPERATOR)
+        cluster.run(15)
+    assert [name for name, machine in cluster.machines.items() if machine.disk.undone] == ["b1", "b2", "b3"]
     assert all(cluster.rows(run, "b1") for run in runs)
 
 

@@ -113,7 +113,8 @@ class OperatorRequests:
         )
 
     def _needs_code(self) -> bool:
-        return bool(self._cluster.logs.losses) or self._probation.footing != "sure"
+        logs = self._cluster.logs
+        return bool(logs.losses or logs.parted()) or self._probation.footing != "sure"
 
     def _require_code(self, code: str) -> None:
         known = {beat.code_digest for beat in self._cluster.peers.beats.values()}
@@ -162,6 +163,8 @@ class OperatorRequests:
         lost = sorted({name for each in request.lost for name in meanings.get(each, [each])})
         if request.accept_loss:
             self._require_code(request.code)
+        if request.keep or cluster.logs.parted():
+            return self._choose_history(request)
         if not lost:
             await halt.counted(cluster.logs, cluster.tasks)
             return await self._accept_losses(request.accept_loss)
@@ -203,6 +206,28 @@ class OperatorRequests:
             return f"{statement}\nDone. Never start {listed(lost)} again; add new brokers instead."
 
         return write_off
+
+    def _choose_history(self, request: rq.Override) -> Callable[[], str]:
+        """Any other override would choose too, by the broker that happens to take it."""
+        cluster, logs = self._cluster, self._cluster.logs
+        if not logs.parted():
+            raise Refused("no broker that is up has a store of another history, so leave out --keep")
+        origins = logs.origins({*cluster.peers.beats, *logs.parted()})
+        statement = halt.statement_of_parting(origins)
+        advice = "Nothing was changed. To choose, give no other name than --keep BROKER, and --accept-loss."
+        if not request.accept_loss:
+            return lambda: f"{statement}\n{advice}"
+        if request.lost or request.keep not in origins:
+            raise Refused(f"{statement}\n{advice}")
+        if not origins[request.keep].entries:
+            raise Refused(f"{statement}\nNothing was changed, as {request.keep} has no directory.")
+
+        def choose() -> str:
+            log.warning("an operator has chosen a history", extra={"kept": request.keep})
+            logs.keep_history_of(request.keep)
+            return f"{statement}\nDone. If the brokers now halt for the empty stores, override again."
+
+        return choose
 
     async def _override_stored(self) -> None:
         """No majority saves an override, so a crash would undo one that is not on this broker's disk."""

@@ -1,7 +1,10 @@
 """What users are told while the brokers have lost saved data, or cannot tell."""
 
+import zlib
+
 from convoy.broker.base.tasks import Tasks
 from convoy.log.logs import Logs
+from convoy.log.model import Origin
 from convoy.text import listed
 
 _COUNTING_S = 4.0  # a merge takes a second or two, unless a broker that it needs is down
@@ -50,6 +53,31 @@ def statement_of_doubt(doubt: str) -> str:
         "Otherwise customers may get old answers, and those revoked since may get in, until a host dials.\n"
         "Every open invitation becomes void."
     )
+
+
+def explanation_of_parting(logs: Logs) -> str:
+    return (
+        "the brokers cannot tell whether their data is current, as another history is in the stores of "
+        f"{listed(sorted(logs.parted()))}. An operator must choose one; `convoy broker override` says more"
+    )
+
+
+def statement_of_parting(origins: dict[str, Origin]) -> str:
+    """For the operator who must choose a history."""
+    lines = ["The brokers' stores are of histories that have parted, and only one can go on:"]
+    histories: dict[str, list[str]] = {}
+    for name, origin in sorted(origins.items()):
+        mark = zlib.crc32(repr((origin.founding, origin.lineage.current)).encode())
+        losses = len(origin.lineage.generations)
+        known = "was found current" if origin.is_vouched else "may have been restored"
+        histories.setdefault(f"history {mark:08x}, after {losses} accepted losses", []).append(
+            f"{name} ({origin.entries:,} records in the directory; {known} at its last start)"
+        )
+    lines += [f"- {history}: {', '.join(brokers)}" for history, brokers in histories.items()]
+    lines.append(
+        "The others' stores are set aside, with any batches and settings that only they have. The files stay."
+    )
+    return "\n".join(lines)
 
 
 async def counted(logs: Logs, tasks: Tasks) -> None:

@@ -8,17 +8,22 @@ to be written off, is in doubt until one of these has happened:
 - Every broker has answered, so none has written this one off, and too few disks can be old to matter.
 - Most of the known hosts have dialled, with receipts that show no loss, and have brought no notice.
 - An operator has said so.
+
+While a broker of a parted history is up, no host's word counts. While one serves, nothing ends the doubt.
 """
 
 import logging
 import math
 
+import msgspec
+
+from convoy.broker.base import halt
 from convoy.broker.cluster.context import Cluster
 from convoy.errors import Unavailable
-from convoy.log.model import DIRECTORY
+from convoy.log.model import DIRECTORY, Generation
 from convoy.text import listed
 from convoy.wire.messages.peers import Footing, Vouch
-from convoy.wire.messages.receipts import Receipts
+from convoy.wire.messages.receipts import Receipts, Saved
 
 log = logging.getLogger(__name__)
 
@@ -68,10 +73,14 @@ class Probation:
             self._in_touch_s = now_s
         elif quiet_s := [host.quiet_s for host in self._cluster.masters.hosts if host.connected]:
             self._in_touch_s = max(self._in_touch_s, now_s - min(quiet_s))  # it would bring any notice
-        if self._footing != "unproven" and (paused or now_s - self._in_touch_s > _ABSENCE_S):
+        was_absent = paused or now_s - self._in_touch_s > _ABSENCE_S
+        if self._footing != "unproven" and (was_absent or self._has_rival()):
             self._footing, self._since_s, self._quorum_s = "absent", now_s, math.inf
             self._heard.clear()
             self._abstaining.clear()
+
+    def _has_rival(self) -> bool:
+        return any(origin.is_serving for origin in self._logs.parted().values())
 
     def _is_in_doubt(self) -> bool:
         return self.footing != "sure"
@@ -87,9 +96,18 @@ class Probation:
         So such a host is not waited for either, and the others decide.
         """
         if not shown.has_gap and shown.kept:
-            self._heard.add(host)
+            if self._is_of_this_history(shown.kept[-1].saved):
+                self._heard.add(host)
         elif not shown.has_gap and host in self._cluster.directory.early_hosts:
             self._abstaining.add(host)
+
+    def _is_of_this_history(self, receipt: bytes) -> bool:
+        """A receipt of another generation is excused as undone, but it may be this store that was."""
+        try:
+            generation = Generation(*msgspec.msgpack.decode(receipt, type=Saved).generation)
+        except msgspec.DecodeError:
+            return False
+        return generation in (Generation(), *self._logs.lineage.generations)
 
     def withholds(self, host: str) -> bool:
         """Whether it must get no receipt: one that has lost its own would then vouch with ours."""
@@ -111,8 +129,8 @@ class Probation:
         if self._logs.losses or not self._is_in_doubt():
             return
         since_s = self._since_s
-        vouched = await self._brokers_vouch() or await self._hosts_vouch()
-        if since_s != self._since_s or self._logs.losses or not self._is_in_doubt():
+        vouched = await self._brokers_vouch() or (await self._hosts_vouch() and not self._logs.parted())
+        if since_s != self._since_s or self._logs.losses or not self._is_in_doubt() or self._has_rival():
             return
         if vouched and not self._logs.is_behind(DIRECTORY):
             self.end()
@@ -149,7 +167,11 @@ class Probation:
 
     def doubt(self) -> str | None:
         """Why this broker serves nobody. One that has no majority says that instead, where it can."""
-        if self.footing == "sure" or self._logs.losses or (self._footing == "absent" and self._is_alone()):
+        if self.footing == "sure" or self._logs.losses:
+            return None
+        if self._logs.parted():
+            return halt.explanation_of_parting(self._logs)
+        if self._footing == "absent" and self._is_alone():
             return None
         known = self._known_hosts()
         awaited = f"most hosts to dial (missing: {listed(sorted(known - self._heard))})"
@@ -162,7 +184,7 @@ class Probation:
 
     async def settle(self, limit_s: float = _PATIENCE_S) -> None:
         """Waits while a doubt is young."""
-        until_s = self._tasks.now_s + limit_s
+        until_s = self._tasks.now_s + (0 if self._has_rival() else limit_s)
         while self.doubt() and self._tasks.now_s < min(until_s, self._since_s + _PATIENCE_S):
             await self._tasks.sleep(_POLL_S)
 

@@ -103,8 +103,9 @@ class ReceiptBook:
         if supplier not in self._signed:
             positions = self._directory | (self._runs[supplier] | self._newest if supplier else {})
             if positions:
-                saved = msgspec.msgpack.encode(Saved(self._overrides, positions, self._digest, self._waivers))
-                self._signed[supplier] = self._notary.sign(self._series, saved)
+                generation = self._logs.lineage.current.number, self._logs.lineage.current.nonce
+                saved = Saved(self._overrides, positions, self._digest, self._waivers, generation)
+                self._signed[supplier] = self._notary.sign(self._series, msgspec.msgpack.encode(saved))
         return self._signed.get(supplier)
 
     def send(self) -> None:

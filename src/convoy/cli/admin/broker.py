@@ -232,10 +232,13 @@ def override(
         bool, typer.Option("--accept-loss", help="Go ahead, and not only say what may be lost.")
     ] = False,
     code: Annotated[str, typer.Option(help="From a broker's machine, if the brokers ask for it.")] = "",
+    keep: Annotated[
+        str, typer.Option(metavar="BROKER", help="Where histories have parted, go on with this broker's.")
+    ] = "",
     profile: Profile = None,
 ) -> None:
     """Write off lost brokers or, with no name, go on without missing data. Saved steps may be lost."""
-    _order(profile, rq.Override(lost or [], accept_loss, code.strip()))
+    _order(profile, rq.Override(lost or [], accept_loss, code.strip(), keep))
 
 
 @app.command()

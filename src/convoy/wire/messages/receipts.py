@@ -21,6 +21,7 @@ class Saved(Struct, array_like=True):
     positions: dict[str, tuple[int, int]]
     digest: bytes = b""  # of the directory's record, as restored brokers may give its position to another
     waivers: int | None = None  # a later one may void it. None before 0.5.0, when each override counted
+    generation: tuple[int, bytes] = (0, b"")  # its number and nonce
 
 
 class Receipt(Message):
@@ -35,5 +36,5 @@ class Receipt(Message):
 class Receipts(Message):
     """Host to broker: first on every connection."""
 
-    kept: Annotated[list[Receipt], Meta(max_length=MOST_RECEIPTS)]
+    kept: Annotated[list[Receipt], Meta(max_length=MOST_RECEIPTS)]  # the newest last
     has_gap: bool = False  # newer ones may have been lost, so these can show a loss but rule none out

@@ -391,6 +391,7 @@ class Override(Change):
     lost: list[str]
     accept_loss: bool = False
     code: str = ""  # see `override_code`. On a broker's machine, the session fills it in.
+    keep: str = ""  # where histories have parted, a broker of the one that is to go on
 
 
 class SetRetention(Change):
