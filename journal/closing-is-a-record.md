@@ -35,6 +35,23 @@ None was a matter of speed. They were compared on paper, by the faults that each
 | A file that is put back reopens its build, as in 0.5.0 | A restored folder or a `touch` looks the same. |
 | Keep a tombstone for each lifted closing | They never end, and closing again on the same terms is mistaken for a repeat. |
 
+## After an accepted loss
+
+A restored directory lacks the newer closings (bug 842). So each host stores the closings that it last heard, with their position and the names of its supplier's hosts, in both its folders.
+When a generation begins, the supplier runs nothing until every host that the directory or another host knows has answered. A memory that is later than the restored directory is put back (`lost_closings.py`).
+Revoking a host does not end the wait. `reopen` does, and first closes all that the supplier has, so that only what it names is open.
+
+| Option | Verdict |
+| --- | --- |
+| Keep closings beside the brokers' credentials | It fails when whole machines are restored, and needs the openings too. |
+| Close everything at every accepted loss | The only rule that holds when every copy of a closing is gone. But each restore would stop all runs until 14 companies had each run a command, with nothing to check it against. |
+| Wait only for the hosts' own statements | A host whose `data` was emptied has forgotten its replaced builds. |
+| Wait, as a closing that admits nobody | A queued run fails if its host refuses it, so the wait itself would fail runs. Hosts offer nothing instead. |
+| Hosts remember, and all are waited for | Chosen. With all hosts up it takes about a second and no command. |
+
+It costs the supplier's running copies, which are rebuilt, and a `reopen` if a host is dead. A closing that was made and lifted in the undone time can come back from a host that heard only the first.
+No rule but the second can keep a closing of which every trace is gone: the brokers, its host and all hosts that heard it were all put back, or its host is away and no other ever heard of that host.
+
 ## The upgrade
 
 The directory's log is read from its start, so no file is converted (`early_closings.py`). An old statement lifts what it lifted then, but builds that it only stopped naming stay closed.

@@ -154,7 +154,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. | **broken**: 842 | its test: an accepted loss of the brokers' data. Otherwise held in `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841 |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while any host remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841 |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | not checked yet | only its author's `test_access_log.py` |
 
 ## Upgrades

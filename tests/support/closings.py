@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from convoy.host.owner.config import HostConfig, Policy
+from convoy.host.owner.heard_closings import HeardClosings
 from convoy.host.owner.statement import OwnStatement
 from convoy.host.policy_watcher import Rulebook
 
@@ -11,6 +12,7 @@ class PolicyHost:
     """It is the rulebook's agent and library. Its one model is `toy`, and a customer's name is one letter."""
 
     has_looked = True
+    awaits_closings = False
 
     def __init__(self, name, send, customers, build="1"):
         self.name, self._send = name, send
@@ -20,7 +22,10 @@ class PolicyHost:
     def start(self):
         self.config, self.library, self.statement, self.overruled = self._file(), self, None, set()
         self.rulebook = Rulebook(self)
-        self.rulebook._own = OwnStatement([self.disk["credentials"], self.disk["data"]])
+        stated, heard = zip(
+            *(self.disk[each] or (None, None) for each in ("credentials", "data")), strict=True
+        )
+        self.rulebook._own, self.rulebook._closings = OwnStatement(stated), HeardClosings(heard)
         self._look()
 
     def _file(self):
@@ -37,7 +42,7 @@ class PolicyHost:
         return f"toy/{self.disk['build']}"
 
     def store(self):
-        self.disk["credentials"] = self.disk["data"] = self.rulebook._own.memory
+        self.disk["credentials"] = self.disk["data"] = tuple(self.rulebook._memory.values())
 
     def edit(self, customers):
         self.disk["customers"] = customers

@@ -204,12 +204,17 @@ class Broker:
             self._beat()
         self._tasks.now_s = now_s
         self._probation.tick(unix_s)
+        self._directory_log.note_generation()
         self.work(now_s)
-        self.cluster.catalogue.statements.tell(self._shell.to_host)
+        self._tell_closings()
         others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
         self._masters.hosts.heard_elsewhere = frozenset[str]().union(*others)
         self._masters.hosts.enrolled = self.cluster.directory.statements
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
+
+    def _tell_closings(self) -> None:
+        self.cluster.catalogue.statements.note_generation(self._directory_log.generation)
+        self.cluster.catalogue.statements.tell(self._shell.to_host)
 
     def work(self, now_s: float) -> bool:
         """Does a slice of what is ready. True if more is."""
@@ -251,6 +256,7 @@ class Broker:
         if log == DIRECTORY:
             self._directory_log.lead(epoch)
         else:
+            self._tell_closings()  # hosts must hear of an accepted loss before they hear this master
             self.held.became_master(log, epoch)
 
     def deposed(self, log: str, now_s: float) -> None:
@@ -395,6 +401,7 @@ class Broker:
         if host.name in self._hosts:
             self.host_lost(host.name, now_s)
         self._hosts[host.name] = host.company
+        self._tell_closings()
         self._shell.to_host(host.name, self.cluster.catalogue.statements.greet(host.company, host.name))
         self._masters.host_connected(host.name, host.company, now_s)
         self._host_lists.greet(host.name)

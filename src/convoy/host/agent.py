@@ -69,6 +69,7 @@ class Agent:
         self._shedding = Shedding(config.cores)
         self.draining = self.disk_failed = self.disk_hangs = False
         self.has_restarted = False  # so runs under way may have lost their places here
+        self.awaits_closings = False  # that the brokers may have lost. Meanwhile it runs nothing
         self._stuck: dict[str, Stuck] = {}
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
@@ -150,7 +151,8 @@ class Agent:
             models[index] = replace(model, interface=interface)
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
         room = config.cores, config.memory_bytes
-        awaited = self.library.unready, self.library.coming
+        unready = sorted(self.library.overruled) if self.awaits_closings else self.library.unready
+        awaited = unready, self.library.coming
         self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, *awaited))
 
     def _keep_for_recoveries(self, models: Iterable[str], for_s: float) -> None:
@@ -170,11 +172,15 @@ class Agent:
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
         self.meter.limit_scouts(self.config.scout_cores)
-        self._turn_away(self._declined_if_refused)
+        self._turn_away(
+            lambda each: Lost(each.copy) if self.awaits_closings else self._declined_if_refused(each)
+        )
         for tenant in list(self.tenants.values()):
             place, master = tenant.place, tenant.master
             tenant.follow_policy()
-            outdated = any(self._is_outdated(unit, before) for unit in place.spec.units)
+            outdated = self.awaits_closings or any(
+                self._is_outdated(unit, before) for unit in place.spec.units
+            )
             if outdated or self.library.refusal(place.customer, place.spec, Counter(), has_started=True):
                 self.evict(tenant)
                 if master:
@@ -300,7 +306,7 @@ class Agent:
     def _reserve(self, broker: str, place: Reserve) -> None:
         if place.copy in self._reservations or place.copy in self.tenants:
             return
-        if not self._admits(place.run, place.epoch):
+        if self.awaits_closings or not self._admits(place.run, place.epoch):
             self.shell.send(broker, Lost(place.copy))
         elif reason := self._refusal(place, Counter(), Counter()):
             self.shell.send(broker, self._decline(place, reason))

@@ -16,11 +16,20 @@ from convoy.host.models import unpacked
 from convoy.host.owner import closings, status_file
 from convoy.host.owner import config as host_file
 from convoy.host.owner.config import HostConfig
+from convoy.host.owner.heard_closings import HeardClosings
 from convoy.host.owner.statement import OwnStatement
 from convoy.text import listed, printable
 from convoy.vault.access import in_thread
 from convoy.wire.messages import offers
-from convoy.wire.messages.access_policy import Shared, Statement, Terms, by_subject, model_of, unlimited
+from convoy.wire.messages.access_policy import (
+    Heard,
+    Shared,
+    Statement,
+    Terms,
+    by_subject,
+    model_of,
+    unlimited,
+)
 from convoy.wire.messages.hosting import Elsewhere
 
 logger = logging.getLogger(__name__)
@@ -54,38 +63,50 @@ class Rulebook:
         self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
         self._logged: set[str] = set()
         self._own = OwnStatement()
-        self._stored: Statement | None = None
+        self._closings = HeardClosings()
+        self._stored: dict[str, Statement | Heard | None] = {"stated": None, "heard": None}
         self._order: status_file.Order | None = None
         self._disk_work: asyncio.Task[None] | None = None
 
-    def _memory_files(self) -> list[Path]:
+    def _memory_files(self, kind: str) -> list[Path]:
         """Two, so that an old host.toml passes for no edit, whichever folder is restored with it."""
         config = self._config
-        return [folder / f"stated-{config.name}" for folder in (config.credentials, config.data)]
+        return [folder / f"{kind}-{config.name}" for folder in (config.credentials, config.data)]
 
     async def load(self) -> None:
         """Call it before the library's first refresh."""
-        read = partial(unpacked.read, schema=Statement)
-        self._own = OwnStatement(await in_thread(lambda: list(map(read, self._memory_files()))))
+        stated, heard = self._memory_files("stated"), self._memory_files("heard")
+        self._own = OwnStatement(await in_thread(lambda: [unpacked.read(each, Statement) for each in stated]))
+        self._closings = HeardClosings(
+            await in_thread(lambda: [unpacked.read(each, Heard) for each in heard])
+        )
+
+    @property
+    def _memory(self) -> dict[str, Statement | Heard | None]:
+        return {"stated": self._own.memory, "heard": self._closings.memory}
 
     async def _use_data(self) -> None:
         """Stores its memory and reads orders. This is apart from `follow`, which no hung disk may hold up."""
         read_order = partial(unpacked.read, status_file.order_file(self._config), status_file.Order)
-        if (memory := self._own.memory) != self._stored:
-            with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
-                await in_thread(partial(_write, self._memory_files(), memory))
-                self._stored = memory
+        for kind, memory in self._memory.items():
+            if memory != self._stored[kind]:
+                with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
+                    await in_thread(partial(_write, self._memory_files(kind), memory))
+                    self._stored[kind] = memory
         self._order = await in_thread(read_order)
 
     @property
     def is_settled(self) -> bool:
         """Whether its statement is on its disk, and all that it opens is in force."""
-        return self._own.memory == self._stored and not self._own.is_opening
+        return self._memory == self._stored and not self._own.is_opening
 
     @property
     def problems(self) -> dict[str, str]:
         """By model or build: why the policy keeps it off offer."""
-        return dict.fromkeys(sorted(self._agent.library.overruled), closings.OVERRULED) | self.unstated
+        reason = (
+            closings.wait_for(self._newest.awaited) if self._agent.awaits_closings else closings.OVERRULED
+        )
+        return dict.fromkeys(sorted(self._agent.library.overruled), reason) | self.unstated
 
     @property
     def shared(self) -> list[Shared]:
@@ -93,8 +114,8 @@ class Rulebook:
 
         Only a directory that is known to be old does not, as it may have limits that were lifted since.
         """
-        heard, position = [*self._heard.values(), self._newest], self._newest.position
-        saved = [each for said in heard if said.position == position for each in said.shared]
+        heard, rank = [*self._heard.values(), self._newest], self._newest.rank
+        saved = [each for said in heard if said.rank == rank for each in said.shared]
         return list(dict.fromkeys([*saved, *(each for said in heard for each in said.unsaved)]))
 
     def offer(self) -> None:
@@ -107,8 +128,9 @@ class Rulebook:
             self._agent.has_restarted = True  # which an empty disk does not show
         self._heard = {name: self._heard[name] for name in connected if name in self._heard}
         self._heard[broker] = message
-        if message.position >= self._newest.position:
+        if message.rank >= self._newest.rank:
             self._newest = message
+            self._closings.hear(message)
         if message.own:
             self._own.hear(message.own, is_saved=message.own.revision == message.saved_revision)
         self._update()
@@ -134,10 +156,14 @@ class Rulebook:
             wanted or is_misspelt or has_new_files or config.elsewhere != before.elsewhere
         ):
             library.apply_policy()
-        has_news, overruled = self._restate(), library.overruled
+        has_news, overruled, awaited = self._restate(), library.overruled, self._agent.awaits_closings
+        self._agent.awaits_closings = self._newest.awaited != [] or self._closings.recalled is not None
         if own := self._own.current:
             library.overruled = closings.overruled(own, self._newest.saved_revision, by_subject(shared))
             self._note_closed(own, shared)
+        if self._agent.awaits_closings:
+            library.overruled = library.held() or set()
+            has_changed |= not awaited
         if has_news := has_news or has_changed or library.overruled != overruled:
             self._agent.offer()
         if has_changed:
@@ -159,6 +185,9 @@ class Rulebook:
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
         present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)))
+        present = structs.replace(
+            present, generation=self._closings.generation, recalled=self._closings.recalled
+        )
         # An edit opens nothing before a look at the folder, where a file may just have been replaced.
         is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
         self._agent.statement = self._own.current
@@ -220,7 +249,7 @@ class Rulebook:
         self.problem = problem
 
 
-def _write(paths: list[Path], memory: Statement | None) -> None:
+def _write(paths: list[Path], memory: Statement | Heard | None) -> None:
     for path in paths:
         unpacked.write(path, memory)
 

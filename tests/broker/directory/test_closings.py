@@ -9,7 +9,7 @@ from support.closings import PolicyHost, recorded
 
 from convoy.broker.directory import closings
 from convoy.broker.directory.catalogue import Catalogue
-from convoy.broker.directory.entries import AnyEntry, ModelKnown, Revoked, Stated
+from convoy.broker.directory.entries import AnyEntry, GenerationBegun, ModelKnown, Revoked, Stated
 from convoy.broker.directory.state import Directory
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire.messages.access_policy import Shared, Statement, Terms, narrowed
@@ -32,6 +32,15 @@ class Supplier:
         self.catalogue = Catalogue(self.directory)
         self.open = partial(recorded, self.directory)
         self.save(*log)
+
+    def accept_loss(self, backup, number=1):
+        """The broker's whole machine goes back, so that it keeps nothing newer."""
+        self.restore(backup)
+        self.catalogue.statements.note_generation(generation := (number, b"nonce"))
+        self.settle()
+        assert not any(host.serves() for host in self.hosts.values() if host not in self.down)
+        self.save(GenerationBegun(generation))
+        self.settle()
 
     def save(self, *entries):
         for entry in entries:
@@ -205,6 +214,58 @@ def test_a_host_states_again_what_restored_brokers_have_lost(ash):
     ash.restore(backup)
     ash.settle(one.start())
     assert (ash.open("1"), ash.open("2")) == ("", "b")
+
+
+@pytest.mark.parametrize("closer", ["is up", "is emptied", "is late", "is gone", "is revoked", "is restored"])
+@pytest.mark.parametrize("other", ["heard it", "was down"])
+def test_an_accepted_loss_opens_no_closed_build(ash, closer, other):  # bug 842
+    one, two = ash.hosts.values()
+    backup, disk = list(ash.log), dict(one.disk)
+    ash.down = {two} if other == "was down" else set()
+    for act, argument in (one.edit, "a"), (one.install, "2"), (one.edit, "ab"):
+        ash.settle(act(argument))
+    if closer == "is restored" and other == "heard it":  # or nothing would be left that ever knew of it
+        one.disk = disk
+    one.disk |= {"data": None, "shelf": {}} if closer == "is emptied" else {}
+    ash.down = {one} if closer in ("is late", "is gone", "is revoked") else set()
+    for host in one, two:
+        host.start()
+    ash.accept_loss(backup)
+    if closer == "is revoked":
+        ash.settle(ash.revoke(one))
+    if ash.down:
+        assert two.serves() == "" and "ash-1" in two.rulebook.problems["toy"]
+    if closer in ("is gone", "is revoked"):
+        ash.settle(ash.add("ash-3", build="3").reopen())
+        assert (two.serves(), ash.hosts["ash-3"].serves()) == ("", "ab")
+    else:
+        ash.settle(ash.down.clear())
+        assert two.serves() == "a"
+    ash.settle(two.reopen())
+    assert two.serves() == "ab"
+
+
+def test_a_loss_waits_for_a_host_that_only_another_host_knows_of(ash):
+    backup, hosts = list(ash.log), set(ash.hosts.values())
+    late = ash.add("ash-3")
+    ash.down = hosts
+    ash.settle(late.edit("a"))
+    ash.down = {late}
+    ash.accept_loss(backup)
+    ash.accept_loss(list(ash.log), 2)
+    assert {host.serves() for host in hosts} == {""}
+    ash.settle(ash.down.clear())
+    assert {host.serves() for host in hosts} == {"a"}
+
+
+def test_a_loss_brings_back_no_closing_that_was_lifted_before_the_backup(ash):
+    one, two = ash.hosts.values()
+    ash.settle(one.edit("a"))
+    ash.down = {two}
+    ash.settle(one.edit("ab"))
+    ash.down.clear()
+    ash.accept_loss(list(ash.log))
+    assert one.serves() == two.serves() == "ab"
 
 
 def test_no_number_of_later_builds_opens_one_that_a_host_still_has(ash, monkeypatch):  # bug 547

@@ -3,11 +3,9 @@
 from unittest.mock import Mock
 
 import pytest
-from support.front import OPERATOR, Cluster
-from support.restores import back_up, reboot
+from support.front import Cluster
 
 from convoy.host.policy_watcher import Rulebook
-from convoy.wire.messages import requests as rq
 from convoy.wire.messages.access_policy import Statement, Terms, Undone
 from convoy.wire.messages.hosting import Elsewhere
 
@@ -97,20 +95,3 @@ def test_a_new_limit_reaches_the_other_hosts_through_a_broker_without_a_majority
     cluster.hosts["ash-1"].hang_up()
     cluster.run(2)
     assert NARROW in history[-1], "it stays when its host has gone"
-
-
-def test_reopening_lifts_a_limit_that_restored_brokers_have_forgotten():
-    cluster = Cluster(hosts=2)
-    state(cluster, "ash-1", 1, WIDE)
-    backups = back_up(cluster)
-    state(cluster, "ash-2", 1, NARROW)
-    stop(cluster, "ash-2")
-    history = watch(cluster.hosts["ash-1"])
-    cluster.run(2)
-    reboot(cluster, list(backups), backups)
-    cluster.run(10)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
-    cluster.run(10)
-    assert history[-1] == {NARROW, WIDE}, "a restore alone lifts no limit"
-    reopen(cluster, "ash-1", 2)
-    assert history[-1] == {WIDE}

@@ -215,34 +215,6 @@ def test_nor_is_one_that_is_copied_anew_together_with_an_edit(tmp_path):  # bug 
     asyncio.run(main())
 
 
-@pytest.mark.parametrize(
-    "file", ["replaced", pytest.param("kept", marks=pytest.mark.xfail(strict=True, reason="bug 842"))]
-)
-def test_a_host_offers_no_build_whose_closing_the_directory_has_lost(tmp_path, file):
-    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
-    old = put(config, "old")
-
-    async def main():
-        library = await opened(config)
-        if file == "replaced":
-            put(config, "new")
-        hear(library, config, old, NARROW)
-        await settle(library)
-        library.close()
-        library = await opened(config)
-        hear(library, config, old, OPEN)
-        await settle(library)
-        assert not interface(library, old)
-        hear(library, config, old, NARROW)
-        assert is_narrow(library, old)
-        hear(library, config, old, OPEN)
-        put(config, "old")
-        await settle(library)
-        assert allows(library, old, "rival", x0=1.0)
-
-    asyncio.run(main())
-
-
 def test_nothing_but_its_name_is_published_of_a_closed_model(tmp_path):
     config = host_config(tmp_path, policy={"lagg": Policy(parameters=())})
     key = put(config, "old")
@@ -409,6 +381,44 @@ def test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_th
     wait_for(lambda: current(lab) == [(new, 1)])
     assert lab.convoy("submit", lab.scenario("old", {"a": ("lag", f'version = "{old}"')})).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
+
+
+def test_an_accepted_loss_opens_no_build_on_a_host_that_never_heard_of_its_closing(lab, tmp_path):  # bug 842
+    old = build(lab, 7)
+    lab.up(hosts=2)
+    pinning = lab.scenario("old", {"a": ("lag", f'version = "{old}"')})
+    brokers = [path.name for path in lab.dir.glob("nodes/broker-*")]
+    lab.fleet("kill", "s-2", *brokers)
+    for name in brokers:
+        shutil.copytree(lab.dir / "nodes" / name, tmp_path / "backups" / name)
+    lab.fleet("start", *brokers)
+    operator = "--profile", Fleet(lab.dir).operator_profile
+    file = lab.dir / "nodes/s-1/host.toml"
+    file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
+    wait_for(lambda: not current(lab))
+    old_file = (model := lab.folder / "models/s/lag.fmu").read_bytes()
+    new = build(lab, 1)
+    file.write_text(opening)
+    wait_for(lambda: current(lab) == [(new, 1)])
+    lab.run({"a": "lag"})
+    lab.fleet("kill", "s-1", *brokers)
+    for name in brokers:
+        shutil.rmtree(lab.dir / "nodes" / name)
+        shutil.copytree(tmp_path / "backups" / name, lab.dir / "nodes" / name)
+    shutil.rmtree(file.with_name("data"))
+    model.write_bytes(old_file)
+    lab.fleet("start", "s-2", *brokers)
+    wait_for(lambda: lab.convoy("status") and "data lost" in lab.convoy("broker", "list", *operator).stdout)
+    wait_for(lambda: lab.convoy("broker", "override", "--accept-loss", *operator).returncode == 0)
+    other = "--config", lab.dir / "nodes/s-2/host.toml"
+    wait_for(lambda: "s-1 may know of a closing" in lab.convoy("host", "status", *other).stdout)
+    run = lab.submit(pinning)
+    lab.fleet("start", "s-1")
+    wait_for(lambda: "keeps the limits with which it left s-1" in lab.convoy("host", "status", *other).stdout)
+    assert lab.convoy("submit", pinning).returncode == 2
+    assert lab.wait(run, lambda status: status["state"] != "running")["saved_step"] == -1
+    lab.convoy("host", "reopen", "lag", *other).check_returncode()
+    assert lab.columns(lab.submit(pinning))["a.y"][1] == pytest.approx(0.7)
 
 
 def test_a_host_that_a_roll_out_has_not_reached_takes_over_a_run_of_the_new_build(lab):  # bug 840

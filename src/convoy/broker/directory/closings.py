@@ -111,13 +111,13 @@ class Closings:
             self.lift(subject, [each for each in seen if subject == label or not own.is_within(each.terms)])
         self.close(model, host, own)
 
-    def close(self, subject: str, host: str, terms: Terms) -> None:
+    def close(self, subject: str, host: str, terms: Terms, since: Position | None = None) -> None:
         closings = self.by_subject.setdefault(subject, {})
         if len({terms, *self.terms_of(subject)}) > len(self.statements) + _SPARE_TERMS:
             closings.clear()
             host, terms = "", Terms()
         revision = self.statements[host].revision if host in self.statements else 0
-        closings[Closing(host, terms)] = _Made(revision, self.position)
+        closings[Closing(host, terms)] = _Made(revision, since or self.position)
         self._note_if_unheld(subject)
 
     def lift(self, subject: str, closings: Iterable[Closing]) -> None:

@@ -9,11 +9,12 @@ from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
-from convoy.broker.directory.entries import AnyEntry, Effect
+from convoy.broker.directory.entries import AnyEntry, Effect, GenerationBegun
 from convoy.broker.directory.state import Directory
 from convoy.errors import Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, START
+from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId
 from convoy.wire.messages.peers import Propose
 
 log = logging.getLogger(__name__)
@@ -56,6 +57,7 @@ class DirectoryLog:
         self._tasks = tasks
         self._applied = applied
         self._changed = Signal(tasks)
+        self._begun: tuple[int | None, GenerationId] | None = None  # the epoch in which it appended that
         self._next_round: Future[str | None] | None = None  # of catching up, until it begins
 
     def follow(self) -> None:
@@ -88,6 +90,19 @@ class DirectoryLog:
         self.follow()
         self.epoch = epoch
         self._changed.fire()
+
+    @property
+    def generation(self) -> GenerationId:
+        """This store's, which the directory may not have reached. Those of 0.5.0 count as the first."""
+        current = self._logs.lineage.current
+        return (current.number, current.nonce) if current.nonce else FIRST_GENERATION
+
+    def note_generation(self) -> None:
+        """The master saves the start of one, before any other entry."""
+        begun = self.epoch, self.generation
+        if self.epoch is not None and self.generation != self._directory.generation and begun != self._begun:
+            entry = msgspec.msgpack.encode(GenerationBegun(self.generation))
+            self._begun = begun if self._logs.append(DIRECTORY, _ENTRY_KIND, 0, entry) else None
 
     async def reach(self, version: int, timeout_s: float) -> bool:
         return await self._changed.until(lambda: self._directory.version >= version, timeout_s)
@@ -146,6 +161,7 @@ class DirectoryLog:
             # Not the version applied here, which stops short of a damaged entry.
             proven = await confirmed(self._logs, [DIRECTORY])
             return self._logs.last_index(DIRECTORY, _ENTRY_KIND) if proven else None
+        self.note_generation()
         index = self._logs.append(DIRECTORY, _ENTRY_KIND, 0, question.entry)
         await self._changed.until(lambda: self.epoch != epoch or self._directory.version >= index, _TRY_S)
         # Under another epoch, the entry at that index may be another master's.

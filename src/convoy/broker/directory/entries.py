@@ -12,7 +12,7 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
 from convoy.log.model import Generation
-from convoy.wire.messages.access_policy import Statement
+from convoy.wire.messages.access_policy import GenerationId, Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.trust.identity import Identity, InvitedRole
 from convoy.wire.trust.revocation import Holder, Revocation
@@ -61,6 +61,12 @@ class BrokerRemoved(Entry, frozen=True):
 
     name: str
     counted_batches: int | None = None  # those that this was shown for; the entry is void if there are more
+
+
+class GenerationBegun(Entry, frozen=True):
+    """Entries that came after the last one may have been undone. It precedes all others of its generation."""
+
+    generation: GenerationId
 
 
 class LossesSettled(Entry, frozen=True):
@@ -200,7 +206,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet
+    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | GenerationBegun
 )  # fmt: skip
 
 

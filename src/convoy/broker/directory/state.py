@@ -26,6 +26,7 @@ from convoy.broker.directory.entries import (
     Deleted,
     Effect,
     Enrolled,
+    GenerationBegun,
     Invited,
     Location,
     LossesSettled,
@@ -42,9 +43,10 @@ from convoy.broker.directory.entries import (
     Withdrawn,
 )
 from convoy.broker.directory.identities import Register
+from convoy.broker.directory.lost_closings import LostClosings
 from convoy.broker.directory.outcomes import Decisions
 from convoy.broker.directory.running_time import RunningTime
-from convoy.wire.messages.access_policy import Statement
+from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId, Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.trust.identity import Identity
 from convoy.wire.trust.revocation import Revocation
@@ -81,6 +83,8 @@ class Directory:
         self._remembered = catalogue_limit.Remembered()
         self.models = self._remembered.models
         self.closings: dict[str, Closings] = {}  # by supplier
+        self.lost_closings: dict[str, LostClosings] = {}  # likewise
+        self.generation = FIRST_GENERATION
         self.statements: dict[str, dict[str, Statement]] = {}  # of those, by supplier and host
         self.statements_version = 0
         self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
@@ -145,6 +149,8 @@ class Directory:
                 self.running_time.count(self.version, entry, lambda batch: self.fate(batch) == "committed")
             case BrokerAdded() | BrokerLeaving() | BrokerRemoved() | SitesSet():
                 self._change_brokers(entry)
+            case GenerationBegun() if entry.generation != self.generation:
+                self._begin(entry.generation)
             case LossesSettled():
                 self.settled_overrides = max(self.settled_overrides, entry.overrides)
             case ModelKnown():
@@ -305,9 +311,17 @@ class Directory:
 
     def _closings_to_change(self, supplier: str) -> Closings:
         closings = self.closings.setdefault(supplier, Closings())
+        self.lost_closings.setdefault(supplier, LostClosings(closings))
         self.statements[supplier] = closings.statements
         self.statements_version, closings.position = self.version, (self.epoch, self.version)
         return closings
+
+    def _begin(self, generation: GenerationId) -> None:
+        ended, self.generation, self.statements_version = self.generation, generation, self.version
+        for supplier, closings in self.closings.items():
+            last = closings.position
+            self._closings_to_change(supplier)
+            self.lost_closings[supplier].begin(ended, last)
 
     def _state(self, entry: Stated) -> None:
         supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
@@ -320,7 +334,10 @@ class Directory:
         hosts = self.statements.get(supplier, {})
         if host not in hosts or revision > hosts[host].revision:
             take = early_closings.take if entry.statement.files is None else Closings.take
-            take(self._closings_to_change(supplier), host, entry.statement)
+            closings = self._closings_to_change(supplier)
+            if entry.statement.generation == self.generation:
+                self.lost_closings[supplier].take(host, entry.statement)
+            take(closings, host, entry.statement)
         if entry.revocations is None:
             self._bring_back(supplier, entry.statement)
 
@@ -342,6 +359,7 @@ class Directory:
             for host in gone:
                 theirs.update(hosts[host].terms)
                 self._lifted[supplier, host] = hosts[host].revision
+                self.lost_closings[supplier].retire(host)
                 (Closings.retire if keeps_closings else early_closings.retire)(closings, host)
         if gone or revocation.name is None or any(each.role == "host" for each in ended):
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs

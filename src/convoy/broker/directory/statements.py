@@ -9,7 +9,14 @@ from typing import NamedTuple
 from convoy.broker.directory.closings import Closings
 from convoy.broker.directory.entries import Stated
 from convoy.broker.directory.state import Directory
-from convoy.wire.messages.access_policy import Shared, Statement, Terms, by_subject
+from convoy.wire.messages.access_policy import (
+    FIRST_GENERATION,
+    GenerationId,
+    Shared,
+    Statement,
+    Terms,
+    by_subject,
+)
 from convoy.wire.messages.hosting import Elsewhere, Message
 
 _NAMED_HOSTS = 6  # of those that have set the same terms
@@ -34,6 +41,12 @@ class Statements:
         self._in_force: dict[str, _InForce] = {}  # by supplier, until something changes
         self._untold: set[str] = set()  # suppliers whose hosts may have news coming
         self._version = directory.statements_version
+        self._generation = FIRST_GENERATION  # of this broker's store
+
+    def note_generation(self, generation: GenerationId) -> None:
+        if generation != self._generation:
+            self._generation = generation
+            self._untold.update(self._told)
 
     def hear(self, supplier: str, host: str, statement: Statement) -> None:
         known = self._known(supplier, host)
@@ -109,6 +122,11 @@ class Statements:
         closings, (saved, unsaved, _, files) = self._saved(supplier), self._closings(supplier)
         revision = closings.statements[host].revision if host in closings.statements else 0
         message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
+        message.generation, message.hosts = self._generation, sorted(closings.statements)
+        if self._generation != self._directory.generation:
+            message.awaited = None
+        elif lost := self._directory.lost_closings.get(supplier):
+            message.awaited = lost.awaited
         self._told.setdefault(supplier, {})[host] = message
         return message
 

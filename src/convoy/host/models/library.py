@@ -106,11 +106,7 @@ class Library:
     def _lacks_terms(self, version: Version) -> bool:
         """Whether the directory knows less of this build than it must."""
         in_force, label = self._config.elsewhere, version.label
-        if version.is_borrowed and label not in in_force and label not in self._hosts_files:
-            return True
-        return bool(version.closings) and not version.is_held_by(
-            in_force, self._config.terms_of(version.name)
-        )
+        return version.is_borrowed and label not in in_force and label not in self._hosts_files
 
     def hear_files(self, labels: Iterable[str]) -> bool:
         """Takes the builds that are any host's file. If True, call `apply_policy`."""
@@ -280,9 +276,6 @@ class Library:
         for version, before in zip(current, terms, strict=True):
             if is_in(files, version) and (version.terms != before or version.is_borrowed):
                 version.terms, version.borrowers, self._offers_stale = before, None, True
-        for version in self._versions.values():
-            if not (version.stamp or self._lacks_terms(version)):
-                version.closings = self._config.elsewhere.get(version.label, frozenset())
         return files
 
     async def _follow_copies(self, files: Files) -> None:

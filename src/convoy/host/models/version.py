@@ -1,7 +1,5 @@
 """What a host remembers of a build: whether it is the owner's file, and its terms when it last was."""
 
-from collections.abc import Collection, Mapping
-
 from msgspec import Struct, structs
 
 from convoy.wire.messages.access_policy import Names, Terms
@@ -19,7 +17,6 @@ class Version(Struct):
     terms: tuple[Terms, ...] | None = None
     borrowers: Names | None = None  # None unless it `is_borrowed`. Only 0.5.0 named any
     admitted: Names = ()  # from 0.5.0: customers to whom those other hosts' terms proved out of date
-    closings: frozenset[Terms] = frozenset()  # the directory's, as last heard since its file has gone
 
     @property
     def label(self) -> str:
@@ -30,11 +27,6 @@ class Version(Struct):
     def is_borrowed(self) -> bool:
         """Whether its terms are lost, or came from the vault. Then only the directory knows the last ones."""
         return self.borrowers is not None
-
-    def is_held_by(self, in_force: Mapping[str, Collection[Terms]], own: Terms) -> bool:
-        """False if the directory has lost one of its `closings`, or lifted it for another host's file."""
-        terms = own, *in_force.get(self.name, ()), *in_force.get(self.label, ())
-        return all(any(each.is_within(closing) for each in terms) for closing in self.closings)
 
     def limits(self, customer: str | None) -> tuple[Terms, ...]:
         """What holds for it beside its model's policy: for one customer, or for what is published."""

@@ -15,6 +15,14 @@ OVERRULED = (
 )
 
 
+def wait_for(hosts: Sequence[str] | None) -> str:
+    """Why nothing is on offer after an accepted loss."""
+    return (
+        f"the brokers have lost data, and {listed(hosts or ['a host'])} may know of a closing; "
+        "start that, or check this host's policy and files, and run `convoy host reopen --all`"
+    )
+
+
 def overruled(own: Statement, saved_revision: int, in_force: Mapping[str, Sequence[Terms]]) -> set[str]:
     """The subjects that are open wider than this host allows, though the directory has had its terms.
 

@@ -17,6 +17,8 @@ EVERYONE = "*"
 Names = tuple[str, ...]
 Number = Annotated[int, Meta(ge=0, le=1 << 52)]
 Position = tuple[int, int]  # the epoch and index of an entry of the directory
+GenerationId = tuple[int, bytes]  # the number and nonce of a time between two accepted losses
+FIRST_GENERATION: GenerationId = (0, b"")
 
 
 class Terms(Struct, frozen=True, omit_defaults=True):
@@ -80,6 +82,27 @@ class Undone(NamedTuple):
     revision: int  # of the last statement that had them
 
 
+class Shared(Struct, frozen=True):
+    """Terms that hold on all a supplier's hosts, and some of the hosts that have set them."""
+
+    model: str  # or a build's label
+    terms: Terms
+    hosts: Names
+
+
+class Heard(Struct, frozen=True):
+    """A supplier's closings and hosts, as a host heard them from the directory. It is stored."""
+
+    generation: GenerationId
+    position: Position
+    shared: tuple[Shared, ...]
+    hosts: Names
+
+    @property
+    def rank(self) -> tuple[int, Position]:
+        return self.generation[0], self.position
+
+
 class Statement(Struct, frozen=True):
     """A host's terms and builds, and its owner's acts. It is stored. The highest `revision` is the newest.
 
@@ -94,6 +117,8 @@ class Statement(Struct, frozen=True):
     recorded: dict[str, Number] = {}  # by subject: the revision under which it saw the same saved
     undone: tuple[Undone, ...] = ()
     reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
+    generation: GenerationId = FIRST_GENERATION  # the latest that it has heard of
+    recalled: Heard | None = None  # from an earlier one, less the closings that this one has
 
     @property
     def of_models(self) -> dict[str, Terms]:
@@ -114,14 +139,6 @@ class Statement(Struct, frozen=True):
     @property
     def held(self) -> set[str]:
         return self.terms.keys() - self.absent
-
-
-class Shared(Struct, frozen=True):
-    """Terms that hold on all a supplier's hosts, and some of the hosts that have set them."""
-
-    model: str  # or a build's label
-    terms: Terms
-    hosts: Names
 
 
 def by_subject(shared: Iterable[Shared]) -> dict[str, tuple[Terms, ...]]:

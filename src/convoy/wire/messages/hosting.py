@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from convoy.scenario.model.interface import Interface, ProbedStart
-from convoy.wire.messages.access_policy import Position, Shared, Statement
+from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId, Position, Shared, Statement
 from convoy.wire.trust.revocation import Revocation
 
 PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
@@ -71,6 +71,15 @@ class Elsewhere(Message):
     unsaved: list[Shared] = []  # what the broker has heard, and its directory lacks
     saved_revision: int = 0  # of this host's statement in that directory
     files: list[str] = []  # the builds that are any host's file there. They need no closing of their own
+    generation: GenerationId = FIRST_GENERATION
+    hosts: list[str] = []  # all of the supplier's in that directory
+    # Those that have yet to say what they heard before that generation. None until the directory is of it.
+    awaited: list[str] | None = []
+
+    @property
+    def rank(self) -> tuple[int, bool, Position]:
+        """Higher for a later directory."""
+        return self.generation[0], self.awaited is not None, self.position
 
 
 class Load(Message):
