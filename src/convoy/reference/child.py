@@ -37,14 +37,15 @@ def _compute(scratch: Path) -> None:
             (scratch / AGAIN_FILE).touch()
             sys.exit()
 
-    attempts = Attempts(plan, search, note_attempt)
+    attempts, has_stepped = Attempts(plan, search, note_attempt), False
     attempts.last_counted_step = last_counted_step
     with pipe:
         try:
             for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, household.alone):
-                if missed := household.missed_server(0):
+                if has_stepped and (missed := household.missed_server(0)):
                     options = "This command takes them as --forward, --shared-path and --network"
                     raise ConvoyError(f"{missed.unit} failed, as {missed.detail}. {options}")
+                has_stepped = True  # row 0 comes alone, perhaps before a model's own solver is up
                 if attempts.lookout.stop:  # now, as a model may block while it is closed
                     (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
                 if attempts.warnings:  # before their rows, after which the parent may end this process

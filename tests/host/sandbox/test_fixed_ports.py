@@ -10,10 +10,12 @@ from contextlib import contextmanager
 
 import pytest
 from host.sandbox.test_fixed_paths import findings, host_file
+from msgspec.structs import replace
 from support.lab import GAIN, U, Y
 from support.solvers import OWN, SOLVER, needs_namespaces, two_runs, until
 from support.solvers import port as port
 
+from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
 from convoy.fmi.sandbox import namespaces
@@ -162,7 +164,8 @@ def test_a_server_on_another_machine_keeps_its_name_and_its_address(lab):
             licensed(lab, host, tcp, udp)
             found = lab.reference("--forward", f"licences.test:{tcp}", "--forward", f"{host}:{udp}")
             assert set(found["a.y"][1:]) == {6}
-        assert set(lab.reference("--forward", f"licences.test:{udp}", "--network", "own")["a.y"][1:]) == {4}
+        with pytest.raises(AssertionError, match=f"192.0.2.7:{tcp}"):
+            lab.reference("--forward", f"licences.test:{udp}", "--network", "own")
     for command in ("qualify", "models/s/m.fmu"), ("reference", "run.toml", "-o", "out.csv"):
         done = lab.convoy(*command, "--forward", "misspelt.test:1")
         said = " ".join((done.stdout + done.stderr).split())
@@ -244,6 +247,22 @@ def test_each_use_of_a_socket_that_is_not_declared_is_named(lab, calls, named): 
     top = f"#include <pwd.h>\n#include <syslog.h>\n{SOLVER}\n{CLIENT}"
     found = probe(unpack(lab.fmu("m", [Y], top=top, leave=calls), lab.folder / "unpacked"))
     assert not found.problem and (named in found.missed_server if named else found.missed_server is None)
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    "access",
+    [Access(forward=(("localhost", 1),), network="own"), Access(network="host")],
+    ids=["own", "host"],
+)
+def test_a_declared_model_may_call_what_it_serves_itself_and_no_unlisted_server(lab, access):  # bug 821
+    own = f"on_port(0, 1), ask(R); {FILE % '/tmp/solver'} serve(1), ask(R); {FILE % '/run/licences'}"
+    if access.forward:
+        own += 'dial("localhost", "5000", SOCK_STREAM), on_port(5000, 1), dial("localhost", "5053", 2);'
+    fmu = lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave=own)
+    said = probe(replace(unpack(fmu, lab.folder / "unpacked"), access=access)).missed_server
+    unlisted = 'calls what `forward = ["localhost:5053"]` lists, and ' * bool(access.forward)
+    assert said == f'it {unlisted}calls what `shared_paths = ["/run/licences"]` lists'
 
 
 def test_a_licence_that_is_tied_to_the_machine_finds_its_host_id(lab):  # bug 824

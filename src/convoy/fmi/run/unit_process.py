@@ -82,7 +82,7 @@ class Household:
 
     def watch_calls(self, unit: str, model: Model, pid: int) -> None:
         """Legal once that process has confined itself."""
-        if confinement.has_own_network(model) and not model.access.network:
+        if confinement.is_watched(model):
             self._callers.append((unit, model, pid))
 
     def missed_server(self, step: int) -> ModelError | None:

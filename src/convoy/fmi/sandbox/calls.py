@@ -1,6 +1,6 @@
 """Tells what an instance does with sockets that its owner has not declared. See journal/own-namespaces.md.
 
-Whether a call was answered plays no part, so the verdict does not depend on timing.
+Whether a call was answered plays no part.
 """
 
 import ipaddress
@@ -12,34 +12,42 @@ from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 from convoy.fmi import _native
+from convoy.fmi.package.model import Network
 from convoy.fmi.sandbox import namespaces
 
 _NOTE = struct.Struct("=cH109s")
 _MOST_NAMED = 8
 _NAME_SERVICE = 53
+_BY_CHANCE = range(32768, 61000)  # the ports that a new network gives out
 # The system's libraries look there by themselves, for a user's name, the log or a random id.
-_OF_THE_SYSTEM = [
-    "/var/run/nscd",
-    "/var/lib/sss/pipes",
-    "/run/systemd",
-    "/dev/log",
-    "/run/uuidd",
-    "/var/run/uuidd",
-]
+_OF_THE_SYSTEM = ("/var/run/nscd", "/var/lib/sss", "/run/systemd", "/dev/log", "/run/uuidd", "/var/run/uuidd")
 
 
 class Use(NamedTuple):
     kind: Literal["forward", "shared_paths", "other"]  # the key that could list it
     text: str
+    place: int | bytes | None = None  # the port or the file's name, if the instance could serve there
+
+
+_SERVING = Use("other", "opens a server of its own")
+_UNKNOWN = Use("other", "uses a socket whose address cannot be told")
 
 
 class Calls:
     """Of this process and all that it starts from now on. Legal once, and with one thread. Raises OSError."""
 
-    def __init__(self, servers: Collection[tuple[str, int]], shared_paths: Collection[str]) -> None:
-        self._servers, self._paths = servers, (*shared_paths, *_OF_THE_SYSTEM)
+    def __init__(
+        self,
+        network: Network | None,
+        servers: Collection[tuple[str, int]],
+        own_addresses: Collection[str],
+        shared_paths: Collection[str],
+    ) -> None:
+        self._network, self._servers, self._own_addresses = network, servers, own_addresses
+        self._paths = (*shared_paths, *_OF_THE_SYSTEM)
         self._judged_bytes = 0
         self._uses: set[Use] = set()
+        self._served: set[int | bytes] = set()  # as in `Use.place`
         _native.watch_addresses()
 
     def undeclared(self) -> str | None:
@@ -47,30 +55,47 @@ class Calls:
         notes = _native.noted_addresses()[self._judged_bytes :]
         self._judged_bytes += len(notes)
         self._uses.update(filter(None, (self._judge(*note) for note in _NOTE.iter_unpack(notes))))
+        if self._network:
+            self._uses = {use for use in self._uses - {_SERVING, _UNKNOWN} if not self._is_own(use)}
         said = []
         for kind in "forward", "shared_paths", "other":
-            if texts := sorted(use.text for use in self._uses if use.kind == kind)[:_MOST_NAMED]:
+            if texts := sorted({use.text for use in self._uses if use.kind == kind})[:_MOST_NAMED]:
                 said += texts if kind == "other" else [f"calls what `{kind} = {json.dumps(texts)}` lists"]
         return f"it {', and '.join(said)}" if said else None
 
+    def _is_own(self, use: Use) -> bool:
+        by_chance = isinstance(use.place, int) and use.place in _BY_CHANCE and 0 in self._served
+        return by_chance or use.place in self._served
+
     def _judge(self, use: bytes, family: int, address: bytes) -> Use | None:
-        serving = Use("other", "opens a server of its own") if use == b"s" else None
+        if family == socket.AF_UNIX:
+            return self._judge_file(use == b"s", address.rstrip(b"\0"))
         if family in (socket.AF_INET, socket.AF_INET6):
-            port = int.from_bytes(address[:2])
             host = ipaddress.ip_address(address[2:6] if family == socket.AF_INET else address[6:22])
             name = str(getattr(host, "ipv4_mapped", None) or host)
-            if not port or (not serving and (name, port) in self._servers):  # at port 0, nobody is
-                return None
-            if port == _NAME_SERVICE:
-                return serving or Use("other", "looks up a name that `forward` does not list")
-            name = "localhost" if name in ("127.0.0.1", "::1") else f"[{name}]" if ":" in name else name
-            return serving or Use("forward", f"{name}:{port}")
-        if family == socket.AF_UNIX:
-            if not address.startswith(b"/"):
-                return serving or Use("other", "calls a Unix socket that has no full path")
-            path = os.path.normpath(os.fsdecode(address.partition(b"\0")[0]))
-            is_allowed = serving or namespaces.is_within(
-                path, self._paths
-            )  # it binds only where it may write
-            return None if is_allowed else Use("shared_paths", path)
-        return serving or Use("other", "uses a socket whose address cannot be told")
+            return self._judge_port(use == b"s", name, int.from_bytes(address[:2]))
+        return _SERVING if use == b"s" else _UNKNOWN
+
+    def _judge_file(self, binds: bool, path: bytes) -> Use | None:
+        name, is_abstract = os.path.basename(path), path[:1] in b"\0"
+        if binds:  # a file only where it may write
+            self._served.add(name)
+            return _SERVING if is_abstract else None
+        if not path.startswith(b"/"):
+            is_hosts = is_abstract and self._network == "host"
+            return None if is_hosts else Use("other", "calls a Unix socket that has no full path", name)
+        text = os.path.normpath(os.fsdecode(path))
+        return None if namespaces.is_within(text, self._paths) else Use("shared_paths", text, name)
+
+    def _judge_port(self, binds: bool, host: str, port: int) -> Use | None:
+        if binds:
+            self._served.add(port)
+            return _SERVING if port else None
+        if not port or self._network == "host" or (host, port) in self._servers:
+            return None
+        if port == _NAME_SERVICE:
+            return Use("other", "looks up a name that `forward` does not list")
+        address = ipaddress.ip_address(host)
+        is_near = address.is_loopback or address.is_unspecified or host in self._own_addresses
+        name = "localhost" if host in ("127.0.0.1", "::1") else f"[{host}]" if ":" in host else host
+        return Use("forward", f"{name}:{port}", port if is_near else None)

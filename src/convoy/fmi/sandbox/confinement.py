@@ -13,7 +13,7 @@ from convoy.errors import Refused
 from convoy.fmi.package.model import Model
 from convoy.fmi.sandbox import landlock, namespaces
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
-from convoy.fmi.sandbox.network import OwnNetwork
+from convoy.fmi.sandbox.network import OwnNetwork, watch
 
 UNCONFINED = "CONVOY_UNCONFINED"  # 1 says `unconfined = true` of every model
 
@@ -34,7 +34,7 @@ def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> P
     writable = _spellings([folder, *also_writable, *model.access.shared_paths, model.folder])
     readable, landlock_version = _left_in_sight(model), landlock.version()
     sockets = _hosts_socket_files(writable) if landlock_version < landlock.KNOWS_SOCKETS else ()
-    network = OwnNetwork(model.access.forward) if has_own_network(model) else None
+    network = OwnNetwork(model.access.forward) if model.access.network != "host" else None
     (root := folder / "root").mkdir()
     with namespaces.entering(
         own_ipc=os.path.realpath(namespaces.MEMORY_FOLDER) not in writable,
@@ -50,12 +50,14 @@ def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> P
             network.set_up()
     if landlock_version >= landlock.USABLE:
         landlock.restrict({*writable, *_spellings(_COVERED)})
-    if network and not model.access.network:
+    if is_watched(model):
         try:
-            network.watch(_spellings(model.access.shared_paths))
+            servers = network.servers if network else ()
+            watch(model.access.network, servers, _spellings(model.access.shared_paths))
         except OSError as error:
-            advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
-            raise OSError(error.errno, advice) from None
+            if not model.access.network:  # else its owner's word must do
+                advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
+                raise OSError(error.errno, advice) from None
     return Path(namespaces.UNITS_FOLDER)
 
 
@@ -65,8 +67,9 @@ def is_confined(model: Model) -> bool:
     return bool(model.own_process) and not (may_do_without and namespaces.refusal())
 
 
-def has_own_network(model: Model) -> bool:
-    return is_confined(model) and model.access.network != "host"
+def is_watched(model: Model) -> bool:
+    """Whether its calls of servers are. Its owner may have declared that it needs none at all."""
+    return is_confined(model) and (model.access.network != "own" or bool(model.access.forward))
 
 
 def require(model: Model) -> None:
@@ -81,9 +84,9 @@ def require(model: Model) -> None:
 
 def missed_server_advice(name: str, doing: str) -> str:
     return (
-        f"{doing}. It has a network of its own, so list each server that it needs, as for its licence, "
-        f'{_in_policy(name)}: as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
-        'If it needs no others but those that it starts itself, add `network = "own"` there. '
+        f"{doing}. List each server that it needs, as for its licence, {_in_policy(name)}: "
+        'as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
+        'If it starts a server of its own, or needs none at all, add `network = "own"` there. '
         'For this machine\'s network, add `network = "host"`'
     )
 

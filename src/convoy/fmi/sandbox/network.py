@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 from functools import cache
 from pathlib import Path
 
+from convoy.fmi.package.model import Network
 from convoy.fmi.sandbox import forwarder, namespaces
 from convoy.fmi.sandbox.calls import Calls
 
@@ -21,11 +22,11 @@ class OwnNetwork:
     def __init__(self, forward: Iterable[tuple[str, int]]) -> None:
         self._names = {"localhost": ["127.0.0.1", "::1"]}
         self._machine = machine()
-        self._servers: forwarder.Servers = {}
+        self.servers: forwarder.Servers = {}
         for host, port in forward:
             self._names[host.lower()] = addresses = addresses_of(host)
-            self._servers |= {(address, port): addresses for address in addresses}
-        self._line = forwarder.start(self._servers) if self._servers else None
+            self.servers |= {(address, port): addresses for address in addresses}
+        self._line = forwarder.start(self.servers) if self.servers else None
 
     def set_up(self) -> None:
         for address in _MACHINE, *self._machine[1]:
@@ -37,13 +38,8 @@ class OwnNetwork:
             namespaces.cover(_NAMES, _OWN_NAMES)
         if self._line:
             with self._line:
-                for address, port in self._servers:
+                for address, port in self.servers:
                     _stand_in(address, port, self._line)
-
-    def watch(self, shared_paths: Collection[str]) -> None:
-        """For `missed_server`. Call it last, as it starts a thread."""
-        global _calls
-        _calls = Calls(self._servers, shared_paths)
 
 
 @cache
@@ -83,6 +79,12 @@ def _stand_in(address: str, port: int, line: socket.socket) -> None:
 def _has_ipv6() -> bool:
     addresses = Path("/proc/self/net/if_inet6")
     return addresses.exists() and bool(addresses.read_bytes())
+
+
+def watch(kind: Network | None, servers: Collection[tuple[str, int]], shared_paths: Collection[str]) -> None:
+    """For `missed_server`. It starts a thread. Raises OSError."""
+    global _calls
+    _calls = Calls(kind, servers, machine()[1], shared_paths)
 
 
 def missed_server() -> str | None:
