@@ -1,13 +1,14 @@
 """Refuses a model if a name that it shares with libc or libm cannot be bound for certain. Nothing is loaded.
 
-native/libc_names.c binds such names. These rules find what that would leave in doubt.
+native/libc_names.c binds such names. These rules find what that would leave in doubt. It applies
+them itself to a library that a model opens later.
 """
 
 import functools
 import os
 import re
 import subprocess
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -66,14 +67,11 @@ class _Library:
         return set()
 
 
-def check(folder: Path, binary: Path, opened: Iterable[str] = ()) -> None:
-    """Raises ValueError, which says what to change.
-
-    The FMU is unpacked in `folder`. `opened` has the host's libraries that it has been seen to load.
-    """
+def check(folder: Path, binary: Path) -> None:
+    """The FMU is unpacked in `folder`. Raises ValueError, which says what to change."""
     folder, binary = folder.resolve(), binary.resolve()
     order = [binary, *(Path(binary.parent, path).resolve() for path in listed(trace(binary)))]
-    paths = dict.fromkeys([*order, *filter(_is_library, sorted([*folder.rglob("*"), *map(Path, opened)]))])
+    paths = dict.fromkeys([*order, *filter(_is_library, sorted(folder.rglob("*")))])
     libraries = [_Library(path, folder) for path in paths if not _GLIBC.fullmatch(path.name)]
     for library in libraries:
         for name, doubt in _doubts(library, libraries, order):

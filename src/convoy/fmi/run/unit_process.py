@@ -59,6 +59,19 @@ class Household:
                 self._vacant.setdefault((model.name, model.sha256), []).append(remote)
                 self._forked[remote.pid] = remote
 
+    def contained(
+        self,
+        spec: GroupSpec,
+        models: Sequence[Model],
+        folder: Path,
+        progress_fd: int,
+        care: Care,
+        index: int = 0,
+    ) -> ContainedGroup:
+        """A group in a runner. Its units show from `index` on."""
+        self._contained.append(ContainedGroup(spec, models, folder, progress_fd, care, index))
+        return self._contained[-1]
+
     def alone(
         self,
         spec: GroupSpec,
@@ -68,11 +81,10 @@ class Household:
         care: Care,
         index: int = 0,
     ) -> "Group | Remote":
-        """A group of one unit, or of contained ones that may share a runner. It shows under `index`."""
-        if models[0].is_contained:
-            self._contained.append(ContainedGroup(spec, models, folder, progress_fd, care, index))
-            return self._contained[-1]
+        """A group of one unit, which shows under `index`."""
         (model,) = models
+        if model.is_contained:
+            return self.contained(spec, models, folder, progress_fd, care, index)
         if not model.own_process:
             return Group(spec, models, folder, progress_fd, care, index)
         remote = self._vacant[model.name, model.sha256].pop()

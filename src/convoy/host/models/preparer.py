@@ -78,9 +78,8 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     if found.missed_server:
         # It may go on with other results, as in a mode for demonstrations.
         raise Refused(confinement.missed_server_advice(model.name, found.missed_server))
-    opened = found.conduct.libraries if found.conduct else {}
-    try:  # again, as the host's libraries may have changed, and only now are all known
-        symbols.check(Path(model.folder), Path(model.folder, model.binary.path), opened)
+    try:  # again, as the host's libraries may have changed
+        symbols.check(Path(model.folder), Path(model.folder, model.binary.path))
     except ValueError as error:
         raise Refused(str(error)) from None
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)

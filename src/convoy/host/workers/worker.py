@@ -10,7 +10,6 @@ import time
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import cast
 
 import msgspec
 
@@ -103,7 +102,7 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
             household.settle(folder, models)
             return Ensemble(message.spec, models, folder, progress_fd, care, household)
         if models[0].is_contained:
-            return cast(Group, household.alone(message.spec, models, folder, progress_fd, care))
+            return household.contained(message.spec, models, folder, progress_fd, care)
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
     household.watch_calls(message.spec.units[0].name, models[0], os.getpid())
     return Group(message.spec, models, work_dir, progress_fd, care)
