@@ -1,10 +1,15 @@
 """A copy that is restored from an image saves at once, and the second computation checks it."""
 
+import itertools
+
 import pytest
+from master.test_repeats import LONG, seconds, world_of
 from master.test_restores import Story
 from support import toys
 from support.stepping import Host
 
+from convoy.host.owner.config import Policy
+from convoy.scenario.model.definition import Scenario, Unit
 from convoy.wire.formats.records import Kind
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
@@ -63,3 +68,91 @@ def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_foreign, f
     monkeypatch.setattr(toys.ToyGroup, "restore", restore)
     status = story.finish()
     assert [each.from_step > 0 for each in status.recoveries] == [not is_foreign] and not status.moves
+
+
+def trailed(monkeypatch, **settings):
+    """A long run, at step 1,250 of 1,500."""
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", 10.0)
+    world = world_of(hosts=3, **settings)
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step >= 1250)
+    world.steps.clear()
+    return world, log
+
+
+def finish(world, log):
+    world.finish()
+    world.run(2)
+    assert (log.status().state, log.rows(), world.vault) == ("finished", toys.lockstep(LONG), {})
+
+
+@pytest.mark.parametrize("seats", [None, 4])
+@pytest.mark.parametrize("fault", ["the first's host", "the second's host", "with the master", "a drain"])
+def test_no_copy_begins_at_step_0_again(monkeypatch, fault, seats):  # bug 113
+    world, log = trailed(monkeypatch, defaults=Policy(seats=seats))
+    first, (second,) = world.hosts[log.status().units["u1"].host], seconds(world)
+    monkeypatch.setattr(toys.ToyGroup, "start", None)  # nor is it initialised
+    if fault == "a drain":
+        first.agent.draining = True
+    else:
+        (first if fault == "the first's host" else second).kill()
+    if fault == "with the master":
+        world.fail_over()
+    finish(world, log)
+    assert min(world.steps) > 500 and len(log.status().moves) == (fault == "a drain")
+
+
+@pytest.fixture
+def slow_replays(monkeypatch):
+    def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+        return advance(group, inputs, min(count, 4), *more)
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    monkeypatch.setattr(Host, "slice_s", 0.03)
+
+
+def test_a_second_computation_after_the_last_row_goes_on_from_its_own_image(slow_replays, story):
+    world, steps = story.world, []
+    world.until(
+        lambda: sum("second" in run and max(each) > 100 for (run, _), each in world.vault.items()) == 2
+    )
+    world.flaw = lambda what, step: bool(steps.append(step))
+    seconds(world)[0].kill()
+    story.finish()
+    assert min(steps) > 100
+
+
+@pytest.mark.parametrize("stands_in", [False, True])
+def test_the_two_computations_never_share_an_ancestor(slow_replays, monkeypatch, stands_in):
+    """Each instance draws a number as it starts, which first shows in a late step."""
+    draws = itertools.count()
+
+    def start(group, start=toys.ToyGroup.start):
+        group.toys[0].drawn = next(draws)
+        return start(group)
+
+    def step(toy, k, step=toys.Toy.step):
+        step(toy, k)
+        toy.x += getattr(toy, "drawn", 0) * (k == 1490 and toy.parameters["x0"] > 0)
+
+    monkeypatch.setattr(toys.ToyGroup, "start", start)
+    monkeypatch.setattr(toys.Toy, "step", step)
+    world, log = trailed(monkeypatch)
+    if stands_in:  # as the first one's images are gone
+        world.hosts[log.status().units["u1"].host].kill()
+        world.vault = {key: each for key, each in world.vault.items() if "second" in key[0]}
+        monkeypatch.setattr(Host, "forget", lambda *_: None)
+    else:
+        seconds(world)[0].kill()
+    world.finish()
+    assert log.status().state == "failed" and "step 1490" in log.status().error
+
+
+def test_an_early_second_copy_gives_its_seat_to_a_run_that_waits(monkeypatch):
+    world, log = trailed(monkeypatch, defaults=Policy(seats=4))
+    assert seconds(world)
+    units = {name: Unit("birch/toy") for name in "abc"}
+    other = world.submit(Scenario("other", "other.toml", 1.0, 10.0, units, ()))
+    assert world.until(lambda: other.status().saved_step > 0) < 3 and log.status().saved_step < 1400
+    finish(world, log)

@@ -411,6 +411,7 @@ class Agent:
             self.evict(tenant, bequeaths=message.rows_saved)
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)
+                tenant.snapshotting.forget()
         elif tenant and isinstance(message, Detach) and tenant.master == broker:
             tenant.master = None
 
@@ -473,7 +474,7 @@ class Agent:
         stuck = ((copy, why) for copy, tenant in self.tenants.items() if (why := tenant.standstill.why))
         self._stuck = dict(islice(stuck, MOST_STUCK))
         self._shed(elapsed_s, crowd)
-        take_due([tenant.snapshotting for tenant in self._firsts()], crowd, self.config, now_s)
+        take_due([tenant.snapshotting for tenant in self.tenants.values()], crowd, self.config, now_s)
         if self.draining:
             self._turn_away(lambda place: None if _finishes(place) else Lost(place.copy))
         for copy in [copy for copy, until_s in self._masterless.items() if until_s <= now_s]:

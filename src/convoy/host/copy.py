@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol
 
@@ -102,9 +103,12 @@ class Tenant:
         self._dues = Dues(agent.meter)
         self.standstill = Standstill(self._worker)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
+        if place.second:
+            self.snapshotting.keep_apart(start.line if self.has_images else None)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
-        if self.has_images and start.snapshot_step:  # no later one could be checked against the log
-            start.snapshot_step = min(start.snapshot_step, start.input_sum[0] if start.input_sum else 0)
+        if self.has_images:  # no later one could be checked against the log
+            checked_step = start.input_sum[0] if start.input_sum else 0
+            start.snapshot_step = min(start.snapshot_step or start.image_step, checked_step)
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
         self._waits_for_link = False
@@ -125,9 +129,13 @@ class Tenant:
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring, place.run)
         if self._restoring:
+            if self.has_images and not start.needs_origin:
+                self.snapshotting.wants_origin = False
+            is_bare = self.has_images and not self.snapshotting.wants_origin
             self._held = []
-            self._worker.send(create)
-            self.snapshotting.fetch(start.snapshot_step, self._restore)
+            if not is_bare:
+                self._worker.send(create)
+            self.snapshotting.fetch(start.snapshot_step, partial(self._restore, create if is_bare else None))
         else:
             self._ask(create)
 
@@ -149,7 +157,9 @@ class Tenant:
         self._dues.note_sent(message, self._shell.now_s())
         self._worker.send(message)
 
-    def _restore(self, snapshot: Path | None) -> None:
+    def _restore(self, create: Create | None, snapshot: Path | None) -> None:
+        if create:
+            self._worker.send(replace(create, is_bare=bool(snapshot)))
         if not snapshot and self._start.second_chance:
             self._second_chance = SecondChance(self.place, self._start.snapshot_step, self._shell)
         held, self._held = self._held or [], None
@@ -194,7 +204,7 @@ class Tenant:
             self.snapshotting.note_saved(message.saved_step)
             if not message.count:
                 return
-            if message.first_step == 1 and not self.burden.second:
+            if message.first_step == 1 and self.snapshotting.is_taking:
                 self.snapshotting.keep_origin()
         elif type(message) is Guess and message.count:
             self._guessed_s = self._shell.now_s()
@@ -206,6 +216,8 @@ class Tenant:
             self._worker.send(message)  # it has no answer
             return
         elif type(message) is Attach:
+            if message.second != self.burden.second:
+                self.snapshotting.change_role(message.second, message.held_step)
             self.burden.second = message.second
         if self._held is None:
             self._ask(message)
@@ -338,7 +350,9 @@ class Tenant:
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
         elif step > 0:
-            self.burden.move_s = round(self._initialising_s + self.snapshotting.cost.from_step_0_s, 2)
+            cost = self.snapshotting.cost
+            move_s = cost.recovery_s if self.has_images else cost.from_step_0_s
+            self.burden.move_s = round(self._initialising_s + move_s, 2)
             if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
                 self.tell_outlook(crowd)
 
@@ -355,6 +369,7 @@ class Tenant:
                 move_to,
                 burden.move_s,
                 has_images=self.has_images,
+                needs_origin=cost.origin_saves_s > self._initialising_s,
             )
         )
 

@@ -260,7 +260,7 @@ class Run:
             case Failed() | Lost() | Declined():
                 self._blame.note_mishap(copy, mishaps.of_message(copy, message))
             case Reserved(granted=True):
-                self._repeats.note_granted(copy, self._crew.may_restore(copy.slot))
+                self._repeats.note_granted(copy)
             case Outlook():
                 self._crew.note_outlook(copy, message, self._saver.steps_per_s)
 

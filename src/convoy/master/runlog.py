@@ -114,6 +114,7 @@ class PlacesRecord(Struct):
     differences: list[Difference] = []
     seconds: dict[int, Place] = {}  # by group
     repeated_groups: list[int] = []  # that have given all the run's rows twice
+    second_lines: dict[int, int] = {}  # by group: see `Repeating.line`
     imaged_steps: dict[int, int] = {}  # by group: the first step that a copy from an image gave
     # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
     unconfirmed: dict[int, int] = {}

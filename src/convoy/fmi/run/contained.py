@@ -11,10 +11,24 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import state
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.homes import InRunner
+from convoy.fmi.run.loop import DONE
 from convoy.fmi.runner.guard import Uncontained
-from convoy.fmi.runner.image import NoImage
+from convoy.fmi.runner.image import Contents, NoImage
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care
+
+
+class _Bare(InRunner):
+    """Obeys no command until it is restored. An image has all that those would have made."""
+
+    _is_restored = False
+
+    def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes:
+        return super().ask(command, takes_long, *fds) if self._is_restored else DONE
+
+    def restore(self, path: Path, contents: Contents) -> None:
+        super().restore(path, contents)
+        self._is_restored = True
 
 
 class ContainedGroup(Group):
@@ -30,9 +44,11 @@ class ContainedGroup(Group):
         progress_fd: int | None = None,
         care: Care | None = None,
         first_index: int = 0,
+        is_bare: bool = False,
     ) -> None:
+        """A bare one has its files laid out, but loads no model. It can only `restore`."""
         self._progress_fd = -1 if progress_fd is None else progress_fd
-        self._home = InRunner(work_dir, self._progress_fd)
+        self._home = (_Bare if is_bare else InRunner)(work_dir, self._progress_fd)
         try:
             super().__init__(spec, models, self._home, progress_fd, care, first_index)
         except BaseException:

@@ -15,6 +15,7 @@ _Value = Rows | str | int | float | None
 
 _INTEGER, _REAL, _NOTHING = -1, -2, -3
 _KIND, _AN_INTEGER, _A_REAL = struct.Struct("<q"), struct.Struct("<qq"), struct.Struct("<qd")
+DONE = _AN_INTEGER.pack(_INTEGER, 0)  # the reply to a command that gives nothing
 _FEW_INPUT_BYTES = 64 << 10  # these are sent even if their steps will not all be taken
 
 

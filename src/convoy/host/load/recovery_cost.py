@@ -65,6 +65,12 @@ class RecoveryCost:
         return self.stepped_s - self._covered_s[0 if newest_is_usable else 1]
 
     @property
+    def origin_saves_s(self) -> float:
+        """At a restore, apart from initialising. Less than 0 if the snapshot has little in common with it."""
+        fetch_s = self._transfer_s(self.size_bytes) - self._transfer_s(self.fetch_bytes)
+        return fetch_s - _WRITES_A_RESTORE * self.write_s
+
+    @property
     def recovery_s(self) -> float:
         """How long another host would take to bring a copy that it has initialised to the latest step."""
         restore_s = self._transfer_s(self.rival_bytes) + _WRITES_A_RESTORE * self.write_s

@@ -61,7 +61,9 @@ class Snapshotting:
     ) -> None:
         self.cost = RecoveryCost(place.spec, config, shell.transfer_s)
         self.allowed = allowed
+        self.is_second = False
         self._place = place
+        self._series: str | None = place.run  # under which name the vault has them, if it is to take any
         self._shell = shell
         self._send = send
         self._state = State.IDLE
@@ -69,7 +71,8 @@ class Snapshotting:
         self._written = _Written()
         self._on_written: Callable[[Saved], None] = lambda saved: None
         self._has_warned = False
-        self._wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
+        self._role_step = 0  # no earlier state is stored
+        self.wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
         self._origin: Path | None = None
         # The vault keeps two. They lie a margin apart, so that one of them can always be restored.
         self._not_before_step, self._not_before_s = held_step + SNAPSHOT_MARGIN_STEPS, 0.0
@@ -77,6 +80,26 @@ class Snapshotting:
     @property
     def writing(self) -> bool:
         return self._state in (State.ORIGIN, State.WRITING)
+
+    @property
+    def is_taking(self) -> bool:
+        return self.allowed and self._series is not None
+
+    def keep_apart(self, line: int | None) -> None:
+        """For a new second copy, which must owe nothing to a first. With no `line` it takes no snapshots."""
+        self.is_second, self._series = True, None if line is None else f"{self._place.run}/second/{line}"
+
+    def change_role(self, is_second: bool, held_step: int) -> None:
+        """One that stands in takes none until its new rows are saved, and so its new role is too."""
+        if self.is_second:
+            self.forget()
+        self.is_second, self._series = is_second, None if is_second else self._place.run
+        self._not_before_step = self._role_step = held_step + SNAPSHOT_MARGIN_STEPS
+
+    def forget(self) -> None:
+        """Deletes a second copy's own."""
+        if self.is_second and self._series:
+            self._shell.forget(self._series, self._place.group)
 
     @property
     def is_large(self) -> bool:
@@ -92,8 +115,10 @@ class Snapshotting:
     def is_due(self, crowd: Crowd, budget_s: float, now_s: float) -> bool:
         uncovered_s = self.cost.uncovered_s
         rested = now_s >= self._not_before_s and self.cost.step >= self._not_before_step
+        budget_s /= _REPLAY_SHARE if self.is_second else 1.0  # no saving waits for it
         behind = uncovered_s > _LEAST_REPLAY_S and crowd.shared_s(uncovered_s) > budget_s
-        return self.allowed and self._state is State.IDLE and rested and behind and self._is_worthwhile(crowd)
+        is_free = self.is_taking and self._state is State.IDLE
+        return is_free and rested and behind and self._is_worthwhile(crowd)
 
     def is_under_way(self, now_s: float) -> bool:
         if self._state is State.UNSAVED:
@@ -102,10 +127,10 @@ class Snapshotting:
 
     def keep_origin(self, then: Callable[[], None] = lambda: None) -> None:
         """Call it before the copy's first step. Later calls do nothing but `then`."""
-        if not self._wants_origin:
+        if not self.wants_origin:
             then()
             return
-        self._wants_origin, self._origin = False, self._shell.new_file()
+        self.wants_origin, self._origin = False, self._shell.new_file()
         self._write(State.ORIGIN, self._origin, lambda _: then())  # if that fails, more is fetched
 
     def fetch(self, at_most_step: int, done: Callable[[Path | None], None]) -> None:
@@ -121,7 +146,9 @@ class Snapshotting:
                     self.cost.fetch_bytes = size_bytes or 0
                     done(None if size_bytes is None else file)
 
-            self._shell.fetch(place.run, place.group, at_most_step, file, self._origin, fetched)
+            self._shell.fetch(
+                self._series or place.run, place.group, at_most_step, file, self._origin, fetched
+            )
 
         self.keep_origin(begin)
 
@@ -158,6 +185,9 @@ class Snapshotting:
         if self._state is not State.UNSAVED or written.step > saved_step:
             return
         assert file
+        if not self._series or written.step < self._role_step:
+            self._discard()
+            return
         self._state, self._file = State.STORING, None
 
         def stored(fetch_bytes: int | None) -> None:
@@ -168,7 +198,7 @@ class Snapshotting:
                 self.cost.note_stored(written.step, written.stepped_s, fetch_bytes)
                 self._not_before_step = written.step + SNAPSHOT_MARGIN_STEPS
 
-        self._shell.store(self._place.run, self._place.group, written.step, file, self._origin, stored)
+        self._shell.store(self._series, self._place.group, written.step, file, self._origin, stored)
 
     def _discard(self) -> None:
         if self._file:
@@ -187,8 +217,8 @@ def take_due(copies: Sequence[Snapshotting], crowd: Crowd, config: HostConfig, n
     Large ones are uploaded one at a time. Each is written only when it is next, or it would age waiting.
     """
     budget_s = _REPLAY_SHARE * config.recovery_target_s
-    all_bytes = sum(copy.cost.fetch_bytes for copy in copies)
-    small_bytes = sum(copy.cost.fetch_bytes for copy in copies if not copy.is_large)
+    all_bytes = sum(copy.cost.fetch_bytes for copy in copies if not copy.is_second)
+    small_bytes = sum(copy.cost.fetch_bytes for copy in copies if not (copy.is_large or copy.is_second))
     large = []
     for copy in copies:
         copy.cost.rival_bytes = all_bytes if copy.is_large else small_bytes
@@ -198,4 +228,4 @@ def take_due(copies: Sequence[Snapshotting], crowd: Crowd, config: HostConfig, n
             copy.take(crowd)
     due = [copy for copy in large if copy.is_due(crowd, budget_s, now_s)]
     if due and not any(copy.is_under_way(now_s) for copy in large):
-        max(due, key=lambda copy: copy.cost.uncovered_s).take(crowd)
+        max(due, key=lambda copy: (not copy.is_second, copy.cost.uncovered_s)).take(crowd)

@@ -78,7 +78,8 @@ class Stepper:
         with self._loading():
             self.group, self._in_setup = make(), False
             self.close = self.group.close
-            self._initialise(create)
+            if not create.is_bare:
+                self._initialise(create)
 
     @contextmanager
     def _loading(self) -> Iterator[None]:

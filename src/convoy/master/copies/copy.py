@@ -126,6 +126,9 @@ class Repeating:
 
     retry_s: float = 0.0  # it gets no other before this
     queued_s: float = 0.0  # since when they have waited for a place, or 0
+    # A second copy goes on from the images of earlier ones, until one of those has differed or stood in for
+    # the working copy. Then this number grows.
+    line: int = 0
     losses: int = 0
     lost_on: Counter[Host] = field(default_factory=Counter)
     lost_at_step: int = 0  # the furthest that one of those came
@@ -142,6 +145,7 @@ class Slot:
     successor: Copy | None = None
     second: Copy | None = None
     last_host: str | None = None  # of its working copy
+    outlook: Outlook | None = None  # the last of any working copy
     imaged_step: int | None = None  # the first that a copy from an image gave
     right_step: int = UNLIMITED  # the rows of such a copy have proved wrong after this, so results end here
     history: History = field(default_factory=History)

@@ -1,8 +1,9 @@
 """Keeps every group of a started run supplied with a working copy: rebuilt when lost, moved when slow.
 
 A group that takes long to rebuild gets a standby as soon as its host alone falls silent. The standby catches
-up while the host has its time to come back, and is dropped if it does. Only a standby or a rebuilt copy may
-restore a snapshot, and an audit from step 0 then follows it. An audit also judges a replay that differed.
+up while the host has its time to come back, and is dropped if it does. Any new copy may restore an image.
+Only a standby or a rebuilt one may restore a model's own state, and an audit from step 0 then follows it.
+An audit also judges a replay that differed.
 A second copy that trails the run (repeats.py) spares the group those replays: it becomes the audit, or the
 working copy.
 """
@@ -81,13 +82,14 @@ class Crew:
         self._hosts, self._clock = around.hosts, around.clock
         self._record = record
         self._differences = differences
-        self._repeats = repeats
+        self._repeats, repeats.may_restore = repeats, self.may_restore
         self._changed = True  # since the record was last taken
         restored = {each.unit for each in record.recoveries if each.from_step}
         for slot, place in zip(roster.slots, record.places, strict=False):
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
             slot.imaged_step = record.imaged_steps.get(slot.marks.index)
+            slot.repeating.line = record.second_lines.get(slot.marks.index, 0)
             if audit := record.audits.get(slot.marks.index):
                 roster.adopt_place(slot, audit, Role.AUDIT)
             if second := record.seconds.get(slot.marks.index):
@@ -105,11 +107,13 @@ class Crew:
         whole = slots if self._exact.is_complete else []
         repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]
         imaged = {slot.marks.index: slot.imaged_step for slot in slots if slot.imaged_step}
-        now = seconds, repeated, unconfirmed.keys(), imaged
-        same = now == (record.seconds, record.repeated_groups, record.unconfirmed.keys(), record.imaged_steps)
+        lines = {slot.marks.index: slot.repeating.line for slot in slots if slot.repeating.line}
+        now = seconds, repeated, imaged, lines
+        same = now == (record.seconds, record.repeated_groups, record.imaged_steps, record.second_lines)
+        same = same and unconfirmed.keys() == record.unconfirmed.keys()
         if same and not (self._changed or self._differences.changed):
             return None
-        record.seconds, record.repeated_groups, record.imaged_steps = seconds, repeated, imaged
+        record.seconds, record.repeated_groups, record.imaged_steps, record.second_lines = now
         self._changed = self._differences.changed = False
         record.unconfirmed = unconfirmed
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
@@ -281,8 +285,11 @@ class Crew:
         if slot.working and slot.working.outlook:
             start.cores = slot.working.outlook.cores
         start.moving = copy.role is Role.MOVING
+        if start.moving and self._would_restore(slot) and not slot.history.lost_on:
+            start.image_step = self._roster.image_step(slot)
+            copy.may_restore = start.image_step > 0
         # Only one, since the snapshot that the vault lists may be damaged.
-        start.second_chance = copy.may_restore and slot.history.lost_on.total() <= 1
+        start.second_chance = snapshot_step > 0 and slot.history.lost_on.total() <= 1
         self._roster.send(copy, start)
         return copy
 
@@ -354,6 +361,8 @@ class Crew:
         if not moves.is_worth_it(outlook, steps_left, steps_per_s):
             outlook.move_to = copy.outlook.move_to if copy.outlook else None
         copy.outlook = outlook
+        if copy.role is Role.WORKING:
+            copy.slot.outlook = outlook
 
     def take_over(self, copy: Copy, steps_per_s: float) -> None:
         """Once a successor has nearly caught up."""

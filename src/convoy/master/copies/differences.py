@@ -7,6 +7,7 @@ import logging
 from collections.abc import Iterator
 
 from convoy.master.copies.copy import Copy, Slot
+from convoy.master.copies.table import Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.runlog import Difference, PlacesRecord, Verdict
 from convoy.wire.messages.stepping import fingerprint
@@ -36,6 +37,7 @@ class Differences:
         """Without a unit, it is a block's fingerprint that differs. The rows themselves then replace that."""
         marks, working = copy.slot.marks, copy.slot.working
         self._all[:] = [d for d in self._all if d.verdict or d.copy != copy.name]
+        copy.slot.repeating.line += copy.role is Role.SECOND
         against = working.name if working and working is not copy else None
         where = marks.index, unit, first_step, last_step
         self._all.append(Difference(*where, copy.name, copy.host.name, copy.from_snapshot, against))

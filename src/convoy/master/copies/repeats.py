@@ -1,7 +1,7 @@
 """Has every group computed a second time, from the saved inputs, before its run may finish.
 
 No probe can show that a model repeats itself, and no master can know that nothing disturbed it. So a second
-copy, which has no scouts and takes no snapshots, must give each row again. It starts once the last row is
+copy, which has no scouts and no image of the first, must give each row again. It starts once the last row is
 saved. A group that would take long then gets its second copy early, where there is room. That one trails the
 saved step, and stands in if the working copy is lost. See journal/computing-twice.md.
 
@@ -10,7 +10,7 @@ the run all the same, and other rows count only against those platforms.
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from convoy.master.copies import failure
 from convoy.master.copies.ageing import Ageing
@@ -33,6 +33,7 @@ from convoy.wire.messages.stepping import Start
 
 _EARLY_FROM_S = 10.0  # a group whose replay takes less waits for the last row
 _EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries and queued runs
+_EARLY_SEAT_SHARE, _YIELD_SEAT_SHARE = 0.5, 0.75  # likewise of seats; they are ended beyond the second
 _EARLY_TRIES = 3
 _TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
@@ -75,6 +76,7 @@ class Repeats:
         self, exact: ExactRun, log: RunLog, roster: Roster, feeder: Feeder, around: Surroundings,
         exchange: ExchangeRecord, differences: Differences, job: Job,
     ) -> None:  # fmt: skip
+        self.may_restore: Callable[[Slot], bool] = lambda slot: False  # the Crew's
         self._job = job
         self._exact = exact
         self._log = log
@@ -148,8 +150,11 @@ class Repeats:
             return False
         replay_s = max(slot.step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
         group = slot.marks.group
-        if replay_s < _EARLY_FROM_S or copy.host.rations(group):
+        if replay_s < _EARLY_FROM_S:
             return False
+        if copy.host.rations(group):  # with images, it loses little if it must give its seats up again
+            has_images = self.may_restore(slot) and self._roster.image_step(slot) > 0
+            return has_images and self._seating.taken_share(copy.host, group, True) <= _EARLY_SEAT_SHARE
         return group.exact_state or copy.host.is_self_contained(group)
 
     def give_way(self, to: Slot) -> None:
@@ -230,16 +235,21 @@ class Repeats:
             copy.moved = group
             copy.is_queued, slot.repeating.queued_s = True, slot.repeating.queued_s or self._clock.now_s
             if urgent:
-                self.note_granted(copy, snapshots=False)
+                self.note_granted(copy)
 
-    def note_granted(self, copy: Copy, snapshots: bool) -> None:
-        """It takes no `snapshots` unless it comes to stand in."""
+    def note_granted(self, copy: Copy) -> None:
+        """Of snapshots it takes only images, in a line of its own, unless it comes to stand in."""
         if copy.is_queued:
             slot = copy.slot
             copy.is_queued, slot.repeating.queued_s = False, 0.0
             self._make_room(slot)
             beginning = self._exchange.beginnings[slot.marks.index]
-            self._roster.send(copy, Start(copy.name, copy.stream.turn, snapshots, beginning, moving=True))
+            snapshots = self.may_restore(slot)
+            start = Start(copy.name, copy.stream.turn, snapshots, beginning, moving=True)
+            if snapshots and not copy.moved:
+                start.line, start.image_step = slot.repeating.line, self._roster.image_step(slot)
+                copy.may_restore = start.image_step > 0
+            self._roster.send(copy, start)
 
     def _tend(self, copy: Copy) -> None:
         slot, host, exact = copy.slot, copy.host, self._exact
@@ -250,10 +260,17 @@ class Repeats:
             self._roster.retire(copy)
         elif leaves or (host.quiet_s >= DEAD_S and any(each.steady for each in self._candidates(slot))):
             self._roster.release(copy)
+        elif not exact.is_complete and self._is_in_the_way(copy):
+            self._replace(copy)
         elif copy.is_queued:
             self._tend_queued(copy)
         elif not copy.is_connected and host.connected and copy.stream.sent <= exact.saved_step:
             self._roster.attach(copy)
+
+    def _is_in_the_way(self, copy: Copy) -> bool:
+        host, group = copy.host, copy.slot.marks.group
+        is_rationed = host.runs(group) and host.rations(group)
+        return is_rationed and self._seating.taken_share(host, group, False) > _YIELD_SEAT_SHARE
 
     def _tend_queued(self, copy: Copy) -> None:
         slot, waited_s = copy.slot, self._clock.now_s - copy.placed_s
@@ -289,6 +306,7 @@ class Repeats:
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Only other rows count against the model, since it has taken all these steps before."""
         slot, state = copy.slot, copy.slot.repeating
+        state.line += mishap.event is Event.SUSPECT and copy.stream.done <= state.lost_at_step
         state.lost_at_step = max(state.lost_at_step, copy.stream.done)
         self._replace(copy)
         self._make_room(slot)

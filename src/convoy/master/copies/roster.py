@@ -15,7 +15,16 @@ from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.hosting import Message
-from convoy.wire.messages.stepping import Attach, Detach, Release, Reserve, Resume, Start, in_parts
+from convoy.wire.messages.stepping import (
+    SNAPSHOT_MARGIN_STEPS,
+    Attach,
+    Detach,
+    Release,
+    Reserve,
+    Resume,
+    Start,
+    in_parts,
+)
 
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
@@ -50,6 +59,7 @@ class Roster:
         self.rank: Rank = -job.priority, job.submitted_at, job.id.zfill(_ID_WIDTH)
         self.on_turn_end: Callable[[Slot], None] = lambda slot: None  # of a working copy
         self._job = job
+        self._exact = exact
         self._epoch = epoch
         self._log = log
         self._around = around
@@ -61,7 +71,8 @@ class Roster:
     def send(self, copy: Copy, message: Message) -> None:
         if isinstance(message, Start):
             message.is_open = copy.slot.history.is_open
-            if message.snapshot_step:
+            message.needs_origin = not copy.slot.outlook or copy.slot.outlook.needs_origin
+            if message.snapshot_step or message.image_step:
                 message.input_sum = self.input_sums.written.get(copy.slot.marks.index)
         for part in in_parts(message) if isinstance(message, Start) else [message]:
             self._around.send(copy.host.name, part)
@@ -135,6 +146,7 @@ class Roster:
     def enlist(self, second: Copy) -> None:
         """Make a second copy the group's audit. Its new turn tells its host."""
         self._vacate(second)
+        second.slot.repeating.line += 1
         self._cast(second, Role.AUDIT)
         second.placed_s = self._around.clock.now_s
         self.attach(second)
@@ -159,7 +171,15 @@ class Roster:
 
     def note_saved(self, index: int) -> None:
         for copy in [copy for copy, written in self._retired.items() if written and written <= index]:
-            self.release(copy)
+            is_done = self._exact.is_complete and copy.slot.marks.repeated >= self._exact.end_step
+            self.release(copy, rows_saved=is_done)
+
+    def image_step(self, slot: Slot) -> int:
+        """The latest step whose image may be restored, or 0 if the group has taken none."""
+        step, _ = self.input_sums.written.get(slot.marks.index, (0, 0))
+        return (
+            0 if slot.history.is_open else max(min(step, self._exact.saved_step - SNAPSHOT_MARGIN_STEPS), 0)
+        )
 
     def release_stray(self, name: str, host: Host) -> None:
         if name not in self._copies:

@@ -11,7 +11,7 @@ class Role(Enum):
 
     WORKING = auto()  # gives the group's new rows
     AUDIT = auto()  # replays from step 0 to confirm the working copy's rows, and then takes over
-    MOVING = auto()  # replays from step 0 on a better host, and then takes over
+    MOVING = auto()  # catches up on a better host, and then takes over
     STANDBY = auto()  # catches up while the working copy's host is silent, and takes over if that is dead
     SECOND = auto()  # gives the saved rows again, without which the run does not finish
     RETIRED = auto()  # has been taken over from, and is kept until that is saved

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from convoy.master.placement.host import UNREACHABLE_S, Host
 from convoy.master.placement.seat_queue import Held, Model, SeatQueue, Wish
+from convoy.scenario.model.plan import Group
 from convoy.wire.messages.seating import Holding, Ledger, Tally
 
 _KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
@@ -34,6 +35,8 @@ class Seating:
         self._accounts: dict[Host, _Account] = {}
         self._basis: object = None  # what the last tallies followed from
         self._queue = SeatQueue()
+        self._taken: Counter[Model] = Counter()  # with those that are due
+        self._awaited: set[Model] = set()
         self._now_s = 0.0
         self._back: set[str] = set()  # the suppliers that have a host to which groups could go of late
 
@@ -66,6 +69,18 @@ class Seating:
     def is_overdrawn(self, supplier: str, copy: str) -> bool:
         """Likewise, and more are in use than its owner now allows, so one that is given up frees none."""
         return (supplier, copy) in self._queue.overdrawn
+
+    def taken_share(self, host: Host, group: Group, with_it: bool) -> float:
+        """Of the seats of the group's scarcest model. It is 1 if anyone waits, or might do so unseen."""
+        shares = [0.0]
+        for unit in group.spec.units:
+            offered, model = host.offered(unit), (host.supplier, unit.model)
+            if not offered or offered.seats != offered.shared_seats or model in self._awaited:
+                return 1.0
+            if offered.seats:
+                more = with_it * sum(each.model == unit.model for each in group.spec.units)
+                shares.append((self._taken[model] + more) / offered.seats)
+        return max(shares)
 
     def review(self, now_s: float) -> Iterator[tuple[Host, Tally]]:
         """The tallies that have changed."""
@@ -114,6 +129,11 @@ class Seating:
                 ledger = alive.setdefault(host.supplier, {})[host] = account.ledger
                 wishes += (Wish(host.supplier, claim, ledger.quotas) for claim in ledger.waiting)
         self._queue.serve(kept, wishes)
+        short = (wish for wish in wishes if self.is_short(wish.supplier, wish.claim.copy))
+        self._awaited = {(wish.supplier, name) for wish in short for name in wish.claim.instances}
+        self._taken = Counter()
+        for (_, model), count in kept.items():
+            self._taken[model] += count
         for supplier, ledgers in alive.items():
             held = _total(ledgers.values())
             for host, ledger in ledgers.items():

@@ -100,6 +100,9 @@ class Start(ForCopy):
     care: Care = Care()  # of a new run's copy
     is_open: bool = False  # an earlier copy has shown that no runner can contain it
     input_sum: InputSum | None = None  # the log's, at or after `snapshot_step`. No image is restored without
+    image_step: int = 0  # as `snapshot_step`, for a move or a second copy, which restore nothing but images
+    line: int | None = None  # of a second copy: it shares images only with the second copies of this number
+    needs_origin: bool = True  # as in the group's last Outlook
 
 
 class StartPart(ForCopy):
@@ -154,7 +157,7 @@ class Attach(ForCopy):
     epoch: int
     turn: int
     held_step: int
-    second: bool = False  # it only computes saved rows again, so it takes no snapshots and is not moved
+    second: bool = False  # it only computes saved rows again, so it is not moved, nor restored from
 
 
 class Inputs(ForCopy):
@@ -305,6 +308,7 @@ class Outlook(ForCopy):
     move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
     move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
     has_images: bool = False  # so no replay from step 0 would follow a restore
+    needs_origin: bool = True  # initialising a new copy takes less than fetching what that would give it
 
 
 class Strays(Message):
