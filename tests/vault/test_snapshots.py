@@ -120,7 +120,7 @@ def test_only_what_the_origin_lacks_is_fetched(config, origin_is):
     if origin_is != "missing":
         origin.write_bytes(noise(MB, seed=2) + constant if origin_is == "alike" else noise(7 * MB, seed=3))
     file.write_bytes(state)
-    expected_bytes = asyncio.run(Snapshots(config).store("run", 0, 5, file, origin))
+    expected_bytes = asyncio.run(Snapshots(config).store("run", 0, 5, file, origin)).fetch_bytes
     file = config.models / "fetched"  # the stored one is removed in the background
     fetched = asyncio.run(Snapshots(config).fetch("run", 0, 5, file, origin))
     assert file.read_bytes() == state

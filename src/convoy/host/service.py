@@ -172,7 +172,7 @@ class Service:
         self, run: str, group: int, step: int, file: Path, origin: Path | None, done: Transferred
     ) -> None:
         async def store() -> None:
-            done(await self._snapshots.store(run, group, step, file, origin))
+            done(*await self._snapshots.store(run, group, step, file, origin) or (None,))
 
         self._tasks.start(store())
 

@@ -3,9 +3,11 @@
     KIND/SERIES/STEP-ID.whole    a small version, in one object
     KIND/SERIES/STEP-ID.parts    a large version's manifest, written BEFORE its chunks
     KIND/SERIES/STEP-ID.done     written after them: the version now exists
+    KIND/SERIES/STEP-ID.STEP-ID.delta    a large version, as its changes since the second one named
     KIND-chunks/SERIES/ID-N      a chunk, named after the upload that brought it
 
-In a series with a signer, wholes and manifests are signed. A manifest has the hash of each chunk.
+A delta's version may later be written in full too, under the same ID. That ends the chain which led to it.
+In a series with a signer, wholes, manifests and deltas are signed. A manifest has the hash of each chunk.
 
 A zombie host and its successor may write and clean one series at once, with no lock, because:
 
@@ -26,7 +28,7 @@ from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 
-from convoy.vault import chunks
+from convoy.vault import chunks, deltas
 from convoy.vault.access import Vault, discard, in_thread
 from convoy.vault.proof import Signer
 from convoy.vault.share import Share
@@ -37,7 +39,7 @@ T = TypeVar("T")
 KEPT_VERSIONS = 2
 WHOLE_BYTES = chunks.MAX_BYTES  # a file up to this size is one object
 _UPLOADS_AT_ONCE = 4
-_VERSION_NAME = re.compile(r"(\d{1,20})-[0-9a-f]{16}\.(whole|parts|done)")
+_VERSION_NAME = re.compile(r"(\d{1,20})-[0-9a-f]{16}\.(whole|parts|done|(\d{1,20}-[0-9a-f]{16})\.delta)")
 
 
 class Part(msgspec.Struct, array_like=True, frozen=True):
@@ -54,6 +56,24 @@ class Version(NamedTuple):
     step: int
     key: str  # of the whole, or of the manifest
     complete: bool
+    deltas: tuple[str, ...] = ()  # the keys of those that lead from there to this step
+
+    @property
+    def name(self) -> str:
+        return _name((self.key, *self.deltas)[-1])
+
+
+def _name(key: str) -> str:
+    """STEP-ID."""
+    return key.rpartition("/")[2].partition(".")[0]
+
+
+def _step(key: str) -> int:
+    return int(_name(key).partition("-")[0])
+
+
+def new_name(step: int) -> str:
+    return f"{step:012d}-{secrets.token_hex(8)}"
 
 
 def series_name(text: str) -> str:
@@ -68,11 +88,17 @@ def _done_key(manifest_key: str) -> str:
 def _versions(entries: Iterable[Entry]) -> list[Version]:
     """Newest first."""
     keys = {entry.key for entry in entries}
+    matches = {key: match for key in keys if (match := _VERSION_NAME.fullmatch(key.rpartition("/")[2]))}
     versions = [
-        Version(int(match[1]), key, match[2] == "whole" or _done_key(key) in keys)
-        for key in keys
-        if (match := _VERSION_NAME.fullmatch(key.rpartition("/")[2])) and match[2] != "done"
+        Version(_step(key), key, match[2] == "whole" or _done_key(key) in keys)
+        for key, match in matches.items()
+        if match[2] in ("whole", "parts")
     ]
+    complete = {version.name: version for version in versions if version.complete}
+    for key in sorted(matches, key=_step):
+        if (before := complete.get(matches[key][3])) and _name(key) not in complete:
+            complete[_name(key)] = Version(_step(key), before.key, True, (*before.deltas, key))
+            versions.append(complete[_name(key)])
     return sorted(versions, reverse=True)
 
 
@@ -180,9 +206,17 @@ class Series:
     def _proven(self, key: str, stored: bytes | None) -> bytes | None:
         return self._signer.proven(key, stored) if self._signer else stored
 
-    async def write(self, step: int, file: Path, share: Share) -> None:
-        upload = secrets.token_hex(8)
-        stem = f"{self._folder}/{step:012d}-{upload}"
+    async def write_delta(self, name: str, before: str, delta: bytes, share: Share, most_bytes: int) -> int:
+        """Gives its size in the vault, or 0 if that would be more."""
+        key = f"{self._folder}/{name}.{before}.delta"
+        if len(sealed := await in_thread(partial(self._sealed, key, delta))) > most_bytes:
+            return 0
+        await share.put(key, sealed)
+        return len(sealed)
+
+    async def write(self, step: int, file: Path, share: Share, name: str | None = None) -> None:
+        name = name or new_name(step)
+        stem, upload = f"{self._folder}/{name}", name.partition("-")[2]
         if (await in_thread(file.stat)).st_size <= WHOLE_BYTES:
             key = f"{stem}.whole"
             await share.put(key, await in_thread(lambda: self._sealed(key, file.read_bytes())))
@@ -259,23 +293,46 @@ class Series:
             return False
         return await _all(receive, await in_thread(partial(_write_known, to, parts, origin)), at_once)
 
+    async def read_deltas(self, version: Version, to: Path, downloads: asyncio.Semaphore) -> Version | None:
+        """After `read`. Gives the version that `to` then has: an earlier one, if a delta is not sound."""
+        if not version.deltas:
+            return version
+
+        async def get(key: str) -> bytes | None:
+            async with downloads:
+                stored = await self._vault.get(key)
+            self.read_bytes += len(stored or b"")
+            return stored
+
+        def apply(stored: list[bytes | None]) -> Version | None:
+            reached = Version(_step(version.key), version.key, True)
+            for key, each in zip(version.deltas, stored, strict=True):
+                if (delta := chunks.unseal(self._proven(key, each), MOST_OBJECT_BYTES)) is None:
+                    break
+                if not deltas.apply(to, delta):
+                    return None
+                reached = Version(_step(key), version.key, True, (*reached.deltas, key))
+            return reached
+
+        return await in_thread(partial(apply, await asyncio.gather(*map(get, version.deltas))))
+
     async def clean(self) -> None:
         """Keeps the newest complete versions, and uploads that would be among them when they finish."""
         entries = await self._vault.list(self._folder)
         versions = _versions(entries)
         complete = [version for version in versions if version.complete][:KEPT_VERSIONS]
-        oldest_step = complete[-1].step if len(complete) == KEPT_VERSIONS else -1
+        oldest_step = min(_step(each.key) for each in complete) if len(complete) == KEPT_VERSIONS else -1
         kept = complete + [found for found in versions if not found.complete and found.step > oldest_step]
-        wanted = {key for version in kept for key in (version.key, _done_key(version.key))}
+        wanted = {key for version in kept for key in (version.key, _done_key(version.key), *version.deltas)}
         old = [entry.key for entry in entries if entry.key not in wanted and not entry.key.endswith(".draft")]
         await self._vault.delete(old)
-        if any(not key.endswith(".whole") for key in old):
+        if any(not key.endswith((".whole", ".delta")) for key in old):
             await self._drop_unused_chunks()
 
     async def _drop_unused_chunks(self) -> None:
         unused = {entry.name for entry in await self._vault.list(self._chunks)}
         for version in _versions(await self._vault.list(self._folder)):
-            if version.key.endswith(".parts"):
+            if version.key.endswith(".parts") and not version.deltas:
                 parts = await self._parts(version.key)
                 if parts is None:  # another cleaner is at work, and the listing may be out of date
                     return

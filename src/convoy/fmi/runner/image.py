@@ -101,6 +101,7 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
     with path.open("wb") as file:
         out = Writer(file)
         out.add(_MAGIC)
+        out.fill_page()
         kernel, regions = runner.ask(b""), list(_regions(runner, process, out))
         numbers = sorted(map(int, os.listdir(process / "fd")))
         deleted: dict[int, Entry] = {}  # by inode
@@ -126,7 +127,9 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
             own_folder.pack_folder(runner.folder, checksums, out),
             list(deleted.values()),
         )
-        offset, _ = out.add(msgspec.msgpack.encode(contents))
+        encoded = msgspec.msgpack.encode(contents)
+        out.add(bytes(-(file.tell() + len(encoded) + _TRAILER.size) % PAGE_BYTES))  # others may follow it
+        offset, _ = out.add(encoded)
         out.add(offset.to_bytes(8, "little"))
         file.write(out.checksum.intdigest().to_bytes(8, "little"))
 

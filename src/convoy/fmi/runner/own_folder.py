@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from convoy.errors import Refused
 from convoy.fmi.package.checksums import checksum
+from convoy.fmi.runner.script import PAGE_BYTES
 from convoy.fmi.sandbox.instance_files import copy_file
 
 Span = tuple[int, int]  # of an image's bytes: the offset and the size
@@ -40,7 +41,12 @@ class Writer:
         self.checksum.update(data)
         return self._file.tell(), self._file.write(data)
 
+    def fill_page(self) -> None:
+        """So that what follows moves by whole pages from image to image, which deltas can follow."""
+        self.add(bytes(-self._file.tell() % PAGE_BYTES))
+
     def add_file(self, path: Path) -> Span:
+        self.fill_page()
         offset = self._file.tell()
         with path.open("rb", buffering=0) as source:
             while data := source.read(_COPY_BYTES):

@@ -8,10 +8,13 @@ from convoy.fmi.run.progress import Progress
 from convoy.host.base.worker_messages import FromWorker, ToWorker
 from convoy.wire.messages.hosting import Message
 
-Transferred = Callable[[int | None], None]
-"""Takes how much of a snapshot a copy with the same origin must fetch, or None if the vault lacks it."""
-
 DISK_FULL = 256  # in place of an exit code: the worker found no room for its files
+
+
+class Transferred(Protocol):
+    """Takes how much of a snapshot a copy with the same origin must fetch, or None if the vault lacks it."""
+
+    def __call__(self, fetch_bytes: int | None, is_delta: bool = False, /) -> None: ...
 
 
 class WorkerEvents(Protocol):

@@ -62,6 +62,7 @@ class Snapshotting:
         self.cost = RecoveryCost(place.spec, config, shell.transfer_s)
         self.allowed = allowed
         self.is_second = False
+        self.sends_deltas = False  # of its large snapshots, so they hold up no others
         self._place = place
         self._series: str | None = place.run  # under which name the vault has them, if it is to take any
         self._shell = shell
@@ -141,7 +142,7 @@ class Snapshotting:
             file = self._file = self._shell.new_file()
             self._state = State.FETCHING
 
-            def fetched(size_bytes: int | None) -> None:
+            def fetched(size_bytes: int | None, _: bool = False) -> None:
                 if self._state is State.FETCHING:
                     self.cost.fetch_bytes = size_bytes or 0
                     done(None if size_bytes is None else file)
@@ -190,7 +191,8 @@ class Snapshotting:
             return
         self._state, self._file = State.STORING, None
 
-        def stored(fetch_bytes: int | None) -> None:
+        def stored(fetch_bytes: int | None, is_delta: bool = False) -> None:
+            self.sends_deltas = is_delta
             self._state, self.cost.vault_failed = State.IDLE, fetch_bytes is None
             if fetch_bytes is None:
                 self._not_before_s = self._shell.now_s() + _RETRY_S
@@ -214,7 +216,7 @@ class Snapshotting:
 def take_due(copies: Sequence[Snapshotting], crowd: Crowd, config: HostConfig, now_s: float) -> None:
     """Has a snapshot taken of each of a host's copies for which replaying since the last would take too long.
 
-    Large ones are uploaded one at a time. Each is written only when it is next, or it would age waiting.
+    Large ones that go whole are uploaded one at a time. Each is written only when it is next, lest it age.
     """
     budget_s = _REPLAY_SHARE * config.recovery_target_s
     all_bytes = sum(copy.cost.fetch_bytes for copy in copies if not copy.is_second)
@@ -222,7 +224,7 @@ def take_due(copies: Sequence[Snapshotting], crowd: Crowd, config: HostConfig, n
     large = []
     for copy in copies:
         copy.cost.rival_bytes = all_bytes if copy.is_large else small_bytes
-        if copy.is_large:
+        if copy.is_large and not copy.sends_deltas:
             large.append(copy)
         elif copy.is_due(crowd, budget_s, now_s):
             copy.take(crowd)

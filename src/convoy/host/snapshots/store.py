@@ -2,17 +2,21 @@
 
 import asyncio
 import logging
+import os
 import random
+import secrets
 import time
 from collections.abc import Coroutine, Iterable
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.open_vault import Storage
-from convoy.vault import chunks
+from convoy.vault import chunks, deltas
 from convoy.vault.access import discard, in_thread
-from convoy.vault.series import WHOLE_BYTES, Series, Version, series_name, sweep
+from convoy.vault.series import WHOLE_BYTES, Series, Version, new_name, series_name, sweep
 from convoy.vault.share import Share
 from convoy.vault.store import VaultDown
 from convoy.wire.link.background import Background
@@ -26,6 +30,9 @@ _SWEEP_EVERY_S = 3600
 _LINK_EFFICIENCY = 0.9
 _ROUND_TRIPS_S = 0.25  # the listing, the manifest and the first chunk
 _COMPLAIN_EVERY_S = 60
+_MOST_DELTAS = 64  # then a chain gets a new base, as it does once they are half its base's size
+_MOST_DELTA_BYTES = 16 << 20  # before it is compressed
+_CHAIN_IDLE_S = 600
 
 
 class Fetched(NamedTuple):
@@ -33,6 +40,31 @@ class Fetched(NamedTuple):
 
     step: int
     size_bytes: int  # that came over the link
+
+
+class Stored(NamedTuple):
+    """A snapshot that has been uploaded."""
+
+    fetch_bytes: int  # for a copy with the same origin
+    is_delta: bool
+
+
+@dataclass
+class _Chain:
+    """A group's newest large snapshot that has passed through this host. The next is sent as a delta."""
+
+    name: str
+    file: Path
+    base_bytes: int
+    sizes_bytes: list[int]  # of the deltas since that base
+    used_s: float
+    rebasing: asyncio.Task[bool] | None = None
+
+
+async def _link(file: Path) -> Path:
+    """Another name for it, which outlives the first."""
+    await in_thread(partial(os.link, file, name := file.with_name(f"snapshot-{secrets.token_hex(8)}")))
+    return name
 
 
 class Snapshots:
@@ -45,6 +77,7 @@ class Snapshots:
         self._large = self._storage.share(weight=8), asyncio.Semaphore(1)
         self._removals = asyncio.Semaphore(4)
         self._uploads: dict[tuple[str, int], asyncio.Task[bool]] = {}
+        self._chains: dict[tuple[str, int], _Chain] = {}
         self._tasks = Background()
         self._next_sweep_s = time.monotonic() + random.uniform(0, _SWEEP_EVERY_S)
         self._next_complaint_s = 0.0
@@ -58,9 +91,19 @@ class Snapshots:
         """
         series = self._series(run, group)
         try:
+            tried = set()
             for version in await self._versions(series, at_most_step):
+                if version.key in tried:
+                    continue
+                tried.add(version.key)
                 if await self._storage.read(series, version, to, origin):
-                    return Fetched(version.step, series.read_bytes)
+                    base_bytes = series.read_bytes
+                    if reached := await series.read_deltas(version, to, self._storage.downloads):
+                        if reached.key.endswith(".parts") and not self.busy(run, group):
+                            count = len(reached.deltas)
+                            sizes_bytes = [(series.read_bytes - base_bytes) // max(count, 1)] * count
+                            await self._hold((run, group), reached.name, to, base_bytes, sizes_bytes)
+                        return Fetched(reached.step, series.read_bytes)
                 logger.warning(
                     "run %r: the snapshot of step %d is damaged, or is not signed by a host of ours",
                     run,
@@ -85,25 +128,26 @@ class Snapshots:
 
     async def store(
         self, run: str, group: int, step: int, file: Path, origin: Path | None = None
-    ) -> int | None:
+    ) -> Stored | None:
         """Uploads a snapshot within the link share, and deletes `file`.
 
-        It gives how many bytes a fetch with this origin will take, or None if the snapshot was not stored.
+        It gives None if the snapshot was not stored.
         Call it only once `step` is saved, as all but the newest two snapshots are deleted. It stores
         nothing while the group is `busy`.
         """
+        stored: list[Stored] = []
         try:
             if self.busy(run, group):
                 return None
-            upload = self._uploads[run, group] = self._start(self._upload(run, group, step, file))
+            upload = self._uploads[run, group] = self._start(
+                self._upload(run, group, step, file, origin, stored)
+            )
             try:
                 await asyncio.wait([upload])
             finally:
                 upload.cancel()
                 del self._uploads[run, group]
-            if upload.cancelled() or not upload.result():
-                return None
-            return await in_thread(lambda: chunks.sealed_bytes(file, without=origin))
+            return None if upload.cancelled() or not upload.result() else stored[0]
         finally:
             discard(file)
 
@@ -119,6 +163,7 @@ class Snapshots:
         """Deletes a group's snapshots, whichever host made them. Only for a run that is over."""
         if upload := self._uploads.get((run, group)):
             upload.cancel()
+        self._drop_chain((run, group))
         self._start(self._remove(run, group))
 
     async def idle(self) -> None:
@@ -131,16 +176,82 @@ class Snapshots:
 
     def close(self) -> None:
         self._tasks.cancel()
+        for key in list(self._chains):
+            self._drop_chain(key)
 
     def _series(self, run: str, group: int, share: Share | None = None) -> Series:
         return Series(share or self._storage.vault, KIND, series_name(f"{run}/{group}"), self._storage.signer)
 
-    async def _upload(self, run: str, group: int, step: int, file: Path) -> None:
-        share, slots = self._small if (await in_thread(file.stat)).st_size <= WHOLE_BYTES else self._large
-        series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
+    async def _hold(
+        self, key: tuple[str, int], name: str, file: Path, base_bytes: int, sizes_bytes: list[int]
+    ) -> None:
+        """Begins a chain. A group that has left this host loses its own at a later call."""
+        now_s = time.monotonic()
+        for each in [
+            key,
+            *(at for at, chain in self._chains.items() if chain.used_s < now_s - _CHAIN_IDLE_S),
+        ]:
+            self._drop_chain(each)
+        self._chains[key] = _Chain(name, await _link(file), base_bytes, sizes_bytes, now_s)
+
+    def _drop_chain(self, key: tuple[str, int]) -> None:
+        if chain := self._chains.pop(key, None):
+            discard(chain.file)
+            if chain.rebasing:
+                chain.rebasing.cancel()
+
+    async def _extend(
+        self, chain: _Chain, series: Series, step: int, file: Path, origin: Path | None
+    ) -> bool:
+        """False if no delta would do. One waits for no other upload, but has the same share."""
+        before = next((each for each in await series.versions() if each.name == chain.name), None)
+        if before is None or before.step >= step or len(before.deltas) >= 2 * _MOST_DELTAS:
+            return False
+        name, most_bytes, share = new_name(step), chain.base_bytes // 4, self._large[0]
+        delta = await in_thread(
+            partial(deltas.make, chain.file, file, min(2 * most_bytes, _MOST_DELTA_BYTES))
+        )
+        if not (
+            delta and (size_bytes := await series.write_delta(name, chain.name, delta, share, most_bytes))
+        ):
+            return False
+        old, chain.file = chain.file, await _link(file)
+        discard(old)
+        chain.name, chain.used_s = name, time.monotonic()
+        chain.sizes_bytes = [*chain.sizes_bytes, size_bytes][-1 - len(before.deltas) :]
+        is_long = len(chain.sizes_bytes) >= _MOST_DELTAS or sum(chain.sizes_bytes) > chain.base_bytes // 2
+        if is_long and (chain.rebasing is None or chain.rebasing.done()):
+            base = await _link(file)
+            chain.rebasing = self._start(self._rebase(chain, series, step, name, base, origin))
+            chain.rebasing.add_done_callback(lambda _: discard(base))
+        return True
+
+    async def _rebase(
+        self, chain: _Chain, series: Series, step: int, name: str, file: Path, origin: Path | None
+    ) -> None:
+        """Deltas go on meanwhile, so the newest snapshot does not age."""
+        share, slots = self._large
         async with slots:
-            await series.write(step, file, share)
-            await series.clean()
+            await series.write(step, file, share, name)
+        chain.base_bytes = await in_thread(partial(chunks.sealed_bytes, file, origin))
+
+    async def _upload(
+        self, run: str, group: int, step: int, file: Path, origin: Path | None, stored: list[Stored]
+    ) -> None:
+        is_large = (await in_thread(file.stat)).st_size > WHOLE_BYTES
+        share, slots = self._large if is_large else self._small
+        series = self._series(run, group, share)  # for a small state, tidying up sends more than storing it
+        chain = self._chains.get((run, group))
+        if is_large and chain and await self._extend(chain, series, step, file, origin):
+            stored.append(Stored(chain.base_bytes + sum(chain.sizes_bytes), True))
+        else:
+            self._drop_chain((run, group))
+            async with slots:
+                await series.write(step, file, share, name := new_name(step))
+            stored.append(Stored(await in_thread(partial(chunks.sealed_bytes, file, origin)), False))
+            if is_large:
+                await self._hold((run, group), name, file, stored[0].fetch_bytes, [])
+        await series.clean()
         if time.monotonic() > self._next_sweep_s:
             self._next_sweep_s = time.monotonic() + _SWEEP_EVERY_S
             self._start(sweep(self._storage.vault, KIND, ORPHAN_AGE_S, _SWEEP_EVERY_S))
