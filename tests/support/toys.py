@@ -6,6 +6,7 @@ A toy forgets old inputs by integer division, so its loops reach a bitwise fixed
 import copy
 import pickle
 import struct
+import uuid
 from array import array
 from bisect import bisect_right
 from dataclasses import dataclass, field
@@ -213,6 +214,7 @@ class ToyGroup:
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw
         self.toys = [Toy(unit.parameters) for unit in spec.units]
+        self.toys[0].ancestor = uuid.uuid4()  # a snapshot keeps it
         self.rows = {}  # the last few, by step
         self.reading = self.failure = None
         self.step, self.warned = 0, {}
