@@ -12,10 +12,10 @@ import pytest
 import convoy
 
 ROOT = Path(convoy.__file__).parent
-BASE = {"errors", "text", "scenario", "wire"}
+BASE = {"capabilities", "errors", "text", "scenario", "wire"}
 MAY_IMPORT = {
-    "scenario": {"errors", "text"},
-    "wire": {"errors", "text", "scenario"},
+    "scenario": {"capabilities", "errors", "text"},
+    "wire": {"capabilities", "errors", "text", "scenario"},
     "fmi": BASE,
     "vault": BASE,
     "log": BASE,

@@ -12,7 +12,7 @@ from convoy.broker.api.dispatch import Desk
 from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Future, Tasks
-from convoy.broker.cluster import founding
+from convoy.broker.cluster import adoption, founding
 from convoy.broker.cluster.addresses import Addresses
 from convoy.broker.cluster.clock import Clock
 from convoy.broker.cluster.context import Cluster
@@ -38,6 +38,7 @@ from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
 from convoy.broker.upkeep.removal import Departures
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
+from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Origin
@@ -164,6 +165,7 @@ class Broker:
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
+        self._tasks.repeat(adoption.PERIOD_S, self._when_sure(lambda: adoption.review(self.cluster)))
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
         self._tasks.repeat(PROVE_S, self._host_lists.prove)
 
@@ -329,12 +331,14 @@ class Broker:
     def has_dismissed(self, broker: str) -> bool:
         return broker in self.addresses.removed() or broker in self._logs.written_off()
 
-    def peer_connected(self, peer: str) -> None:
+    def peer_connected(self, peer: str, software: Software = OURS) -> None:
+        self._peers.software[peer] = software
         self._linked_peers.add(peer)
         self._peers.tell(peer, self._peers.beats[self.name])
 
     def peer_lost(self, peer: str) -> None:
         self._linked_peers.discard(peer)
+        self._peers.software.pop(peer, None)
         self._peers.lose(peer)
         self._logs.peer_closed(peer)
 
@@ -396,14 +400,14 @@ class Broker:
 
     # Hosts
 
-    def host_connected(self, host: Identity, now_s: float) -> None:
+    def host_connected(self, host: Identity, now_s: float, software: Software = OURS) -> None:
         """Of a host that it `admits`. A second link replaces the first."""
         if host.name in self._hosts:
             self.host_lost(host.name, now_s)
         self._hosts[host.name] = host.company
         self._tell_closings()
         self._shell.to_host(host.name, self.cluster.catalogue.statements.greet(host.company, host.name))
-        self._masters.host_connected(host.name, host.company, now_s)
+        self._masters.host_connected(host.name, host.company, now_s, software)
         self._host_lists.greet(host.name)
         self._pinning.greet(host.name)
 

@@ -6,8 +6,9 @@ import time
 from collections import deque
 from functools import partial
 
-from msgspec import DecodeError, Raw, Struct, msgpack
+from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack
 
+from convoy import capabilities
 from convoy.broker.broker import Broker
 from convoy.broker.inbox import Inbox
 from convoy.broker.storage.sqlite_store import Damaged
@@ -15,7 +16,7 @@ from convoy.broker.takeover_priority import RightOfWay
 from convoy.errors import Refused
 from convoy.log.messages import Envelope
 from convoy.master.copies.roster import run_of
-from convoy.wire.link.channel import PIECE_BYTES, Link
+from convoy.wire.link.channel import PIECE_BYTES, Link, is_of_unknown_kind
 from convoy.wire.messages.hosting import Load, Message, Offer, OfferPart
 from convoy.wire.messages.peers import Beat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
@@ -95,7 +96,9 @@ class PeerLinks:
     def connected(self, link: Link) -> None:
         link.spare_keepalives()
         self._links.setdefault(link.peer.name, []).append(link)
-        self.broker.peer_connected(link.peer.name)
+        self.broker.peer_connected(link.peer.name, link.software)
+        if not link.software.capabilities.issuperset(adopted := self.broker.cluster.directory.adopted):
+            link.close(f"the cluster needs {capabilities.lack(adopted, link.software, link.peer.name)}")
 
     def received(self, link: Link, message: Envelope | PeerMessage) -> None:
         try:
@@ -153,7 +156,7 @@ class HostLinks:
             earlier.close("the host connected again; are two hosts using the same credentials?")
         link.spare_keepalives()
         self._links[link.peer.name] = link
-        self.broker.host_connected(link.peer, time.monotonic())
+        self.broker.host_connected(link.peer, time.monotonic(), link.software)
         link.on_arriving = partial(self.broker.cluster.masters.host_arriving, link.peer.name)
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
 
@@ -211,6 +214,16 @@ class _Outline(Struct):
 
 _decode_outline = msgpack.Decoder(_Outline).decode
 _decode_request = msgpack.Decoder(AnyRequest | Shown).decode
+
+
+def _request_if_known(link: Link, data: Raw) -> AnyRequest | Shown | None:
+    try:
+        request: AnyRequest | Shown = _decode_request(data)
+    except ValidationError as error:
+        if link.software == capabilities.OURS or not is_of_unknown_kind(error):
+            raise
+        return None
+    return request
 
 
 class _Client:
@@ -289,7 +302,10 @@ class ClientLinks:
             self._put_off(link, outline, f"more than {MAX_OPEN_REQUESTS} requests are open")
         elif party.request_bytes + size_bytes > PARTY_REQUEST_BYTES and outline.type != Shown.__name__:
             self._put_off(link, outline, _OVER_BUDGET)
-        elif isinstance(request := _decode_request(data), Shown):
+        elif (request := _request_if_known(link, data)) is None:
+            reason = f"this broker (Convoy {capabilities.VERSION}) does not know that request; upgrade it"
+            self._put_off(link, outline, reason, refused=True)
+        elif isinstance(request, Shown):
             if not client.keeps_receipts:  # once, as each may cost a look at the disk
                 self.broker.receipts.check(request.receipts)
             client.keeps_receipts = True

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from convoy import capabilities
 from convoy.broker.base.tasks import Crashed, Future
 from convoy.broker.broker import TICK_S, Broker
 from convoy.broker.cluster.config import BrokerConfig
@@ -209,6 +210,7 @@ class Service:
                 self.broker.tick(now_s, time.time(), self._hosts.inbox.wait_s)
             except Exception as error:  # were one run able to end a broker, it would end its heirs too
                 self.crashed(error)
+            capabilities.require(self.broker.cluster.directory.adopted, "the cluster", "this broker")
             self._peers.tick()
             busy = self.broker.cluster.masters.lag_s >= SHORT_LAG_S
             inheriting = bool(self.broker.held.inherited_steps)

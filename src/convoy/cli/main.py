@@ -61,9 +61,9 @@ _HAVE_OWN_SIGNALS = ("broker", "host", "qualify", "fleet", "dashboard")
 
 def _show_version(asked: bool) -> None:
     if asked:
-        from importlib.metadata import version
+        from convoy.capabilities import VERSION
 
-        print(f"convoy {version('convoy-cosim')}")
+        print(f"convoy {VERSION}")
         raise typer.Exit
 
 

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 
+from convoy.capabilities import OURS, Software
 from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
 from convoy.master.placement import moves, repinning
@@ -120,10 +121,11 @@ class Masters:
             error.add_note(f"in run {run_id}" + (f", on a message from {host}" if host else ""))
             self.on_bug(error)
 
-    def host_connected(self, host: str, supplier: str, now_s: float) -> None:
+    def host_connected(self, host: str, supplier: str, now_s: float, software: Software = OURS) -> None:
         known = self.hosts.get(host, supplier)
         if known.supplier != supplier:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
+        known.software = software
         known.session, known.linked, known.backlogged = known.session + 1, True, False
         self._around.send(host, self.hosts.pulse(known, now_s))
 

@@ -12,6 +12,7 @@ from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
 from convoy.master.forecast import Forecast
 from convoy.master.opening import Opening
+from convoy.master.placement import packing
 from convoy.master.runlog import PlacesRecord
 from convoy.master.saver import Saver
 from convoy.master.surroundings import Surroundings
@@ -156,6 +157,7 @@ class Report:
             elif self._around.hosts.reachable(supplier):
                 yield (
                     slot.history.trouble
+                    or packing.outdated(slot.marks.group, self._around.hosts.by_supplier[supplier])
                     or losses.reason(slot)
                     or (
                         f"No host of {supplier} will take {_names(slot)}: each is draining,"

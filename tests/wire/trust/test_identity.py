@@ -108,7 +108,7 @@ async def test_accept_decides_by_role(keys):
 async def test_a_stranger_gets_no_message_through_and_little_room(keys):
     far = Recorder()
     async with broker(keys, far) as server:
-        for answer, reason in (Note(1), "malformed"), (Proof(bytes(5000), b""), "more than 4096 bytes"):
+        for answer, reason in (Note(1), "malformed"), (Proof(bytes(9000), b""), "more than 8192 bytes"):
             with pytest.raises(Unavailable, match=reason):
                 await answer_with(server, keys.authority.ca, lambda _, answer=answer: answer)
     assert not far.links and not far.messages

@@ -10,7 +10,7 @@ from convoy.broker.api.customers import CustomerRequests, customer_of
 from convoy.broker.api.operators import OperatorRequests
 from convoy.broker.base import halt
 from convoy.broker.base.tasks import Future
-from convoy.broker.cluster import read_barrier
+from convoy.broker.cluster import adoption, read_barrier
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Tickets
 from convoy.broker.directory import batches
@@ -122,6 +122,7 @@ class Desk:
             await self._probation.find_shown_entries()
         # The majority may have come back meanwhile.
         probation = await self._require_standing(who, request) or probation
+        adoption.require(self._cluster, request.needs, "this request")
         customer, customers, tickets = customer_of(who), self.customers, self._tickets
         match request:
             case rq.GetTicket():

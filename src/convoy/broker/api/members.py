@@ -8,6 +8,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
 from convoy.broker.directory import entries
 from convoy.broker.directory.identities import name_is_taken
+from convoy.capabilities import OURS, Software
 from convoy.errors import Refused, Unavailable
 from convoy.text import quoted, suggestion
 from convoy.wire.messages import requests as rq
@@ -16,6 +17,7 @@ from convoy.wire.trust.revocation import Holder, Revocation
 
 RECORD_S = 0.25
 _ENROLLING_S = 3.5  # a handshake has only a little longer
+_VERSION_S = 600.0  # between two records of one party's version
 _MAX_USES = 10_000
 _FOR_EVER_UNIX_S = 1e18  # JSON has no infinity
 
@@ -29,13 +31,15 @@ class Membership:
         self._directory = cluster.directory
         self._propose = cluster.directory_log.propose
         self._unrecorded: dict[Holder, None] = {}
+        self._versions: dict[tuple[str, str], str] = {}  # by company and name, until they are recorded
+        self._recorded_s: dict[tuple[str, str], float] = {}  # when this broker last changed one
         self._dialled: dict[tuple[str, str], Holder] = {}  # by supplier and host, on its newest link
 
     def expect(self, holders: Iterable[Holder]) -> None:
         """Of credentials that were issued directly."""
         self._unrecorded.update(dict.fromkeys(holders))
 
-    def meet(self, holder: Holder) -> None:
+    def meet(self, holder: Holder, software: Software = OURS) -> None:
         """Of a party that has proven its key. A refusal is not final, as this broker may lag."""
         if holder.role == "broker":
             return
@@ -44,6 +48,7 @@ class Membership:
         if self._directory.register.needs_invitation(holder):
             raise Unavailable(f"the name {holder.name} was revoked; ask the operator for an invitation")
         self.expect([holder])
+        self._versions[holder.company, holder.name] = software.version
         if holder.role == "host":
             self._dialled[holder.company, holder.name] = holder
 
@@ -54,12 +59,21 @@ class Membership:
                 await self._propose(entries.RevokedAgain(revocation, keeps_closings=True), limit_s)
         register, seen = self._directory.register, list(self._unrecorded)
         unknown = (each for each in seen if not register.knows(each))
-        if new := [
-            each for each in unknown if not (register.is_revoked(each) or register.needs_invitation(each))
-        ]:
-            await self._propose(entries.Met(tuple(new)), limit_s)
+        new = [each for each in unknown if not (register.is_revoked(each) or register.needs_invitation(each))]
+        if (versions := self._new_versions()) or new:
+            await self._propose(entries.Met(tuple(new), versions), limit_s)
+        for company, name, _ in versions:
+            if self._versions.get((company, name)) == self._directory.versions.get((company, name)):
+                self._recorded_s[company, name] = self._cluster.tasks.now_s
         for holder in seen:
             self._unrecorded.pop(holder, None)
+
+    def _new_versions(self) -> tuple[tuple[str, str, str], ...]:
+        """Someone who uses two releases in turn must not fill the directory."""
+        known, now_s = self._directory.versions, self._cluster.tasks.now_s
+        self._recorded_s = {who: at_s for who, at_s in self._recorded_s.items() if now_s < at_s + _VERSION_S}
+        self._versions = {who: each for who, each in self._versions.items() if known.get(who) != each}
+        return tuple((*who, each) for who, each in self._versions.items() if who not in self._recorded_s)
 
     def discard_what_was_sent(self, linked: Mapping[str, str]) -> None:
         """By revoked hosts, to this broker. `linked` has the supplier of each host that has a link."""
@@ -105,6 +119,9 @@ class Membership:
             members[each.company, each.role, each.name] = rq.Member(
                 each.role, each.company, each.name, joined_at
             )
+        versions = self._directory.versions | self._versions
+        for member in members.values():
+            member.version = versions.get((member.company, member.name))
         invitations = [
             rq.OpenInvitation(rq.invitation_id(token), each.role, each.company, left, each.expires_unix_s)
             for token, each in register.invitations.items()

@@ -67,6 +67,8 @@ class OperatorRequests:
         for name, location in sorted(self._directory.brokers.items()):
             row = rq.BrokerStatus(name, location.public_address or location.address, location.machine, "down")
             row.site, row.leaving = location.site, name in self._directory.leaving
+            if software := self._cluster.peers.software.get(name):
+                row.version = software.version
             if beat := self._cluster.peers.beats.get(name):
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes = beat.free_bytes

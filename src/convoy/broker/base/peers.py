@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from convoy.broker.base.tasks import Future, Signal, Tasks
+from convoy.capabilities import OURS
 from convoy.wire.messages.peers import (
     Answer,
     Ask,
@@ -40,6 +41,7 @@ class Peers:
         """`first_call_id` is random, so that an answer to this broker's last life matches no call."""
         self.name = name
         self.beats: dict[str, Beat] = {}  # of those that are up
+        self.software = {name: OURS}  # of those that have a link
         self.losses = 0  # how often one of those has gone down
         self.changed = Signal(tasks)
         self._tasks = tasks

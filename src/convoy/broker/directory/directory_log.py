@@ -5,13 +5,14 @@ from collections.abc import Callable
 
 import msgspec
 
+from convoy import capabilities
 from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.broker.directory.entries import AnyEntry, Effect, GenerationBegun
 from convoy.broker.directory.state import Directory
-from convoy.errors import Unavailable
+from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, START
 from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId
@@ -69,6 +70,8 @@ class DirectoryLog:
         effects, before = [], self._directory.version
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
+                if not capabilities.CAPABILITIES.issuperset(self._directory.adopted):
+                    return  # it might misread the rest, and its broker is about to end
                 self._directory.epoch = record.epoch
                 if effect := self._directory.apply(record.index, _decode(record.data)):
                     effects.append(effect)
@@ -109,6 +112,8 @@ class DirectoryLog:
 
     async def propose(self, entry: AnyEntry | None, timeout_s: float = 8.0) -> None:
         """Save an entry, and apply it here. After Unavailable it may yet be saved."""
+        if missing := set(capabilities.needs(entry)) - self._directory.adopted:
+            raise Refused(f"not all brokers have {capabilities.named(missing)} yet")
         question = Propose(None if entry is None else msgspec.msgpack.encode(entry))
         if self._peers.name not in self._logs.alive():
             raise Unavailable("its disk takes no writes")

@@ -171,6 +171,13 @@ class Met(Entry, frozen=True):
     """These credentials exist, though no `Enrolled` says so."""
 
     holders: tuple[Holder, ...]
+    versions: tuple[tuple[str, str, str], ...] = ()  # a company, a name, and the release that it now runs
+
+
+class Adopted(Entry, frozen=True):
+    """Every broker has these capabilities, so all may use them, and none may go back. See `adoption`."""
+
+    capabilities: tuple[str, ...]
 
 
 class Revoked(Entry, frozen=True):
@@ -206,7 +213,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | GenerationBegun
+    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | GenerationBegun
 )  # fmt: skip
 
 

@@ -16,6 +16,7 @@ from convoy.broker.directory.batches import Batch, Slot
 from convoy.broker.directory.closings import Closings
 from convoy.broker.directory.entries import (
     Abandoned,
+    Adopted,
     AnyEntry,
     BrokerAdded,
     BrokerLeaving,
@@ -96,6 +97,8 @@ class Directory:
         self._vouched_version = 0
         self.running_time = RunningTime()
         self.register = Register()
+        self.versions: dict[tuple[str, str], str] = {}  # of Convoy, by company and name
+        self.adopted: set[str] = set()  # capabilities
         self.metrics_token_sha256: str | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
         self.decisions = Decisions()
@@ -166,6 +169,9 @@ class Directory:
             case Met():
                 for holder in entry.holders:
                     self.register.meet(holder)
+                self.versions.update({(company, name): each for company, name, each in entry.versions})
+            case Adopted():
+                self.adopted.update(entry.capabilities)
             case Revoked():
                 self._revoke(self.register.scope(entry), entry.keeps_closings)
             case RevokedAgain() if entry.revocation.id not in self.register.revocation_ids:

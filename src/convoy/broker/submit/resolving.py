@@ -11,6 +11,7 @@ from functools import cache
 import msgspec
 from msgspec import Raw, Struct, structs
 
+from convoy import capabilities
 from convoy.broker.directory import batches
 from convoy.errors import Refused
 from convoy.log.model import MAX_RECORD_BYTES
@@ -116,7 +117,7 @@ def _pieces(order: Order) -> Iterator[Piece]:
         offered = [version for model in wanted if model in order.models for version in versions(model)]
         if not wanted <= order.models.keys():  # an unknown model is refused with the name of the nearest
             offered += [_named(model) for model in order.models if model not in wanted]
-        plan = resolve_all([scenario], offered, order.costs_s)[0]
+        plan = _with_needs(resolve_all([scenario], offered, order.costs_s)[0], scenario)
         run = _encode(order, index, scenario, plan, entry.shared)
         said.update(notes(plan))
         if (resolved_bytes := resolved_bytes + run.job_bytes) > MAX_BATCH_BYTES:
@@ -137,6 +138,16 @@ def _pieces(order: Order) -> Iterator[Piece]:
     if len(said) > len(shown):
         shown.append(f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's")
     yield Finished(shown, sorted(used))
+
+
+def _with_needs(plan: Plan, scenario: Scenario) -> Plan:
+    def marked(group: Group) -> Group:
+        needs = capabilities.needs(group.spec)
+        units = tuple(structs.replace(unit, needs=needs) for unit in group.spec.units)
+        return structs.replace(group, spec=structs.replace(group.spec, units=units))
+
+    needs = capabilities.needs((plan, scenario))
+    return structs.replace(plan, needs=needs, groups=tuple(map(marked, plan.groups))) if needs else plan
 
 
 def _named(model: str) -> Interface:
@@ -182,13 +193,15 @@ def sketch(plan: Plan) -> Plan:
 
     def bare(group: Group) -> Group:
         units = tuple(
-            UnitSpec(u.name, u.model, u.sha256, u.platform, {}, (), (), stride=u.stride)
+            UnitSpec(u.name, u.model, u.sha256, u.platform, {}, (), (), stride=u.stride, needs=u.needs)
             for u in group.spec.units
         )
         spec = GroupSpec(plan.step_s, units, 0, 0)
         return Group(group.supplier, group.stage, spec, (), group.scouts, group.exact_state)
 
-    return Plan(plan.name, plan.step_s, plan.steps, (), tuple(map(bare, plan.groups)), (), (), ())
+    return Plan(
+        plan.name, plan.step_s, plan.steps, (), tuple(map(bare, plan.groups)), (), (), (), needs=plan.needs
+    )
 
 
 def parts(sizes_bytes: Sequence[int], count: int, limit_bytes: int) -> list[range]:

@@ -21,6 +21,7 @@ from msgspec import Raw
 
 from convoy.broker.base.replica_placement import Placer
 from convoy.broker.base.tasks import Future, Signal
+from convoy.broker.cluster import adoption
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Proposal
 from convoy.broker.directory import batches
@@ -262,6 +263,7 @@ class Submissions:
         await tasks.sliced(parts([run.job_bytes for run in runs], _SLICE_RUNS, _SLICE_BYTES), 1, note_hosts)
 
     async def _require_fit(self, plan: Plan) -> None:
+        adoption.require(self._cluster, plan.needs, "this run")
         if reason := await self._cluster.tasks.paced(
             self._cluster.masters.hosts.never_fits(plan), _SLICE_UNITS
         ):

@@ -98,13 +98,14 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
         return
     sited = any(broker.site for broker in brokers)
     table(
-        ["broker", "state", "address", "machine", *["site"] * sited, ">leads", ">holds", ">free"],
+        ["broker", "state", "address", "machine", *["site"] * sited, ">leads", ">holds", ">free", "version"],
         [
             [
                 *(b.name, b.state + ", leaving" * b.leaving, b.address, b.machine),
                 *[b.site] * sited,
                 *(b.masters, b.logs),
                 None if b.free_bytes is None else f"{b.free_bytes / 1e9:,.1f} GB",
+                b.version,
             ]
             for b in brokers
         ],

@@ -125,9 +125,11 @@ def members(
     if as_json:
         print_json({"members": joined, "invitations": invited})
         return
-    rows = ([m.company, m.name, m.role, moment(m.joined_at) if m.joined_at else None] for m in joined)
+    rows = (
+        [m.company, m.name, m.role, m.version, moment(m.joined_at) if m.joined_at else None] for m in joined
+    )
     if joined:
-        table(["company", "name", "role", "joined"], rows)
+        table(["company", "name", "role", "version", "joined"], rows)
     else:
         say("No member is known.")
     say()

@@ -147,6 +147,7 @@ def hosts(
         ">units",
         ">stepping",
         ">scouting",
+        "version",
     ]
     table(["host" if supplier else "supplier", *headings], (_load(*item) for item in grouped.items()))
 
@@ -163,6 +164,7 @@ def _load(name: str, members: list[HostStatus]) -> list[object]:
         sum(host.units for host in up),
         duration(sum(host.step_cpu_s for host in members)),
         duration(sum(host.scout_cpu_s for host in members)),
+        ", ".join(sorted({host.version for host in members} - {""})) or None,
     ]
 
 

@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from convoy import capabilities
 from convoy.client.link.profile import Profile
 from convoy.client.link.receipts import NewestReceipt
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -282,6 +283,7 @@ class Session:
         """The reply. If it is `doubtful`, as from a broker cut off from its peers, another is asked too."""
         if self._is_closed:
             raise Refused(_CLOSED)
+        request = msgspec.structs.replace(request, needs=capabilities.needs(request))
         _check_sendable(request)
         thread = self._threads.get(pid := os.getpid()) or self._threads.setdefault(
             pid, _Thread(self._profile)

@@ -4,6 +4,7 @@ from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from convoy.capabilities import Software
 from convoy.scenario.model import platforms
 from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.wire.messages.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
@@ -25,6 +26,7 @@ class Host:
     name: str
     supplier: str
     session: int = 0  # counts its connections
+    software: Software = field(default_factory=Software)  # as of the last
     linked: bool = False
     connected: bool = False  # and has made its offer
     backlogged: bool = False  # its link has more to carry to it than its budget
@@ -80,6 +82,8 @@ class Host:
         return True
 
     def offered(self, unit: UnitSpec) -> Offered | None:
+        if unit.needs and not self.software.capabilities.issuperset(unit.needs):
+            return None
         offered = self.models.get((unit.model, unit.sha256))
         return offered if offered and platforms.agree(unit.platform, offered.interface.platform) else None
 

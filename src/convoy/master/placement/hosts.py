@@ -201,7 +201,8 @@ class Hosts:
         for supplier in dict.fromkeys(group.supplier for group in plan.groups):
             groups = [group for group in plan.groups if group.supplier == supplier]
             hosts = list(self.by_supplier[supplier])
-            reason = yield from packing.over_quota(supplier, groups, hosts)
+            reason = next(filter(None, (packing.outdated(group, hosts) for group in groups)), None)
+            reason = reason or (yield from packing.over_quota(supplier, groups, hosts))
             # A host that is away may come back with more, and so may one that is preparing a model.
             settled = (not h.prepares(*groups) if h.connected else h.quiet_s > _RETIRED_S for h in hosts)
             all_met = self._age_s > _RETIRED_S or all(
@@ -228,6 +229,7 @@ class Hosts:
                 host.load.scout_cpu_s,
                 host.load.lag_s,
                 host.late_s,
+                version=host.software.version,
             )
             for host in self
         ]

@@ -6,6 +6,7 @@ For a wide run that takes seconds. So these yield as they go, each time how many
 from collections import defaultdict
 from collections.abc import Generator, Iterator
 
+from convoy import capabilities
 from convoy.master.placement.host import Host
 from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.wire.messages.hosting import Offered
@@ -14,6 +15,18 @@ _MOST_TRIES = 2000  # in a search for a packing. One that is cut short proves no
 
 Search = Generator[int, None, str | None]
 """Returns why they could not, if it finds a reason."""
+
+
+def outdated(group: Group, hosts: list[Host]) -> str | None:
+    """Why, if hosts have its models, and all of those lack a capability that it needs."""
+    units = group.spec.units
+    if not (needs := units[0].needs):
+        return None
+    holders = [host for host in hosts if all((unit.model, unit.sha256) in host.models for unit in units)]
+    if not holders or any(host.software.capabilities.issuperset(needs) for host in holders):
+        return None
+    lack = capabilities.lack(needs, holders[0].software, holders[0].name)
+    return f"{_names(group)} needs {lack}; {group.supplier} must upgrade a host"
 
 
 def over_quota(supplier: str, groups: list[Group], hosts: list[Host]) -> Search:

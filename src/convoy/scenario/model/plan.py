@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
+from convoy.capabilities import Needs
 from convoy.scenario.model.interface import Value, Variable, VariableType
 from convoy.scenario.model.rules import Check, Rules
 from convoy.scenario.model.schedule import Schedule
@@ -76,6 +77,7 @@ class UnitSpec(Struct, frozen=True, omit_defaults=True):
     text_cells: int = 0  # of each String or Binary value. 0: it has none, or an earlier release planned it
     stride: int = 1  # its own step, in the scenario's
     needs_stop: bool = False  # it is told the stop time from the first attempt
+    needs: Needs = ()  # the capabilities that its host must have
 
     @property
     def instance_name(self) -> str:
@@ -276,6 +278,7 @@ class Plan(Struct, frozen=True):
     rules: Rules = field(default_factory=Rules)
     endings: tuple[Ending, ...] = ()  # the first of those that one row meets gives the reason
     edition: int = 0
+    needs: Needs = ()  # the capabilities that its brokers, and whoever reads it, must have
 
     @property
     def row_cells(self) -> int:

@@ -10,6 +10,7 @@ import msgspec
 import zstandard
 from msgspec import Raw, Struct, structs
 
+from convoy import capabilities
 from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Scenario, Series
@@ -33,6 +34,7 @@ class Parcel(Struct, array_like=True):
 
     entries: list[Entry]
     tables: list[Numbers]
+    needs: capabilities.Needs = ()  # of the scenarios
 
     def scenario(self, index: int) -> Scenario:
         """With the numbers of all its tables."""
@@ -79,7 +81,7 @@ def _numbers(table: Series) -> Numbers:
 def pack_scenarios(scenarios: Sequence[Scenario]) -> bytes:
     """The `scenarios` of a Submit or Check."""
     _check_size(len(scenarios), 0)
-    parcel = Parcel([], shared_tables(scenarios))
+    parcel = Parcel([], shared_tables(scenarios), capabilities.needs(list(scenarios)))
     places = {numbers: place for place, numbers in enumerate(parcel.tables)}
     size_bytes = sum(numbers.size_bytes for numbers in parcel.tables)
     for scenario in scenarios:
@@ -107,6 +109,7 @@ def unpack_scenarios(packed: bytes) -> Parcel:
         parcel = msgspec.msgpack.decode(zstandard.decompress(packed), type=Parcel)
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Refused(f"the batch is damaged: {error}") from error
+    capabilities.require(parcel.needs, "this batch", "a broker")
     _check_size(len(parcel.entries), 0)
     limits.require(len(parcel.tables), limits.SCENARIOS, "shared tables in a batch")
     used = {number for entry in parcel.entries for number in entry.shared.values()}
@@ -142,6 +145,7 @@ def unpack_jobs(packed: Sequence[bytes], tables: Sequence[Numbers]) -> list[Job]
     jobs = []
     for piece in packed:
         job = decode(stream.decompress(piece))
+        capabilities.require(job.plan.needs, job.plan.name)
         columns = known.setdefault(msgspec.msgpack.encode(job.plan.columns), job.plan.columns)
         job = structs.replace(job, plan=structs.replace(job.plan, columns=columns))
         jobs.append(with_numbers(job, {name: tables[number] for name, number in job.shared.items()}))

@@ -2,6 +2,7 @@
 
 from typing import Any, Protocol, TypeVar
 
+from convoy import capabilities
 from convoy.wire.formats.records import Job
 from convoy.wire.formats.shared_tables import TableCache
 from convoy.wire.messages.requests import GetJob, GetTable, Reply, RunJob, SharedTable
@@ -20,4 +21,5 @@ class Asking(Protocol):
 def fetch_job(session: Asking, run: str, has_rows: bool = False) -> Job:
     """With the numbers of all its tables."""
     job = session.ask(GetJob(run, has_rows), RunJob).job
+    capabilities.require(job.plan.needs, f"run {run}")
     return _tables.complete(job, lambda number: session.ask(GetTable(run, number), SharedTable).numbers)

@@ -19,6 +19,7 @@ from typing import Annotated, Any, Protocol
 import msgspec
 from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
 
+from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.wire._native import decoded_bytes
 from convoy.wire.trust.handshake import WriteOff
@@ -29,7 +30,7 @@ log = logging.getLogger(__name__)
 MIB = 1 << 20
 PIECE_BYTES = 32 * 1024  # a step waits behind a few of these at most: each is 1.3 ms at 200 Mbit/s
 FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
-STRANGER_LIMIT_BYTES = 4096
+STRANGER_LIMIT_BYTES = 8192  # half of it is room for capabilities
 # The largest message, by the role of its sender.
 MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "host": 64 * MIB} | dict.fromkeys(PEOPLE, 80 * MIB)
 # Of a host's parcel and its objects. A sound part of an offer has 5 MiB, which grow 40 times at most.
@@ -69,6 +70,25 @@ def parcel_decoder(message_type: Any) -> Callable[[Any], list[Any]]:
     """A sender seals a parcel once it passes PIECE_BYTES, so none has more messages than that."""
     most = msgspec.Meta(max_length=PIECE_BYTES)
     return msgspec.msgpack.Decoder(Annotated[list[message_type], most]).decode
+
+
+def is_of_unknown_kind(error: msgspec.ValidationError) -> bool:
+    """Whether a message, or a part of it, has a tag that this release does not know."""
+    return str(error).startswith("Invalid value")
+
+
+def _decode_what_is_known(message_type: Any, parcel: bytes | bytearray) -> list[Any]:
+    """For a peer of another release. One of this release that speaks out of its role gets no such grace."""
+    with suppress(msgspec.ValidationError):
+        return parcel_decoder(message_type)(parcel)
+    known = []
+    for message in parcel_decoder(msgspec.Raw)(parcel):
+        try:
+            known += parcel_decoder(message_type)(b"\x91" + message)  # an array of one
+        except msgspec.ValidationError as error:
+            if not is_of_unknown_kind(error):
+                raise
+    return known
 
 
 def _decode_if_it_fits(decode: Callable[[Any], list[Any]], parcel: bytes | bytearray) -> list[Any]:
@@ -137,6 +157,7 @@ class Link(WSListener):
     peer: Identity
 
     def __init__(self, greeter: Handler, greeting_type: Any) -> None:
+        self.software = Software()  # the peer's, as it has announced
         self.closed = False
         self.close_reason = ""
         self.silent_s = 0.0
@@ -254,6 +275,8 @@ class Link(WSListener):
         self._proven = True
         self._handler = handler
         self._decode = parcel_decoder(message_type)
+        if self.software != OURS:
+            self._decode = partial(_decode_what_is_known, message_type)
         if peer.role == "host":  # people's requests stay encoded until their budget has room
             self._decode = partial(_decode_if_it_fits, self._decode)
         self._limit_bytes = MESSAGE_LIMIT_BYTES[peer.role] + PIECE_BYTES
@@ -405,7 +428,7 @@ class Link(WSListener):
             self.on_certificate(bytes(payload[1:]))
         elif kind == _WRITE_OFFS and self.on_write_offs:
             self.on_write_offs(parcel_decoder(WriteOff)(payload[1:]))
-        elif kind != _KEEPALIVE:
+        elif kind != _KEEPALIVE and (self.software == OURS or not self._proven):
             raise ValueError(f"kind {kind}")
         return []
 

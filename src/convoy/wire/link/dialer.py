@@ -17,6 +17,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from python_socks import ProxyError
 
+from convoy.capabilities import OURS
 from convoy.errors import ConvoyError, Unavailable
 from convoy.wire.link.channel import HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.link.http_upgrade import open_websocket
@@ -170,7 +171,7 @@ def _explain(error: Exception) -> ConvoyError:
         if response.status == HTTPStatus.UPGRADE_REQUIRED and theirs:
             return Denied(
                 f"it speaks protocol {theirs[:9]} and this program speaks {PROTOCOL}; "
-                "install the same version of Convoy on both"
+                "install Convoy 0.6.0 or later on both"
             )
         return Unavailable(
             f"the WebSocket was refused with HTTP {response.status.value}; a proxy must allow WebSockets, "
@@ -200,7 +201,7 @@ async def dial(
     """
 
     def prove(statement: bytes) -> Proof:
-        return Proof(credentials.certificate.der, credentials.sign(statement), origin())
+        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS)
 
     def renew(der: bytes) -> None:
         try:
@@ -208,7 +209,9 @@ async def dial(
         except OSError as error:
             log.warning("cannot save the renewed certificate in %s: %s", credentials.folder, error.strerror)
 
-    def establish(link: Link, broker: Identity, _: Welcome | Enrolled) -> None:
+    def establish(link: Link, broker: Identity, verdict: Welcome | Enrolled) -> None:
+        if isinstance(verdict, Welcome):
+            link.software = verdict.software
         link.on_certificate = renew
         link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
 

@@ -6,11 +6,11 @@ import re
 import socket
 import ssl
 from collections.abc import Callable
-from contextlib import ExitStack
 from functools import partial
 from typing import Any, cast
 
 import aiofastnet
+import aiohappyeyeballs
 from picows.common import WSHost
 from picows.proxy import ConnectedTransport, connect_through_optional_proxy
 from picows.url import WSParsedURL, parse_url
@@ -20,6 +20,7 @@ from convoy.wire.link.channel import Link
 from convoy.wire.link.websocket import feed, protocol
 
 _HEAD_LIMIT_BYTES = 64 << 10
+_NEXT_ADDRESS_S = 0.25  # as RFC 8305 advises. A firewall may drop all that goes to the first
 _INTERIM = re.compile(rb"HTTP/1\.[01] 1(?!01)\d\d\b.*?\r\n\r\n", re.DOTALL)
 _UPGRADE_IN_A_LIST = re.compile(rb"(?im)^connection:(?:[^\r]*,)?[ \t]*upgrade[ \t]*(?:,[^\r]*)?\r\n")
 
@@ -70,21 +71,12 @@ async def _connected_socket(hosts: list[str] | None, url: WSParsedURL) -> socket
     and the loop still polls it. libuv then aborts the process.
     """
     loop = asyncio.get_running_loop()
-    failure = OSError(f"{url.host} has no address")
     places = []
     for host in [url.host] if hosts is None else hosts:
         places += await loop.getaddrinfo(host, url.port, type=socket.SOCK_STREAM)
-    for family, kind, _, _, address in places:
-        try:
-            with ExitStack() as unless_connected:
-                connection = unless_connected.enter_context(socket.socket(family, kind))
-                connection.setblocking(False)
-                await loop.sock_connect(connection, address)
-                unless_connected.pop_all()
-                return connection
-        except OSError as error:
-            failure = error
-    raise failure
+    if not places:
+        raise OSError(f"{url.host} has no address")
+    return await aiohappyeyeballs.start_connection(places, happy_eyeballs_delay=_NEXT_ADDRESS_S)
 
 
 async def open_websocket(

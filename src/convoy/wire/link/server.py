@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from msgspec import Struct
 
+from convoy.capabilities import OURS, Software
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.link import websocket
 from convoy.wire.link.channel import Handler, Link
@@ -73,7 +74,7 @@ class Applicant(Struct, frozen=True):
 # Spends the token and says who the applicant now is. Raises Refused for good, or Unavailable for now.
 Redeem = Callable[[Applicant], Awaitable[Holder]]
 # Is told of each key that is about to be admitted, and may raise as `Redeem` does.
-Meet = Callable[[Holder], None]
+Meet = Callable[[Holder, Software], None]
 
 
 class PublicTls(Struct, frozen=True):
@@ -195,9 +196,9 @@ class Server:
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")
-        self._meet(certificate.holder)
+        self._meet(certificate.holder, link.software)
         self._links[link] = certificate
-        link.send(Welcome())
+        link.send(Welcome(OURS))
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
         self._renew(link, certificate)
 
@@ -302,6 +303,7 @@ class _Doorman:
                 return
             certificate = Certificate(message.certificate, self._credentials.ca)
             certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))
+            link.software = message.software
             self._server.admit(link, certificate, message.origin)
             self._visitor.proven = True
         except ConvoyError as error:
@@ -333,7 +335,7 @@ async def listen(
     authority: Authority | None = None,
     redeem: Redeem | None = None,
     public: PublicTls | None = None,
-    meet: Meet = lambda _: None,
+    meet: Meet = lambda *_: None,
 ) -> Server:
     """Opens a broker's port. `accept` gives a proven peer's handler and message type, or None to refuse."""
     server = Server(credentials, accept, authority, redeem, public, meet)

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from convoy.capabilities import Needs
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.rules import Rules
 from convoy.wire.formats.records import Job
@@ -29,6 +30,7 @@ class Request(Struct, tag=True, kw_only=True):
     """The base of all requests."""
 
     id: int = 0  # chosen by the client
+    needs: Needs = ()  # the session fills it in
 
 
 class Reply(Struct, tag=True, kw_only=True):
@@ -254,6 +256,7 @@ class BrokerStatus(Struct):
     free_bytes: int | None = None
     waits_because: str | None = None  # why it is still leaving
     site: str | None = None
+    version: str | None = None  # of Convoy; None while it is down
 
 
 class BrokerList(Reply):
@@ -432,6 +435,7 @@ class Member(Struct):
     company: str
     name: str
     joined_at: float | None  # None: its credentials were issued directly
+    version: str | None = None  # of Convoy, when it last connected
 
 
 class OpenInvitation(Struct):

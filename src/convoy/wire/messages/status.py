@@ -156,3 +156,4 @@ class HostStatus(Struct):
     scout_cpu_s: float
     lag_s: float = 0.0  # how long work waits for its CPU
     late_s: float = 0.0  # what its heartbeats take beyond the round trip
+    version: str = ""  # of Convoy

@@ -13,7 +13,9 @@ from typing import Literal
 
 from msgspec import Struct, msgpack
 
-PROTOCOL = 5  # raise it when a message changes in a way that an older peer would misread
+from convoy.capabilities import Software
+
+PROTOCOL = 6  # for good: it grows only by addition, as `convoy.capabilities` says
 PROTOCOL_HEADER = "Convoy-Protocol"
 PATH = "/link?"
 NONCE_BYTES = 16
@@ -38,6 +40,7 @@ class Proof(_Step):
     certificate: bytes
     signature: bytes
     origin: bytes = b""  # of a broker's store: an encoded `log.model.Origin`
+    software: Software = Software()
 
 
 class Enrol(_Step):
@@ -62,6 +65,8 @@ class WriteOff(_Step):
 
 class Welcome(_Step):
     """The broker accepts the dialler."""
+
+    software: Software = Software()
 
 
 class Enrolled(_Step):
