@@ -7,6 +7,7 @@ import sys
 BENCHMARKS = {
     "vehicles": "steps a round trip and scout steps a step, for single vehicles 60 ms away",
     "night": "an example's whole batch on one machine: time, CPU, bytes and memory",
+    "campaign": "a study of many short runs: time, CPU a run, processes, and its commands",
     "deployed": "the same on separate machines: time, CPU, scout bytes, the slowest runs and pauses",
     "commands": "how long an engineer's commands and the dashboard take on a cluster",
     "morning": "how long the evening's and the morning's commands take: report, judging again, compare",

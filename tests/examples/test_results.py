@@ -11,6 +11,7 @@ from convoy.examples.exact import Oscillator
 from convoy.examples.layout import Dice
 from convoy.examples.vehicle import vehicle
 from convoy.examples.write import EXAMPLES, make, save, write
+from convoy.scenario.read.file import load_all
 
 PLAUSIBLE = {
     "pack.voltage": (320, 420),
@@ -25,7 +26,8 @@ def reference(scenarios, folder):
     """Each scenario's columns."""
     command = [sys.executable, "-m", "convoy", "reference", *scenarios, "-o", folder / "results"]
     subprocess.run(command, check=True)
-    tables = [pyarrow.parquet.read_table(folder / "results" / f"{path.stem}.parquet") for path in scenarios]
+    names = [scenario.name for scenario in load_all(scenarios)]
+    tables = [pyarrow.parquet.read_table(folder / "results" / f"{name}.parquet") for name in names]
     return [{name: table[name].to_numpy() for name in table.column_names} for table in tables]
 
 

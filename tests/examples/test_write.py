@@ -4,6 +4,7 @@ import pytest
 
 from convoy.errors import Refused
 from convoy.examples.write import EXAMPLES, make, write
+from convoy.scenario.read.file import load_all
 
 
 def contents(folder):
@@ -23,7 +24,16 @@ def test_the_files_are_where_the_fleet_and_scenarios_say(tmp_path):
             assert (tmp_path / suppliers[supplier]["models"] / f"{model}.fmu").is_file()
 
 
-@pytest.mark.parametrize("name", EXAMPLES)
+def test_a_campaign_is_a_few_files_whose_runs_all_differ(tmp_path):
+    def drawn(seed):
+        scenarios = load_all(files := write("campaign", tmp_path / str(seed), runs=1001, seed=seed))
+        assert len(files) == 4 and {len(each.units) for each in scenarios} == {5, 6, 7, 8}
+        return {each.units["pack"].parameters["soc0"] for each in scenarios}
+
+    assert len(drawn(-1) | drawn(1)) == 2002
+
+
+@pytest.mark.parametrize("name", sorted(EXAMPLES.keys() - {"campaign"}))
 def test_each_seed_and_each_run_has_its_own_data(name):
     def texts(seed):
         return [scenario.text(100) for scenario in make(name, runs=3, seed=seed).scenarios]

@@ -99,7 +99,7 @@ def vehicle(
     for name in names:
         model = cells if name == "pack" else _MODELS.get(name, name)
         units[name] = Unit(OWNERS[model], model, dict(parameters.get(name) or parameters.get(model, {})))
-    return Scenario(f"{_COMMENTS[kind]}; {len(units)} units", units, _wire(kind, names))
+    return Scenario(f"{_COMMENTS[kind]}; {len(units)} units", units, wire(kind, names))
 
 
 def _choose_units(dice: Dice, names: list[str], size: int) -> list[str]:
@@ -150,17 +150,17 @@ def _draw_parameters(dice: Dice) -> dict[str, dict[str, float]]:
     }
 
 
-def _wire(kind: Kind, names: list[str]) -> list[Connection]:
+def wire(kind: Kind, names: list[str]) -> list[Connection]:
+    """Of a vehicle, or a part of one, that has these units."""
     speed, pedal = ("body.speed", "driver.pedal") if kind == "driver" else ("route.speed", "route.pedal")
     moving = ("driver", "motor", "gearbox", "tyres", "brakes", "radiator", "range", "acoustics")
     circuit = [name for name in _COOLANT_CIRCUIT if name in names]
     pairs = [(speed, f"{unit}.speed") for unit in moving]
     pairs += [(pedal, "motor.pedal"), (pedal, "brakes.pedal")]
     pairs += [(source, target) for source, targets in _WIRING.items() for target in targets.split()]
-    pairs += [
-        (f"{a}.outlet_temperature", f"{b}.inlet_temperature") for a, b in pairwise([*circuit, circuit[0]])
-    ]
-    pairs.append((f"{circuit[circuit.index('jacket') - 1]}.outlet_temperature", "motor.coolant_temperature"))
+    hoses = list(pairwise([*circuit, *circuit[:1]]))
+    pairs += [(f"{a}.outlet_temperature", f"{b}.inlet_temperature") for a, b in hoses]
+    pairs += [(f"{a}.outlet_temperature", "motor.coolant_temperature") for a, b in hoses if b == "jacket"]
     if kind == "driver":
         pairs.append(("gearbox.torque_out" if "gearbox" in names else "motor.torque", "body.torque"))
         pairs += [("pack.voltage", "inverter.dc_voltage"), ("pack.voltage", "dcdc.dc_voltage")]

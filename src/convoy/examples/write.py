@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.errors import Refused
-from convoy.examples import exact, exported, hard, lags, night, openmodelica, production
+from convoy.examples import campaign, exact, exported, hard, lags, night, openmodelica, production
 from convoy.examples.build import build
 from convoy.examples.layout import Example
 from convoy.scenario.model import limits
@@ -30,6 +30,9 @@ EXAMPLES = {
     "production": Entry(production.production, hard.HARD_RUNS, "hard vehicles of wide, logging, slow models"),
     "exported": Entry(
         exported.exported, night.NIGHT_RUNS, "vehicles of 16 Modelica models; it needs OpenModelica"
+    ),
+    "campaign": Entry(
+        campaign.campaign, min(campaign.CAMPAIGN_RUNS, limits.SCENARIOS), "studies that draw many short runs"
     ),
     "driver": Entry(partial(night.standard, "driver"), 1, "one vehicle with its driver in the loop"),
     "thermal": Entry(partial(night.standard, "thermal"), 1, "one vehicle that follows a speed trace"),

@@ -12,17 +12,18 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, patterns, raw_values, toml_file, validation
-from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, Unit, Wire, at
+from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, Unit, Wire, at, placed
 from convoy.scenario.model.definition import Scenario as Scenario
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.read import sweep
-from convoy.scenario.read.sweep import Case, SweepEntry
+from convoy.scenario.read.sweep import Case, Setting, SweepEntry
 from convoy.scenario.read.tables import table_file
 from convoy.scenario.read.tables.table_file import TableEntry
 from convoy.scenario.resolve import checks, connectors
 from convoy.text import quoted
 
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
+_MOST_CHECKED = 1000
 
 _TablesRead = dict[tuple[str, tuple[str, ...]], Series]  # by an entry's text and its columns
 
@@ -152,6 +153,17 @@ def _load(path: Path, tables_read: _TablesRead) -> list[Scenario]:
     return scenarios
 
 
+def _with_parameters(common: dict[str, Unit], settings: Iterable[Setting]) -> dict[str, Unit]:
+    units = dict(common)
+    for (kind, owner, parameter), value, spelled, unstated in settings:
+        if kind == "parameter":
+            if (unit := units[owner]) is common[owner]:
+                unit = units[owner] = replace(unit, parameters={**unit.parameters}, origins={**unit.origins})
+            unit.parameters[parameter] = value
+            unit.origins[parameter] = Origin.of(value, True, spelled, unstated)
+    return units
+
+
 def _file_labels(paths: set[Path]) -> dict[Path, str]:
     """Each file's name, with as many of its folders as tell it from the others."""
     labels: dict[Path, str] = {}
@@ -206,6 +218,7 @@ class _Vehicle:
             )  # fmt: skip
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
         self._effective_patterns: set[str] = set()
+        self._checked: dict[str, Scenario] = {}  # by all that a case sets but parameters
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
@@ -225,6 +238,28 @@ class _Vehicle:
             self.constants = raw_values.flattened(file.constants)
 
     def scenario(self, case: Case) -> Scenario:
+        """Cases that differ only in parameters share the rest, which is built and checked once."""
+        others = tuple(setting for setting in case.settings if setting.key.kind != "parameter")
+        if (common := self._checked.get(repr(others))) is None:
+            common = self._without_parameters(Case(case.name, case.origin, others))
+            if len(self._checked) < _MOST_CHECKED:
+                self._checked[repr(others)] = common
+        try:
+            validation.check_run_name(case.name)
+        except Refused as error:
+            raise placed(case.origin, error) from None
+        return replace(
+            common,
+            name=case.name,
+            origin=case.origin,
+            units=_with_parameters(common.units, case.settings),
+            tables={**common.tables},  # code may change a case's
+            resolutions={**common.resolutions},
+            labels=case.labels | common.labels,
+            seeming_labels=case.seeming_labels,
+        )
+
+    def _without_parameters(self, case: Case) -> Scenario:
         file = self._file
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
@@ -257,16 +292,8 @@ class _Vehicle:
                 entries[owner] = replace(entries[owner], file=value)
             elif kind == "version":
                 units[owner] = replace(units[owner], version=value)
-            elif kind == "model":
-                if value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
-                    units[owner] = replace(units[owner], model=value, version=None)
-            else:
-                unit, origin = units[owner], Origin.of(value, swept=True, cell=spelled, unstated=unstated)
-                units[owner] = replace(
-                    unit,
-                    parameters={**unit.parameters, parameter: value},
-                    origins={**unit.origins, parameter: origin},
-                )
+            elif value != units[owner].model:  # the vehicle's pin belongs to the vehicle's model
+                units[owner] = replace(units[owner], model=value, version=None)
         with at(case.origin):
             _require_same_delays(file, times_s["step"])
             tables = {name: self._table(name, entry) for name, entry in entries.items()}
@@ -288,13 +315,11 @@ class _Vehicle:
                     p: validation.check_resolution(f"resolutions: {quoted(p)}", r)
                     for p, r in resolutions.items()
                 },
-                labels=case.labels
-                | {
+                labels={
                     f"{key.owner}.file": self.file_labels[value]
                     for key, value, *_ in case.settings
                     if key.kind == "file"
                 },
-                seeming_labels=case.seeming_labels,
                 events=file.events,
             )
             validation.check(scenario)

@@ -1,4 +1,4 @@
-"""Sweeps: the cases of a grid or of a sheet, each a name and what it changes in the vehicle."""
+"""Sweeps: the cases of a sheet, a sample or a grid, each a name and what it changes in the vehicle."""
 
 import itertools
 import math
@@ -16,7 +16,7 @@ from convoy.scenario.model import limits, measures, raw_values, toml_file
 from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.parameters import require_all_or_no_units, scalar
-from convoy.scenario.read import case_names, case_sheet
+from convoy.scenario.read import case_names, case_sheet, sampling
 from convoy.scenario.read.case_sheet import NAME_HEADINGS, QUANTITY
 from convoy.scenario.read.tables import numerals, spreadsheet, stated_units, time_columns
 from convoy.scenario.read.tables.entry import Mark, Units, by_name
@@ -41,6 +41,7 @@ class SweepEntry(Struct, frozen=True):
     sheet: str | None = None  # of a workbook
     labels: tuple[str, ...] = ()  # headings of columns that set nothing
     grid: dict[str, Any] = {}
+    sample: sampling.SampleEntry | None = None
     units: Units = {}
     range: str | None = None
 
@@ -134,9 +135,9 @@ class Keys:
 
 
 def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
-    """Every row of the CSV file at every point of the grid. `name` and `path` are the sweep file's."""
-    if not entry.cases and not entry.grid:
-        raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv" or a [sweep.grid]')
+    """Every row with every draw, at every point of the grid. `name` and `path` are the sweep file's."""
+    if not (entry.cases or entry.grid or entry.sample):
+        raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv", a [sweep.grid] or a [sweep.sample]')
     if not entry.cases and (entry.units or entry.range):
         raise Refused(f'{path}: sweep: units and range describe a sheet of cases; in a grid, write "20 degC"')
     rows = _rows(entry.cases, entry, keys, name) if entry.cases else [Case(name, str(path), ())]
@@ -145,8 +146,17 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
         if both := axes.keys() & {setting.key for row in rows for setting in row.settings}:
             raise Refused(f"sets {quoted(_spelled(min(both)))}, and so does {entry.cases}; keep one")
     with at(f"{path}: sweep"):
-        count = len(rows) * math.prod(map(len, axes.values()))
+        count = len(rows) * math.prod(map(len, axes.values())) * (entry.sample.count if entry.sample else 1)
         limits.require(min(count, 10**18), limits.SCENARIOS, "scenarios")
+    if entry.sample:
+        with at(f"{path}: sweep.sample.draw"):
+            taken = {*axes, *(setting.key for row in rows for setting in row.settings)}
+            draws = _draws(entry.sample, keys, taken, count, path)
+        rows = [
+            Case(f"{row.name}-{n:04}", f"{row.origin}: draw {n}", row.settings + drawn, *row[3:])
+            for row in rows
+            for n, drawn in enumerate(draws, 1)
+        ]
     found = []
     for row in rows:
         for point in itertools.product(*(axis.items() for axis in axes.values())):
@@ -154,8 +164,29 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
             origin = f"{row.origin}: case {', '.join(words)}" if words else row.origin
             settings = (*row.settings, *(setting for _, setting in point))
             whole_name = case_names.shortened("_".join([row.name, *words]))
-            found.append(row._replace(name=whole_name, origin=origin, settings=settings))
+            found.append(Case(whole_name, origin, settings, *row[3:]))
     return found
+
+
+def _draws(
+    entry: sampling.SampleEntry, keys: Keys, taken: set[Key], cases: int, path: Path
+) -> list[tuple[Setting, ...]]:
+    """Each draw's settings. `taken` has what the rest of the sweep sets, which has so many `cases` in all."""
+    wanted, own = sampling.distributions(entry.draw), list[Key]()
+    limits.require(len(wanted), sampling.MOST_DISTRIBUTIONS, "distributions")
+    limits.require(len(wanted) * cases, sampling.MOST_VALUES, "drawn values")
+    for text, each in wanted.items():
+        key = keys.get(text)
+        if key in taken or key in own:
+            raise Refused(f"{quoted(text)} is set twice in this sweep; keep one")
+        if key.kind in (*_TEXT_KINDS, "step", "stop") and each.distribution not in ("choice", "integer"):
+            raise Refused(f'{quoted(text)} cannot be just any number; use distribution = "choice"')
+        own.append(key)
+    columns = (
+        [Setting(key, value) if key.kind == "parameter" else _setting(key, value, path) for value in values]
+        for key, values in zip(own, sampling.drawn(entry, wanted), strict=True)
+    )
+    return list(zip(*columns, strict=True))
 
 
 def _spelled(key: Key) -> str:
