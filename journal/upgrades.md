@@ -1,38 +1,33 @@
-# Keeping what a release stored
+# Each company upgrades when it likes
 
-## The problem
+**The problem.** Three of the first four upgrades changed the protocol. Old and new refused each other, so all runs stalled until the last of 14 suppliers had followed.
 
-A cluster's logs outlive the code that wrote them, and an operator upgrades with runs under way. The stored structs
-say "add fields, never change one", but nothing checked it: every test read only what the same code had just written.
+**The rule.** From 0.6.0 the protocol's number never changes. A party announces its version and capabilities in the handshake, and skips fields, messages and kinds of frame that it does not know.
+An addition that changes a meaning is marked in its type with a capability. `capabilities.needs` finds the marks that a value uses, so no list is kept by hand.
 
-## The options
-
-They were weighed by reasoning. Only the last was built.
-
-| Option | Why, or why not |
+| Who could misread it | What stops that |
 | --- | --- |
-| Check out the release in the test, and run it | It needs the git history, a second native build, and old libraries for ever. |
-| A stored sample of each struct | Small, but it shows only that bytes decode, and misses what is derived from them, such as a vault's keys. |
-| **A whole fleet that lost power in mid-run** | 144 kB packed, and about 13 s to test. Today's code must finish its runs with the bits of that release's reference. |
+| A broker, given a request or a batch | They carry their `needs`, and are refused until the directory has `Adopted` those. |
+| A broker, reading the directory | A marked entry cannot be proposed before that. One that meets an `Adopted` which it lacks reads no further, and exits. |
+| A broker, taking a run over | A run is led only once its batch is committed, which follows the `Adopted` in the same log. |
+| A broker, given a newer host's model | The interface carries its `needs` in a field that every release keeps, and no run of it is accepted before they are adopted. |
+| A host | Each unit carries its `needs`. A host that lacks one does not count as offering the model, which placement, moves, takeovers and recoveries all ask. |
+| A host, given a snapshot | A snapshot names its group by the encoded specification, which holds those `needs`. |
+| A client, reading a job | The plan carries its `needs`, and the client refuses it. A `rerun` would drop the field otherwise. |
 
-Three things tie a run to its machine, and the archive avoids each. A model's hash depends on the compiler, so the
-model is C source. Its bits depend on the maths library, so it uses plain arithmetic, and the test gives the hosts the
-recorded platform's name. Keys cannot be committed, so the fleet gets new ones; the brokers' data names none of theirs.
+The directory's master proposes `Adopted` once it has a link to every broker and each has announced the capability. A broker that is down counts as lacking it.
 
-The archive of 0.2.0 was recorded with `fa8a59d`, whose package still called itself 0.1.0: the version had been left until the
-release, and was then forgotten. So it is now raised as soon as a release is made.
+| Option | Why not |
+| --- | --- |
+| A range of protocol versions, with a branch for each | Every release would keep code for its ancestors, and every pair would need a test. |
+| Refusing unknown fields | Safe, but then a new figure in a heartbeat needs a joint upgrade. |
+| Announcing in heartbeats or offers | It costs bytes for ever, and leaves a moment in which a restarted party is taken for its earlier self. A link is one process. |
+| An operator's command to adopt | It would allow a later rollback, but is one more chore to forget. Keep one broker on the old release for as long as you may want to go back. |
+| Skipping unknown messages from anyone | A peer of the same release that speaks out of its role has a bug, and should still lose its link. |
 
-## Two versions at once
+**A wrong guess.** We first guarded only what flows towards hosts. But a supplier may upgrade first, and an old broker encodes its interfaces again without the fields that it does not know.
 
-An archive shows that stored data opens, but not that two releases can talk. `python bench/upgrade.py` starts a fleet
-with the old program, and replaces one node at a time while four vehicles of 150,000 steps run. From `fa8a59d` to
-`8c1959a`, on 2 cores, once with the brokers first (seed 91) and once with the hosts (92): no unit was rebuilt, neither
-client saw a saved step fall, and both fetched the reference's bits. It is not among the tests, as it needs the old
-release installed.
+**What is left to people.** A test compares all types with [the released ones](../tests/releases/schema.txt), and refuses any change but an addition. It cannot tell whether a new field changes a meaning.
+Nor does it see inside packed rows, snapshots or the vault. A marked field in another message, such as a host's terms or a record of a run, needs its sender to look at `link.software` or `directory.adopted`.
 
-## A rule that was not enough
-
-"Only add fields with defaults" is wrong for `GroupSpec` and `UnitSpec`. A snapshot names its group by the encoded spec,
-so one more field makes every stored snapshot another group's. The runs would still finish with the right bits, by
-replay from step 0, so a check of the results alone would pass. The test therefore asks from which step each unit
-recovered, and that is the one check that failed when such a field was planted.
+**Tests.** `tests/releases/next_build.py` makes a later release by patching this one, and `test_rolling.py` upgrades a fleet to it.

@@ -13,6 +13,7 @@ import convoy
 
 VERSION = "99.0"
 MARKED = "from typing import Annotated\nfrom convoy.capabilities import needing\n"
+DOUBLED = 'doubled: Annotated[bool, needing("doubling")] = False'
 FIELDS = {
     "wire/messages/hosting.py": ["Load", "Pulse", "Offer"],
     "wire/messages/stepping.py": ["Reserve", "Inputs", "Outputs"],
@@ -56,6 +57,10 @@ def _reserve(self, broker, place, plain=Agent._reserve):
     all = (replace(u, parameters={"gain": (1 + u.doubled) * u.parameters["gain"]}) for u in place.spec.units)
     plain(self, broker, replace(place, spec=replace(place.spec, units=tuple(all))))
 Agent._reserve = _reserve""",
+    "wire/messages/offers.py": """
+def in_parts(offer, plain=in_parts, replace=msgspec.structs.replace):
+    marked = (replace(m.interface, doubled=m.interface.name == "novel") for m in offer.models)
+    return plain(replace(offer, models=[replace(m, interface=i) for m, i in zip(offer.models, marked)]))""",
     "broker/submit/resolving.py": """
 def resolve_all(*given, plain=resolve_all):
     def doubled(group):
@@ -78,12 +83,9 @@ def build(folder):
     for file, names in FIELDS.items():
         for name in names:
             _add_field(root / file, name, 'weather: tuple[str, ...] = ("fair",)')
-    _add_field(
-        plan := root / "scenario/model/plan.py",
-        "UnitSpec",
-        'doubled: Annotated[bool, needing("doubling")] = False',
-    )
-    plan.write_text(MARKED + plan.read_text())
+    for file, name in ("plan.py", "UnitSpec"), ("interface.py", "Interface"):
+        _add_field(path := root / "scenario/model" / file, name, DOUBLED)
+        path.write_text(MARKED + path.read_text())
     for file, code in ENDINGS.items():
         (root / file).write_text(f"{(root / file).read_text()}{code}\n")
     return {"PYTHONPATH": str(folder)}

@@ -10,6 +10,8 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
+from convoy.capabilities import Needs
+
 CELL_BYTES = 8
 
 VariableType = Literal[
@@ -120,6 +122,7 @@ class Interface(Struct, frozen=True, omit_defaults=True):
     timing: Timing = field(default_factory=Timing)
     scouts_problem: str | None = None  # its owner allows scouts, but the probe could have none
     loadable: bool = True  # its host could load its binary
+    needs: Needs = ()  # to read this rightly. An older broker drops the fields that it does not know
 
     @property
     def model(self) -> str:

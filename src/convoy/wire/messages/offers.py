@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 
 import msgspec
 
+from convoy import capabilities
 from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.model.interface import Interface, Variable
@@ -124,6 +125,9 @@ def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
     models: list[Offered] = []
     size_bytes = 0
     for offered in offer.models:
+        if needs := capabilities.needs(offered):
+            interface = msgspec.structs.replace(offered.interface, needs=needs)
+            offered = msgspec.structs.replace(offered, interface=interface)
         models.append(offered)
         size_bytes += len(msgspec.msgpack.encode(offered))
         if size_bytes >= _PART_BYTES:
