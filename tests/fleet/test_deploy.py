@@ -84,6 +84,16 @@ def test_writing_again_keeps_keys_and_founders(tmp_path):
         write(tmp_path, SITES.replace("c.test", "d.test"))
 
 
+def test_a_running_cluster_can_move_to_one_port_for_each_machine(tmp_path):
+    write(tmp_path, SITES)
+    assert list(write(tmp_path, SITES.replace("public_address", "shared_address")).added) == [
+        "a-2"
+    ]  # from 444
+    brokers = host_config.load(tmp_path / "out/machines/v1/voltcell-v1/host.toml").brokers
+    assert brokers["a-1"] == brokers["a-2"] == "gate.test:443"
+    assert 'shared_listen = "0.0.0.0:443"' in (tmp_path / "out/machines/a/a-2/broker.toml").read_text()
+
+
 def with_sites(sites):
     text = SITES
     for machine, site in zip("abc", sites, strict=True):
@@ -121,6 +131,8 @@ def test_sites_that_come_later_change_no_founder_and_give_the_commands(tmp_path)
         ('"v2"', '"v1"', '2 nodes would be named "voltcell-v1"'),
         ("[brokers.b]", '[brokers.b]\nsite = "x"', "brokers: .* none is given for a, c"),
         ("[brokers.b]", '[brokers.b]\nsite = "x,y"', "site.* is not a valid name"),
+        ('public_address = "gate.test:443"', 'shared_address = "a.test:7001"', "nor any one process's own"),
+        ("processes = 2", 'shared_address = "a.test:443"', "give only one of them"),
         ("scouts", "scout", 'unknown key "scout"'),
     ],
 )
@@ -141,8 +153,10 @@ def test_systemd_accepts_the_units(tmp_path):
 def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):
     scenarios, installed = write_example("exact", tmp_path / "example", steps=20), tmp_path / "installed"
     lines = [f'folder = "{installed}"', f'witness = "{tmp_path}/witness"', 'customers = ["korvath"]']
-    for machine, port in zip("abc", free_ports(3), strict=True):
-        lines += [f"[brokers.{machine}]", f'address = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port}"']
+    *ports, shared = (f"127.0.0.1:{port}" for port in free_ports(5))
+    for machine, addresses in {"a": ports[:1], "b": ports[1:2], "c": ports[2:]}.items():
+        lines += [f"[brokers.{machine}]", f"address = {addresses}", f"listen = {addresses}"]
+    lines.append(f'shared_address = "{shared}"')
     for supplier in "eastwork", "westwork":
         lines += [
             f"[suppliers.{supplier}]",

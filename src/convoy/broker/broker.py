@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from random import Random
 from typing import Protocol
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from convoy.broker.api import members
 from convoy.broker.api.dispatch import Desk
@@ -56,7 +56,6 @@ logger = logging.getLogger(__name__)
 TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
-_JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
 _decode_origin = msgpack.Decoder(Origin).decode
 
 
@@ -113,6 +112,7 @@ class Broker:
         self._linked_peers: set[str] = set()
         self._unheeded: set[str] = set()  # peers whose last beat was of another history
         self._log_count = 0
+        self._heard_elsewhere: list[frozenset[str]] = []
         random = Random(seed)
         self._tasks = tasks = Tasks(shell.wake, shell.crashed, now_s)
         self._masters = masters = Masters(name, shell.to_host, random.getrandbits(64))
@@ -209,10 +209,24 @@ class Broker:
         self._directory_log.note_generation()
         self.work(now_s)
         self._tell_closings()
-        others = (beat.heard_hosts for name, beat in self._peers.beats.items() if name != self.name)
-        self._masters.hosts.heard_elsewhere = frozenset[str]().union(*others)
+        self._watch_hosts()
         self._masters.hosts.enrolled = self.cluster.directory.statements
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
+
+    def _watch_hosts(self) -> None:
+        """Links rest unless a run whose log is here needs them, or a broker misses their supplier."""
+        hosts, beats = self._masters.hosts, self._peers.beats
+        if hosts.is_meeting:
+            heard = [beat.heard_hosts for name, beat in beats.items() if name != self.name]
+            if heard != self._heard_elsewhere:
+                hosts.heard_elsewhere = frozenset[str]().union(*heard)
+            self._heard_elsewhere = heard
+        if not self._ticks % _TICKS_A_BEAT or self._probation.needs_hosts:
+            missed = set[str]().union(*(beat.missed_suppliers for beat in beats.values()))
+            for supplier in sorted(hosts.by_supplier if self._probation.needs_hosts else missed):
+                hosts.watch(supplier, doubts=True)
+            for supplier in self._pinning.suppliers:
+                hosts.watch(supplier)
 
     def _tell_closings(self) -> None:
         self.cluster.catalogue.statements.note_generation(self._directory_log.generation)
@@ -233,7 +247,7 @@ class Broker:
             state = "data lost"
         hosts = self._masters.hosts
         reach = (sum(map(hosts.reachable, set(self._hosts.values()))), len(self._hosts))
-        heard = frozenset(host.supplier for host in hosts if host.connected and host.quiet_s < _JUST_NOW_S)
+        heard = hosts.heard_just_now()
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
             self.stock.promised_bytes, self.stock.counted_batches, self._balancer.rehoming.settled_version,
@@ -244,9 +258,12 @@ class Broker:
             brokers_rank=self.addresses.rank(),
             origin=self.origin(), has_undone_stores=self._salvage.has_stores,
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
+            missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
         )  # fmt: skip
+        beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
         for peer in sorted(self._linked_peers | {self.name}):
-            self._peers.tell(peer, beat)
+            wants_hosts = peer == self.name or peer not in beats or beats[peer].wants_hosts
+            self._peers.tell(peer, beat if wants_hosts else nameless)
 
     async def _take_stock(self) -> None:
         self._log_count = await self.stock.update()
@@ -357,8 +374,8 @@ class Broker:
             self._clock.hear(peer, message.unix_s)
         self._peers.receive(peer, message)
         if isinstance(message, Beat):
-            self.addresses.hear(peer, message.brokers, message.brokers_rank)
-            if self.addresses.have_changed():
+            is_news = self.addresses.hear(peer, message.brokers, message.brokers_rank)
+            if is_news and self.addresses.have_changed():
                 self._brokers_changed()
 
     def _brokers_changed(self) -> None:

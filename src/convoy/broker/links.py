@@ -6,7 +6,7 @@ import time
 from collections import deque
 from functools import partial
 
-from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack
+from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack, structs
 
 from convoy import capabilities
 from convoy.broker.broker import Broker
@@ -14,11 +14,12 @@ from convoy.broker.inbox import Inbox
 from convoy.broker.storage.sqlite_store import Damaged
 from convoy.broker.takeover_priority import RightOfWay
 from convoy.errors import Refused
-from convoy.log.messages import Envelope
+from convoy.log.messages import BriefEnvelope, Envelope
 from convoy.master.copies.roster import run_of
+from convoy.wire.link.abridging import Abridging
 from convoy.wire.link.channel import PIECE_BYTES, Link, is_of_unknown_kind
 from convoy.wire.messages.hosting import Load, Message, Offer, OfferPart
-from convoy.wire.messages.peers import Beat, PeerMessage, State
+from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.requests import (
     MAX_OPEN_REQUESTS,
@@ -57,13 +58,15 @@ _decode_from_host = msgpack.Decoder(FromHost).decode
 class PeerLinks:
     """Both brokers of a pair dial, as either may know of the other first. The newest link is used."""
 
-    message_type = Envelope | PeerMessage
+    message_type = Envelope | BriefEnvelope | PeerMessage | BriefBeat
     broker: Broker
 
     def __init__(self) -> None:
         self._links: dict[str, list[Link]] = {}
         self._received_bytes: dict[Link, int] = {}  # by the last tick
         self._told: dict[Link, State] = {}  # in the last beat
+        self._envelopes: dict[Link, Abridging[Envelope, BriefEnvelope]] = {}
+        self._beats: dict[Link, Abridging[Beat, BriefBeat]] = {}
 
     def tick(self) -> None:
         """On a slow network, heartbeats can wait for seconds behind one large record."""
@@ -81,10 +84,12 @@ class PeerLinks:
         if not (links := self._links.get(peer)):
             return
         link = links[-1]
-        if type(message) is Beat:
+        if type(message) is Envelope:
+            link.send(self._envelopes[link].abridged(message))
+        elif type(message) is Beat:
             routine = self._told.get(link) == message.state == "up"  # it goes with the log's next heartbeat
             self._told[link] = message.state
-            (link.send_along if routine else link.send)(message)
+            (link.send_along if routine else link.send)(self._beats[link].abridged(message))
         else:
             (link.send_bulk if bulk else link.send)(message)
 
@@ -95,12 +100,24 @@ class PeerLinks:
 
     def connected(self, link: Link) -> None:
         link.spare_keepalives()
+        self._envelopes[link], self._beats[link] = (
+            Abridging(Envelope, BriefEnvelope),
+            Abridging(Beat, BriefBeat),
+        )
         self._links.setdefault(link.peer.name, []).append(link)
         self.broker.peer_connected(link.peer.name, link.software)
         if not link.software.capabilities.issuperset(adopted := self.broker.cluster.directory.adopted):
             link.close(f"the cluster needs {capabilities.lack(adopted, link.software, link.peer.name)}")
 
-    def received(self, link: Link, message: Envelope | PeerMessage) -> None:
+    def received(self, link: Link, message: Envelope | BriefEnvelope | PeerMessage | BriefBeat) -> None:
+        if isinstance(message, BriefEnvelope):
+            message = self._envelopes[link].restored(message)
+        elif isinstance(message, BriefBeat):
+            message = self._beats[link].restored(message)
+        elif isinstance(message, Envelope):
+            self._envelopes[link].received = structs.replace(message, messages=[])
+        elif isinstance(message, Beat):
+            self._beats[link].received = message
         try:
             if isinstance(message, Envelope):
                 self.broker.cluster.logs.receive(link.peer.name, message)
@@ -116,6 +133,7 @@ class PeerLinks:
         links = self._links[link.peer.name]
         links.remove(link)
         self._told.pop(link, None)
+        del self._envelopes[link], self._beats[link]
         if not links:
             del self._links[link.peer.name]
             self.broker.peer_lost(link.peer.name)
@@ -162,6 +180,7 @@ class HostLinks:
 
     def received(self, link: Link, message: FromHost) -> None:
         if type(message) is Load:
+            link.rest(message.rest_s)
             self._take((link, message, 0), time.monotonic())
             return
         encoded = msgpack.encode(message) if type(message) in _GROWING else b""

@@ -159,6 +159,8 @@ class Service:
             )
             self._server.on_origin = self.broker.meet
             self.directory_changed(self.broker.cluster.directory)
+            if self._config.shared_listen:
+                await self._server.share(self._config.shared_listen)
             self.has_listened = True
             log.info("listening", extra={"broker": self._config.name, "address": self._server.address})
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))

@@ -34,7 +34,7 @@ class Deployment(Struct):
     """What was written, and what is left for the operator to do."""
 
     machines: dict[str, list[str]]  # each one's nodes
-    added: dict[str, Location]  # brokers that are not founders: the cluster must be told of them
+    added: dict[str, Location]  # brokers that are not as founded: the cluster must be told of them
     left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched
     sites_to_set: dict[str, list[str]]  # by site, the machines that a running cluster may have in another
     survives: Survival  # once the cluster is as described
@@ -64,7 +64,10 @@ def _found(described: Sites, path: Path, out: Path) -> _Founding:
     if founding.replicas != described.replicas:
         raise Refused(f"{path}: replicas: the cluster in {out} was founded with {founding.replicas}; {fresh}")
     for name, founder in founding.brokers.items():
-        if msgspec.structs.replace(peers.get(name, founder), site=founder.site) != founder:
+        now = msgspec.structs.replace(peers.get(name, founder), site=founder.site)
+        if name in peers and described.brokers[now.machine].shared_address:
+            now = msgspec.structs.replace(now, public_address=founder.public_address)
+        if now != founder:
             raise Refused(
                 f"{path}: brokers.{founder.machine}: {name} founded the cluster in {out} at other addresses; "
                 f"to move it, add a broker of a new name and remove this one; {fresh}"
@@ -89,6 +92,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
             witness = PurePosixPath(described.witness, name)
             settings = {
                 "listen": listen,
+                "shared_listen": section.shared_listener(),
                 "data": _data(section.data, name),
                 "authority": f"../{_AUTHORITY}",
                 "witness": str(witness),
@@ -120,7 +124,11 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
     homes = sorted(path.parent for path in out.glob(f"machines/*/*/{configs.CREDENTIALS}"))
     return Deployment(
         machines,
-        added={name: peer for name, peer in peers.items() if name not in founding.brokers},
+        added={
+            name: peer
+            for name, peer in peers.items()
+            if name not in founding.brokers or peer.public_address != founding.brokers[name].public_address
+        },
         left_over=[
             f"{h.parent.name}/{h.name}" for h in homes if h.name not in machines.get(h.parent.name, ())
         ],

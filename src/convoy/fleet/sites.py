@@ -37,6 +37,7 @@ class BrokerMachine(Struct):
     address: Addresses  # as other brokers reach it
     processes: Processes | None = None
     public_address: Addresses | None = None  # as hosts and customers do, if that differs
+    shared_address: str | None = None  # in place of that: one for all its processes
     listen: Addresses | None = None
     data: str | None = None
     tls: Tls | None = None
@@ -47,13 +48,14 @@ class BrokerMachine(Struct):
         try:
             self.peers("")
             self.listeners()
+            self.shared_listener()
         except Refused as error:
             raise ValueError(str(error)) from None
 
     def peers(self, machine: str) -> list[Location]:
         own = self._each("address", self.address)
         if self.public_address is None:
-            return [Location(address, machine, site=self.site) for address in own]
+            return [Location(address, machine, self.shared_address, self.site) for address in own]
         public = self._each("public_address", self.public_address)
         return [Location(at, machine, other, self.site) for at, other in zip(own, public, strict=True)]
 
@@ -65,7 +67,16 @@ class BrokerMachine(Struct):
         parts = [split_address(address) for address in own]
         if len({port for _, port in parts}) < len(parts):
             return own
-        return [join_address("::" if ":" in host else "0.0.0.0", port) for host, port in parts]
+        return [_on_all_interfaces(address) for address in own]
+
+    def shared_listener(self) -> str | None:
+        if self.shared_address is None:
+            return None
+        if self.public_address is not None:
+            raise ValueError("shared_address: takes the place of public_address; give only one of them")
+        if split_address(self.shared_address)[1] in (0, *(split_address(at)[1] for at in self.listeners())):
+            raise ValueError("shared_address: needs a port that is not 0, nor any one process's own")
+        return _on_all_interfaces(self.shared_address)
 
     def _each(self, key: str, addresses: Addresses) -> list[str]:
         count = self.processes or (len(self.address) if isinstance(self.address, list) else 1)
@@ -131,6 +142,11 @@ class Sites(Struct, kw_only=True):
         }
 
 
+def _on_all_interfaces(address: str) -> str:
+    host, port = split_address(address)
+    return join_address("::" if ":" in host else "0.0.0.0", port)
+
+
 def broker_name(machine: str, index: int) -> str:
     return f"{machine}-{index + 1}"
 
@@ -140,6 +156,15 @@ def read(path: Path) -> Sites:
     hosts = [host for name, supplier in sites.suppliers.items() for host in supplier.hosts(name)]
     peers = sites.peers()
     nodes = [*peers, *(name for _, name in hosts)]
+    public = [
+        address
+        for each in sites.brokers.values()
+        for address in (
+            [each.shared_address]
+            if each.shared_address
+            else [p.public_address or p.address for p in each.peers("")]
+        )
+    ]
     for what, names in (
         ("user", [sites.user]),
         ("machine", [*sites.brokers, *(machine for machine, _ in hosts)]),
@@ -153,7 +178,7 @@ def read(path: Path) -> Sites:
     for what, values in (
         ("nodes would be named", nodes),
         ("brokers have the address", [peer.address for peer in peers.values()]),
-        ("brokers have the public address", [peer.public_address or peer.address for peer in peers.values()]),
+        ("brokers have the public address", public),
     ):
         value, count = Counter(values).most_common(1)[0]
         if count > 1:

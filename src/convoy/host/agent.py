@@ -90,6 +90,8 @@ class Agent:
         self._fresh: dict[str, float] = {}  # by model: until when no queued run gets it
         self._kept_for_kill_s = float("-inf")
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
+        self._rests_s: dict[str, float] = {}  # likewise, as in its last Pulse
+        self._was_draining = False, False  # with `disk_failed`, at the last tick
         self._heir_cores = config.cores  # with no other host, it is its own heir
         self._review_due = False
         self._tick_s = shell.now_s()
@@ -216,6 +218,7 @@ class Agent:
     def disconnected(self, broker: str) -> None:
         """Its copies keep their state, and wait for a master to attach."""
         self._pulses.pop(broker, None)
+        self._rests_s.pop(broker, None)
         self.seats.disconnected(broker)
         for tenant in self.tenants.values():
             if tenant.master == broker:
@@ -244,10 +247,11 @@ class Agent:
             return
         match message:
             case Pulse():
-                first = self._pulses.get(broker) is None
+                is_question = self._pulses.get(broker) is None or message.rest_s or self._rests_s[broker]
+                self._rests_s[broker] = message.rest_s
                 self._pulses[broker] = message.sent_s - self.shell.now_s()
                 self._heir_cores = message.heir_cores or self.config.cores
-                self.seats.note_pulse(broker)
+                self.seats.note_pulse(broker, message.rest_s)
                 if not self.unfaithful.issuperset(message.unfaithful):
                     self._distrust_snapshots(message.unfaithful)
                 if not self.unlike_scouts.issuperset(message.unlike_scouts):
@@ -257,7 +261,7 @@ class Agent:
                 self._shedding.usual_steps_per_s = message.usual_steps_per_s
                 if message.level:
                     self._shedding.note_level(message.level, self.shell.now_s())
-                if first:
+                if is_question:
                     self._report(broker)
             case Tally():
                 self.seats.note_tally(broker, message)
@@ -490,8 +494,10 @@ class Agent:
         if self._ticks % _STRAY_TICKS == 0:
             strays = {name: tenant.place.run for name, tenant in self.tenants.items() if not tenant.master}
             strays |= {copy: self._reservations[copy][0].run for copy in self._masterless}
+        before, self._was_draining = self._was_draining, (self.draining, self.disk_failed)
         for broker in self._pulses:
-            self._report(broker)
+            if not self._rests_s.get(broker) or before != self._was_draining:
+                self._report(broker)
             if strays:
                 self.shell.send(broker, Strays(strays))
 
@@ -516,4 +522,5 @@ class Agent:
         load.units, load.draining, load.disk_failed = self.units, self.draining, self.disk_failed
         load.seated = {name: count for name in self._rationed if (count := started.instances[name])}
         load.step_cpu_s, load.scout_cpu_s = meter.step_cpu_s, meter.scout_cpu_s
+        load.rest_s = self._rests_s.get(broker, 0.0)
         self.shell.send(broker, load)

@@ -103,6 +103,7 @@ class Service:
         if not (link := self._links.get(broker)):
             return
         if type(message) is Load:
+            link.rest(message.rest_s)
             link.flush()
             message.overtakes = link.backlog_bytes > 0
             link.send(message)

@@ -10,6 +10,7 @@ from convoy.log.model import Counts, Ledger
 
 _LIVES = 4  # that are kept of each broker
 _OWN_LIVES = 64
+_WAIT_S = 0.05  # for each broker, so that what a link carries does not grow with their number
 
 
 class Claims:
@@ -19,6 +20,21 @@ class Claims:
         self.has_news = False  # that the ledger has not been stored with
         self._name = name
         self._ledger = ledger
+        self._learnt: dict[str, Counts] = {}  # the last from each peer
+        self._passed_on: Counts = {}
+        self._lives: dict[str, int] | None = None  # as of then
+        self._pass_on_at_s = 0.0
+
+    def to_pass_on(self, now_s: float) -> Counts:
+        """A broker tells its peers itself that its present life's count grows, so that news may wait.
+
+        Any other cannot, and nor can any once a life has ended.
+        """
+        ledger = self._ledger
+        if ledger.lives is not self._lives or now_s >= self._pass_on_at_s:
+            self._passed_on, self._lives = ledger.claims, ledger.lives
+            self._pass_on_at_s = now_s + _WAIT_S * len(ledger.lives)
+        return self._passed_on
 
     def doubt_disk(self, commits: int) -> None:
         """At a start without a witness, before the new life begins."""
@@ -39,7 +55,7 @@ class Claims:
     def forget(self) -> None:
         """When a loss is accepted: no disk needs to have what was claimed until now."""
         self.settle()
-        self._ledger.claims = {}
+        self._ledger.claims, self._learnt, self._lives = {}, {}, None
 
     def show_old_disk(self, counts: Counts) -> bool:
         """A broker claims nothing in a life that is not on its disk, so a sound disk knows them all."""
@@ -49,7 +65,10 @@ class Claims:
             for life, commits in counts.get(self._name, {}).items()
         )
 
-    def learn(self, counts: Counts) -> None:
+    def learn(self, peer: str, counts: Counts) -> None:
+        if counts is self._learnt.get(peer):
+            return
+        self._learnt[peer] = counts
         for name, lives in counts.items():
             for life, commits in lives.items():
                 self.note(name, life, commits)
@@ -61,3 +80,5 @@ class Claims:
             newest = dict(sorted((known | {life: commits}).items())[-_LIVES:])
             self._ledger.claims = counts | {name: newest}
             self.has_news |= newest != known
+            if newest != known and (life not in known or life != self._ledger.lives.get(name)):
+                self._lives = None

@@ -206,7 +206,7 @@ class Engine:
         arrival = state.peers.heard(peer, envelope, state.now_s)
         if is_past:
             return
-        state.peers.claims.learn(envelope.claims)
+        state.peers.claims.learn(peer, envelope.claims)
         state.peers.claims.note(peer, envelope.lives[peer], envelope.commits)
         if arrival is Arrival.LATE:
             return

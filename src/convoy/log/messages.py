@@ -208,6 +208,15 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     sparing_eras: tuple[int, ...] = ()
 
 
+class BriefEnvelope(Struct, frozen=True, array_like=True, tag="l"):
+    """An Envelope whose other fields are as in the last on its link."""
+
+    serial: int
+    commits: int
+    your_commits: int
+    messages: list[Message]
+
+
 def payload_bytes(message: Message) -> int:
     """The size of the records in a message."""
     if isinstance(message, Append):

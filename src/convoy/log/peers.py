@@ -178,7 +178,7 @@ class Peers:
 
     def post(self, messages: list[tuple[str, Message]], origin: Origin, now_s: float) -> None:
         """Sends the messages in as few envelopes as their size allows, and any heartbeats that are due."""
-        ledger = self._ledger
+        ledger, claims = self._ledger, self.claims.to_pass_on(now_s)
         by_peer: dict[str, list[Message]] = {}
         for name, message in messages:
             by_peer.setdefault(name, []).append(message)
@@ -201,7 +201,7 @@ class Peers:
                     self.full, self.forgetful, ledger.losses, ledger.accepted,
                     told, commits if life == ledger.lives.get(name) else 0, ledger.dispensable,
                     self.slow,
-                    claims=ledger.claims, origin=origin, implied=ledger.implied,
+                    claims=claims, origin=origin, implied=ledger.implied,
                     harmless_eras=ledger.harmless_eras, sparing_eras=ledger.sparing_eras,
                     spared=None if peer.written_off == ledger.written_off else ledger.spared,
                 )  # fmt: skip

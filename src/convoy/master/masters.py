@@ -9,7 +9,7 @@ from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
 from convoy.master.placement import moves, repinning
 from convoy.master.placement.admission import Admission, Applicant
-from convoy.master.placement.host import Host
+from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
@@ -17,7 +17,7 @@ from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Comparison, Tenure
 from convoy.wire.formats.records import Job
-from convoy.wire.messages.hosting import Load, Message, Offer
+from convoy.wire.messages.hosting import Level, Load, Message, Offer
 from convoy.wire.messages.seating import Ledger
 from convoy.wire.messages.status import RunStatus
 from convoy.wire.messages.stepping import Detach, ForCopy, FromHost, Release, Strays
@@ -55,7 +55,7 @@ class Masters:
         self._runs: dict[str, Run] = {}
         self._tenures: dict[str, Tenure] = {}  # of those, and of runs that wait to be built from their logs
         self._numbers: dict[str, tuple[int, Iterator[int]]] = {}  # with their epoch, of runs set aside
-        self._ticks = 0
+        self._ticks = self._pulses = 0
         self._tick_s = self._pulse_s = float("-inf")
 
     @property
@@ -73,16 +73,14 @@ class Masters:
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
             self._pulse_s = now_s
-            for hosts in self.hosts.by_supplier.values():
-                levels = moves.review(hosts, now_s)
-                for host in hosts:
-                    if host.connected:
-                        self._around.send(host.name, self.hosts.pulse(host, now_s, levels.get(host)))
+            self._pulse_all(now_s)
             self.on_pulse()
             self.forget_hosts(self.hosts.long_gone())
             for run_id in sorted(self._tenures.keys() - self._runs.keys()):
                 if not self._tenures[run_id].is_loading:
                     self._guard(run_id, partial(self._build, self._tenures[run_id]))
+        while self.hosts.woken:
+            self._pulse(self.hosts.woken.pop(), now_s)
         if loading := next((each for each in self._tenures.values() if each.is_loading), None):
             self._guard(loading.job.id, partial(self._build, loading))
         for host, tally in self._around.seating.review(self._clock.now_s):
@@ -90,6 +88,26 @@ class Masters:
         shifts = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS))
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
             self._guard(run.job.id, run.tick)
+
+    def _pulse_all(self, now_s: float) -> None:
+        """Hosts that rest get theirs by turns, each supplier's together."""
+        for supplier in sorted(
+            {copy.host.supplier for copy in self._copies.values()} | self._around.seating.in_use()
+        ):
+            self.hosts.watch(supplier)
+        self._pulses += 1
+        self.hosts.woken.clear()
+        for turn, (supplier, hosts) in enumerate(self.hosts.by_supplier.items(), self._pulses):
+            if self.hosts.is_watched(supplier):
+                self._pulse(supplier, now_s, moves.review(hosts, now_s))
+            elif not turn % REST_S or any(host.connected and not host.rests for host in hosts):
+                self._pulse(supplier, now_s)
+
+    def _pulse(self, supplier: str, now_s: float, levels: dict[Host, Level] | None = None) -> None:
+        pulse = self.hosts.pulses(supplier, now_s)
+        for host in self.hosts.by_supplier[supplier]:
+            if host.connected:
+                self._around.send(host.name, pulse(host, (levels or {}).get(host)))
 
     def _admit(self, wait_s: float) -> int:
         """Gives how many runs step."""
@@ -127,7 +145,8 @@ class Masters:
             raise ValueError(f"{host} is a host of {known.supplier}, not of {supplier}")
         known.software = software
         known.session, known.linked, known.backlogged = known.session + 1, True, False
-        self._around.send(host, self.hosts.pulse(known, now_s))
+        self.hosts.watch(supplier)
+        self._around.send(host, self.hosts.pulses(supplier, now_s)(known, None))
 
     def host_arriving(self, host: str) -> None:
         """Some bytes have come. On a full link, a whole message may take longer than a host may be silent."""
@@ -138,6 +157,7 @@ class Masters:
 
     def host_lost(self, host: str, now_s: float) -> None:
         self.hosts[host].linked = self.hosts[host].connected = False
+        self.hosts.watch(self.hosts[host].supplier)
 
     def forget_hosts(self, hosts: Collection[Host]) -> None:
         """Frees the names of those that have no link, and to which no copy's messages would be sent."""
@@ -165,6 +185,8 @@ class Masters:
                 self._around.seating.forget_earlier_life(self.hosts[host])
         elif isinstance(message, Ledger):
             self._around.seating.note(self.hosts[host], message)
+            if message.held or message.waiting:
+                self.hosts.watch(self.hosts[host].supplier)
         elif isinstance(message, Strays):
             self._release_strays(self.hosts[host], message)
 
@@ -180,6 +202,8 @@ class Masters:
     def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
         earlier_epoch, numbers = self._numbers.get(job.id, (None, None))
         self.depose(job.id, now_s)
+        for group in job.plan.groups:
+            self.hosts.watch(group.supplier)
         self._tenures[job.id] = tenure = Tenure(job, epoch, log, self._around)
         if numbers and earlier_epoch == epoch:
             tenure.numbers = numbers

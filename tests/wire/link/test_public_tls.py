@@ -8,7 +8,7 @@ from support.net import Keys, Note, Recorder, broker, on_uvloop, until
 from convoy.broker.cluster import config
 from convoy.errors import Refused
 from convoy.fleet import deploy
-from convoy.wire.link import dialer, route, server
+from convoy.wire.link import dialer, server
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
 from convoy.wire.link.server import PublicTls
@@ -26,14 +26,14 @@ def web(tmp_path, monkeypatch):
     authority = Keys(tmp_path / "web").authority
     monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "web" / "authority" / CA_FILE))
     monkeypatch.setattr(dialer, "_public_addresses", set())
-    route.public_tls.cache_clear()
+    dialer._public_tls.cache_clear()
 
     def issue(hostname):
         folder = authority.issue(Identity("broker", "web", "site"), tmp_path / hostname, [hostname]).folder
         return PublicTls(folder / CERTIFICATE_FILE, folder / KEY_FILE)
 
     yield issue
-    route.public_tls.cache_clear()
+    dialer._public_tls.cache_clear()
 
 
 async def reach(keys, listening, role="host"):

@@ -53,12 +53,16 @@ class Addresses:
     def removed(self) -> set[str]:
         return self._directory.removed
 
-    def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> None:
-        if self._heard.get(peer) != (rank, listed):
-            self._heard[peer], self._last_sources = (rank, listed), None
+    def hear(self, peer: str, listed: dict[str, str], rank: Rank) -> bool:
+        """True if that is news. Then call `have_changed`."""
+        is_news = self._heard.get(peer) != (rank, listed)
+        self._heard[peer] = rank, listed  # the next is likely to be the same object, which compares at once
+        if is_news:
+            self._last_sources = None
+        return is_news
 
     def have_changed(self) -> bool:
-        """Since the last call. Every heartbeat asks, so the lists are merged only if one of them is new."""
+        """Since the last call. The lists are merged only if one of them is new."""
         directory = self._directory
         sources = self.rank(), {**directory.brokers}, {*directory.removed}
         if sources == self._last_sources:

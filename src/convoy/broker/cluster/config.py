@@ -22,6 +22,7 @@ class BrokerConfig(Struct, frozen=True):
     credentials: Path
     brokers: dict[str, Location]  # the founders: the same on every broker, for ever
     authority: Path | None = None
+    shared_listen: str | None = None  # a further port, on which all the brokers of its machine listen
     # Lets a restarted broker vote at once, even beside a dead peer; the time that it saves was not measured
     # apart. Off here, as no folder is on tmpfs on every machine, but `convoy deploy` and fleets set it. Set
     # it wherever there is one. See journal/log-own-or-borrowed.md.
@@ -49,6 +50,9 @@ def load(path: Path) -> BrokerConfig:
         check_name(config.name, "name")
         with at("listen"):
             split_address(config.listen)
+        with at("shared_listen"):
+            if config.shared_listen is not None and not split_address(config.shared_listen)[1]:
+                raise Refused("needs a port other than 0")
         if config.replicas not in (1, 3, 5):
             raise Refused(f"replicas: must be 1, 3 or 5, not {config.replicas}")
         if not config.brokers:

@@ -14,6 +14,7 @@ While a broker of a parted history is up, no host's word counts. While one serve
 
 import logging
 import math
+from collections.abc import Iterator
 
 import msgspec
 
@@ -21,6 +22,7 @@ from convoy.broker.base import halt
 from convoy.broker.cluster.context import Cluster
 from convoy.errors import Unavailable
 from convoy.log.model import DIRECTORY, Generation
+from convoy.master.placement.host import Host
 from convoy.text import listed
 from convoy.wire.messages.peers import Footing, Vouch
 from convoy.wire.messages.receipts import Receipts, Saved
@@ -71,7 +73,7 @@ class Probation:
         self._ticked_s, self._unix_s = now_s, unix_s
         if not self._is_alone():
             self._in_touch_s = now_s
-        elif quiet_s := [host.quiet_s for host in self._cluster.masters.hosts if host.connected]:
+        elif quiet_s := [host.quiet_s for host in self._hosts_on_call()]:
             self._in_touch_s = max(self._in_touch_s, now_s - min(quiet_s))  # it would bring any notice
         was_absent = paused or now_s - self._in_touch_s > _ABSENCE_S
         if self._footing != "unproven" and (was_absent or self._has_rival()):
@@ -81,6 +83,14 @@ class Probation:
 
     def _has_rival(self) -> bool:
         return any(origin.is_serving for origin in self._logs.parted().values())
+
+    @property
+    def needs_hosts(self) -> bool:
+        """Whether no link to a host may rest."""
+        return self._footing != "sure" or self._is_alone()
+
+    def _hosts_on_call(self) -> Iterator[Host]:
+        return (host for host in self._cluster.masters.hosts if host.connected and not host.rests)
 
     def _is_in_doubt(self) -> bool:
         return self.footing != "sure"
@@ -154,8 +164,7 @@ class Probation:
         if not known:
             return not self._had_data or now_s > self._since_s + 2 * _DIALLING_S
         if self._footing == "absent" and now_s > self._since_s + _STALE_S:
-            hosts = self._cluster.masters.hosts
-            self._heard.update(host.name for host in hosts if host.connected and host.quiet_s < _STALE_S)
+            self._heard.update(host.name for host in self._hosts_on_call() if host.quiet_s < _STALE_S)
         if 2 * len(known & self._heard) > len(known - (self._abstaining - self._heard)):
             self._quorum_s = min(self._quorum_s, now_s)
         return now_s > self._quorum_s + _DIALLING_S

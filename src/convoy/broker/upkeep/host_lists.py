@@ -23,9 +23,10 @@ class HostLists:
         self._hosts = hosts
         self._send = send
         self._told: dict[str, Brokers] = {}  # by host, on its present link
+        self._told_to_all: Brokers | None = None
 
     def greet(self, host: str) -> None:
-        self._told[host] = self._list(proven=False)
+        self._told[host], self._told_to_all = self._list(proven=False), None
         self._send(host, self._told[host])
 
     def _list(self, proven: bool) -> Brokers:
@@ -35,10 +36,14 @@ class HostLists:
         return Brokers(version, {name: at.public_address or at.address for name, at in sites.items()}, proven)
 
     async def prove(self) -> None:
-        self._told = {host: told for host, told in self._told.items() if host in self._hosts}
         wanted, overrides = self._list(proven=True), self._cluster.logs.overrides
-        if not (due := {host: told for host, told in self._told.items() if told != wanted}):
+        if wanted == self._told_to_all:
             return
+        self._told = {host: told for host, told in self._told.items() if host in self._hosts}
+        if not (due := {host: told for host, told in self._told.items() if told != wanted}):
+            self._told_to_all = wanted
+            return
+        self._told_to_all = None
         await self._cluster.directory_log.catch_up()
         proven = self._list(proven=True)
         for host, told in sorted(due.items()):

@@ -1,6 +1,6 @@
 """Tells hosts which builds unfinished runs pin. Each broker speaks for the logs that it holds."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 
 import msgspec
 from msgspec import Struct
@@ -60,6 +60,11 @@ class Pinning:
         self._by_supplier: dict[str, list[Pin]] = {}
         self._complete = False
         self._told: dict[str, Pins] = {}
+
+    @property
+    def suppliers(self) -> Set[str]:
+        """Those of the unfinished runs whose logs this broker holds, as of the last survey."""
+        return self._by_supplier.keys()
 
     def greet(self, host: str) -> None:
         self._told.pop(host, None)

@@ -28,7 +28,7 @@ class Seats:
         self._waiting: dict[str, Claim] = {}
         self._ledger = Ledger(0, [], [], {})
         self._changed = False
-        self._pulse_s: dict[str, float] = {}  # by connected broker
+        self._pulse_s: dict[str, float] = {}  # by connected broker: its last, or its next if it rests
         self._tallies: dict[str, Tally] = {}
         self.in_force = self._any_quota()
 
@@ -69,8 +69,8 @@ class Seats:
         self._pulse_s.pop(broker, None)
         self._tallies.pop(broker, None)
 
-    def note_pulse(self, broker: str) -> None:
-        self._pulse_s[broker] = self._shell.now_s()
+    def note_pulse(self, broker: str, rest_s: float = 0.0) -> None:
+        self._pulse_s[broker] = self._shell.now_s() + rest_s
 
     def note_tally(self, broker: str, tally: Tally) -> None:
         self._tallies[broker] = tally
@@ -141,7 +141,9 @@ class Seats:
         quotas = {model: self._quota(model) for model in sorted({m for c in waiting for m in c.instances})}
         held = _holdings(claim for claim, _ in self._held.values())
         self._ledger = Ledger(self._ledger.number + 1, held, waiting, quotas)
-        for broker in self._pulse_s:
+        for broker, pulse_s in self._pulse_s.items():
+            if held or waiting:  # that ends any rest
+                self._pulse_s[broker] = min(pulse_s, self._shell.now_s())
             self._shell.send(broker, self._ledger)
 
 

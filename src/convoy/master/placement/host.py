@@ -11,6 +11,8 @@ from convoy.wire.messages.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
+JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
+REST_S = 5  # between the heartbeats of a link that no run needs
 SHORT_LAG_S = 0.004  # CPU is short wherever work waits this long for it
 _TRIP_SAMPLES = 12  # six seconds
 _STEADY_S = 2.5
@@ -31,7 +33,9 @@ class Host:
     connected: bool = False  # and has made its offer
     backlogged: bool = False  # its link has more to carry to it than its budget
     met: bool = False  # has been reachable since this broker last heard no host at all
-    quiet_s: float = 0.0
+    quiet_s: float = 0.0  # without the time in which it was not expected to speak
+    rests: bool = False  # it speaks only when it gets a Pulse, as no run here needs its supplier
+    excused_s: float = 0.0  # what is left of that time
     answered_s: float = 0.0  # what it said until this time has come, which on a full link is long ago
     steady_s: float = 0.0  # how long it has been reachable
     offer: Offer = field(default_factory=lambda: Offer([], 1.0, 0))

@@ -1,18 +1,19 @@
 """What one broker knows of the suppliers' hosts, and which of them a group should go to."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from random import Random
 from statistics import median
 
 from convoy.master.placement import packing
-from convoy.master.placement.host import UNREACHABLE_S, Host
+from convoy.master.placement.host import JUST_NOW_S, REST_S, UNREACHABLE_S, Host
 from convoy.scenario.model.plan import Group, Plan
 from convoy.wire.messages.hosting import Level, Load, Offer, Offered, Pulse
 from convoy.wire.messages.status import HostStatus
 
 _RETIRED_S = 600.0  # after so long a silence, no run is accepted in the hope that a host returns changed...
 _FORGOTTEN_S = 86_400.0  # ...and after this its name is free
+_WATCH_S = 20.0  # for so long after the last need of a supplier, its links do not rest
 _DIALLING_S = 20.0  # from the first host's dialling a new or cut-off broker, until the last one's
 
 
@@ -34,7 +35,11 @@ class Hosts:
     def __init__(self, seed: int) -> None:
         self.random = Random(seed)
         self.heard = frozenset[str]()  # those that are reachable
-        self.heard_elsewhere = frozenset[str]()  # by any other broker
+        self.heard_elsewhere = frozenset[str]()  # by any other broker, while this one `is_meeting` hosts
+        self.woken: list[str] = []  # suppliers whose hosts must get a Pulse at once
+        self._watched_until_s: dict[str, float] = {}  # by supplier
+        self._rested_s = 0.0  # its age when the other suppliers' hosts were last aged
+        self._heard_of: dict[str, list[str]] = {}  # `heard`, by supplier
         self.enrolled: Mapping[str, Collection[str]] = {}  # by supplier: all its hosts, however long away
         self._age_s = self._deaf_s = 0.0  # the latter: its age when it last heard none
         self._by_name: dict[str, Host] = {}
@@ -55,11 +60,13 @@ class Hosts:
         if name not in self._by_name:
             self._by_name[name] = Host(name, supplier, quiet_s=min(self._age_s, UNREACHABLE_S))
             self.by_supplier[supplier].append(self._by_name[name])
+            self.watch(supplier)
         return self._by_name[name]
 
     def note_offer(self, host: Host, offer: Offer) -> None:
         if not offer.cores > 0:
             raise ValueError(f"{host.name} offers no cores")
+        self.watch(host.supplier)
         host.offer, host.connected, host.quiet_s = offer, True, 0.0
         self.distrust_snapshots(host.supplier, offer.unfaithful)
         self._unlike_scouts[host.supplier].update(offer.unlike_scouts)
@@ -75,34 +82,80 @@ class Hosts:
 
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
         host.load, host.quiet_s = load, 0.0
+        host.rests = bool(load.rest_s) and not self.is_watched(host.supplier)
+        host.excused_s = (REST_S + 1) * host.rests
         host.promised_cores /= 2
         if not load.overtakes:
             host.answered_s = min(load.echo_s, now_s) or now_s
         if load.echo_s and (sample_s := now_s - load.echo_s) > 0:
             # Queues only ever add to a round trip, so it is the least of late. A new route shows in seconds.
-            host.trips_s.append(sample_s)
+            host.trips_s.extend([sample_s] * (REST_S + 1 if host.rests else 1))
             host.round_trip_s = min(host.trips_s)
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
+
+    def is_watched(self, supplier: str) -> bool:
+        return supplier in self._watched_until_s
+
+    def watch(self, supplier: str, doubts: bool = False) -> None:
+        """Its hosts' silence counts from now on. If it `doubts` them, none has been heard just now."""
+        if not self.is_watched(supplier):
+            self.woken.append(supplier)
+            for host in (each for each in self.by_supplier.get(supplier, ()) if each.rests):
+                host.rests, host.excused_s = False, 0.0
+                host.quiet_s = max(host.quiet_s, JUST_NOW_S * doubts)
+        self._watched_until_s[supplier] = self._age_s + _WATCH_S
+
+    def heard_just_now(self) -> frozenset[str]:
+        """The suppliers, as far as links that rest can tell."""
+        suppliers = self.by_supplier.items()
+        return frozenset(
+            s for s, hosts in suppliers if any(h.connected and h.quiet_s < JUST_NOW_S for h in hosts)
+        )
+
+    @property
+    def is_meeting(self) -> bool:
+        """Whether it has lately heard no host, so that some may still be dialling."""
+        return self._age_s < self._deaf_s + _DIALLING_S
 
     @property
     def awaited(self) -> frozenset[str]:
         """The hosts that other brokers hear, and that may still be dialling this one."""
-        return self.heard_elsewhere - self.heard if self._age_s < self._deaf_s + _DIALLING_S else frozenset()
+        return self.heard_elsewhere - self.heard if self.is_meeting else frozenset()
 
     def age(self, elapsed_s: float) -> None:
+        """The hosts of suppliers that are not watched are aged only once a second."""
         self._age_s += elapsed_s
-        deaf = not self.heard
-        if deaf:
+        if not self.heard:
             self._deaf_s = self._age_s
+        steps_s = dict.fromkeys(self._watched_until_s, elapsed_s)
+        if (rested_s := self._age_s - self._rested_s) >= 1:
+            self._rested_s, steps_s = self._age_s, dict.fromkeys(self.by_supplier, rested_s) | steps_s
+            self._watched_until_s = {
+                s: at_s for s, at_s in self._watched_until_s.items() if at_s > self._age_s
+            }
         awaited = self.awaited
-        for host in self:
-            host.quiet_s += elapsed_s
-            reachable = host.reachable
-            host.met = reachable or (host.met and not deaf)
+        heard = {supplier: self._age(supplier, step_s, awaited) for supplier, step_s in steps_s.items()}
+        if any(names != self._heard_of.get(supplier, []) for supplier, names in heard.items()):
+            self._heard_of |= heard
+            self.heard = frozenset[str]().union(*self._heard_of.values())
+
+    def _age(self, supplier: str, elapsed_s: float, awaited: frozenset[str]) -> list[str]:
+        """Gives the names of its hosts that are reachable."""
+        heard, deaf = [], not self.heard
+        for host in self.by_supplier.get(supplier, ()):
+            if host.excused_s > 0:
+                host.excused_s -= elapsed_s
+            else:
+                host.quiet_s += elapsed_s
+            if host.reachable:
+                host.met = True
+                host.steady_s += elapsed_s
+                heard.append(host.name)
+                continue
+            host.met, host.steady_s = host.met and not deaf, 0.0
             if host.name in awaited and not host.met:
                 host.quiet_s = min(host.quiet_s, UNREACHABLE_S)
-            host.steady_s = host.steady_s + elapsed_s if reachable else 0.0
-        self.heard = frozenset(host.name for host in self if host.reachable)
+        return heard
 
     def has_heard_all_of(self, group: Group) -> bool:
         """Whether every host of its supplier is here, and has prepared what it has of the group's models."""
@@ -117,13 +170,20 @@ class Hosts:
         del self._by_name[host.name]
         self.by_supplier[host.supplier].remove(host)
 
-    def pulse(self, host: Host, now_s: float, level: Level | None = None) -> Pulse:
-        hosts = [each for each in self.by_supplier[host.supplier] if each.reachable]
-        heir_cores = sum(h.offer.cores for h in hosts if h is not host and not h.load.draining)
+    def pulses(self, supplier: str, now_s: float) -> Callable[[Host, Level | None], Pulse]:
+        """Makes the present Pulse for any of the supplier's hosts."""
+        hosts = [each for each in self.by_supplier[supplier] if each.reachable]
+        cores = {host: host.offer.cores for host in hosts if not host.load.draining}
+        all_cores, rest_s = sum(cores.values()), 0 if self.is_watched(supplier) else REST_S
         usual_steps_per_s = median([h.load.steps_per_s for h in hosts if h.load.steps_per_s] or [0.0])
         lists = self._unfaithful, self._unlike_scouts, self._lost_scouts
-        unfaithful, unlike, lost = (sorted(each[host.supplier]) for each in lists)
-        return Pulse(now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike, lost)
+        unfaithful, unlike, lost = (sorted(each[supplier]) for each in lists)
+
+        def pulse(host: Host, level: Level | None) -> Pulse:
+            heir_cores = max(all_cores - cores.get(host, 0.0), 0.0)
+            return Pulse(now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike, lost, rest_s)
+
+        return pulse
 
     def candidates(self, group: Group, avoid: Container[str] = ()) -> list[Host]:
         """The hosts that would take the group now."""

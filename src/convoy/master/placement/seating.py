@@ -58,6 +58,12 @@ class Seating:
         if (account := self._accounts.get(host)) and account.session != host.session:
             self.forget(host)
 
+    def in_use(self) -> set[str]:
+        """The suppliers of which a host holds or awaits a seat. It needs every broker's answers."""
+        return {
+            host.supplier for host, each in self._accounts.items() if each.ledger.held or each.ledger.waiting
+        }
+
     def lacks_seats(self, supplier: str, copy: str) -> bool:
         """Whether this reservation waits for seats, which it would do on any other host too."""
         return (supplier, copy) in self._queue.unseated

@@ -185,6 +185,7 @@ class Link(WSListener):
         self._had_frame = False  # of any kind, since the last tick
         self._sent_by_tick = 0
         self._idle_ticks, self._keepalive_ticks = 0, 1
+        self._rest_s = 0.0
 
     def send(self, message: object, gathering_s: float = 0.0) -> None:
         """Queues a message, encoded as it is now. Does nothing on a closed link.
@@ -214,6 +215,10 @@ class Link(WSListener):
     def spare_keepalives(self) -> None:
         """For a peer that judges us by heartbeats of its own kind, and the link only by its silence limit."""
         self._keepalive_ticks = _PATIENT_TICKS
+
+    def rest(self, rest_s: float) -> None:
+        """Both ends have agreed to stay silent for so much longer. 0 ends that."""
+        self._rest_s = rest_s
 
     @property
     def backlog_bytes(self) -> int:
@@ -337,6 +342,8 @@ class Link(WSListener):
         self._flush_soon()
 
     def tick(self) -> None:
+        if self._rest_s and self._is_resting():
+            return
         if self._proven and self.received_bytes != self._received_by_tick:
             self._received_by_tick = self.received_bytes
             self.silent_s = 0.0
@@ -345,7 +352,7 @@ class Link(WSListener):
         else:
             self.silent_s += TICK_S  # for a stranger, noise does not put off the limit
         self._had_frame = False
-        if self.silent_s > self._silence_limit_s:
+        if self.silent_s > self._silence_limit_s + self._rest_s:
             self._mark_closed(f"nothing arrived for {self._silence_limit_s:g} s")
             self._transport.underlying_transport.abort()
             return
@@ -354,8 +361,17 @@ class Link(WSListener):
             self.flush()
         self._idle_ticks = self._idle_ticks + 1 if self.sent_bytes == self._sent_by_tick else 0
         self._sent_by_tick = self.sent_bytes
-        if self._idle_ticks >= self._keepalive_ticks and self._proven and not self._socket_full:
+        is_due = self._idle_ticks >= self._keepalive_ticks + self._rest_s / TICK_S
+        if is_due and self._proven and not self._socket_full:
             self._write(bytes([_KEEPALIVE]))
+
+    def _is_resting(self) -> bool:
+        """Counts a tick in which nothing has happened and nothing is due, as most of a broker's are."""
+        is_still = self.received_bytes == self._received_by_tick and self.sent_bytes == self._sent_by_tick
+        if is_resting := is_still and self.silent_s < self._rest_s and not (self._prompt.count or self._ping):
+            self.silent_s += TICK_S
+            self._idle_ticks += 1
+        return is_resting
 
     def _is_receiving(self) -> bool:
         """On a line that many share, one frame can take seconds. Only the kernel sees its bytes come."""

@@ -22,6 +22,7 @@ from convoy.errors import ConvoyError, Unavailable
 from convoy.wire.link.channel import HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.link.http_upgrade import open_websocket
 from convoy.wire.link.route import Route, describe_proxy, public_tls, split_address
+from convoy.wire.link.shared_port import naming
 from convoy.wire.trust import handshake
 from convoy.wire.trust.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
 from convoy.wire.trust.identity import Barred, Certificate, Credentials, Denied, Identity
@@ -38,8 +39,17 @@ _DENIED_BACKOFF_S = 5.0
 _OTHER_WAY_S = 2.0
 _DEFAULT_ROUTE = Route()
 _NAME_THE_PROXY = "if a proxy inspects TLS, set ca_file to the certificate of the proxy's authority"
-_tls = lru_cache(maxsize=16)(Route.tls)
 _public_addresses: set[str] = set()  # where a public certificate was last met
+
+
+@lru_cache(maxsize=1024)
+def _tls(route: Route, ca_der: bytes, broker: str | None) -> ssl.SSLContext:
+    return naming(route.tls(ca_der), broker)
+
+
+@lru_cache(maxsize=1024)
+def _public_tls(verified: bool, broker: str | None) -> ssl.SSLContext:
+    return naming(public_tls(verified), broker)
 
 
 class Greeter:
@@ -60,7 +70,7 @@ class Greeter:
         self.nonce = os.urandom(handshake.NONCE_BYTES)
         self.outcome: asyncio.Future[Link | ConvoyError] = asyncio.get_running_loop().create_future()
         self._write_offs = write_offs
-        self._name = name
+        self.name = name
         self._answer = answer
         self._conclude = conclude
         self._broker: Identity | None = None
@@ -100,7 +110,7 @@ class Greeter:
         peer = certificate.identity
         statement = handshake.statement("broker", peer.name, self.nonce, challenge.nonce)
         certificate.check_proof(challenge.signature, statement + challenge.public_tls)
-        if peer.role != "broker" or self._name not in (None, peer.name):
+        if peer.role != "broker" or self.name not in (None, peer.name):
             raise Denied(f"{peer} answers at that address")
         # Or any authority that this machine trusts could let someone sit in the middle.
         if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
@@ -116,9 +126,9 @@ async def _open(address: str, route: Route, greeter: Greeter, link: Link) -> Non
 
     async def attempt(public: bool) -> None:
         greeter.public_tls = public
-        own = _tls(route, greeter.ca.public_bytes(Encoding.DER))
+        own = _tls(route, greeter.ca.public_bytes(Encoding.DER), greeter.name)
         url = f"wss://{address}{handshake.PATH}{PROTOCOL}.{greeter.nonce.hex()}"
-        tls = public_tls(not greeter.is_broker) if public else own
+        tls = _public_tls(not greeter.is_broker, greeter.name) if public else own
         await open_websocket(url, proxy, tls, link, targets)
 
     host, proxy = split_address(address)[0], route.proxy_for(address)

@@ -5,7 +5,6 @@ import os
 import re
 import ssl
 from collections.abc import Awaitable, Callable
-from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -68,7 +67,6 @@ class Route(Struct, frozen=True):
         return context
 
 
-@cache
 def public_tls(verified: bool = True) -> ssl.SSLContext:
     """For a broker that serves a public certificate: trusts the machine's store, and checks the name.
 

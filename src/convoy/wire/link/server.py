@@ -138,6 +138,15 @@ class Server:
         self.address = join_address(host, self._lobby.listeners[0].getsockname()[1])
         self._renew_all()
 
+    async def share(self, address: str) -> None:
+        """Once it is open: listens on a port that the other brokers of its machine listen on too."""
+        try:
+            await self._lobby.share(
+                *split_address(address), self.credentials.cluster, self.credentials.identity.name
+            )
+        except OSError as error:
+            raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
+
     def _gate(self, http: Http | None, visitor: Visitor) -> Gate:
         gate = Gate(partial(self._websocket, visitor), http)
         self._gates.add(gate)

@@ -11,11 +11,13 @@ import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import aiofastnet
 
 from convoy.wire.link.background import Background
 from convoy.wire.link.channel import HANDSHAKE_LIMIT_S
+from convoy.wire.link.shared_port import SharedPort
 
 log = logging.getLogger(__name__)
 
@@ -57,28 +59,47 @@ class Lobby:
         self._handshakes = Background()
         self._complained_s = float("-inf")
         self.listeners: list[socket.socket] = []
+        self._shared: dict[socket.socket, SharedPort] = {}  # by listener
 
-    async def open(self, host: str, port: int) -> None:
+    async def share(self, host: str, port: int, cluster: str, broker: str) -> None:
+        """Listens on a further port, together with the machine's other brokers. Raises as `open` does."""
+        listeners = await self.open(host, port, is_shared=True)
+        self._shared = dict.fromkeys(listeners, SharedPort(cluster, broker, self._take_over))
+
+    def _take_over(self, connection: socket.socket) -> None:
+        try:
+            visitor = Visitor(connection, connection.getpeername()[0])
+        except (OSError, ValueError, IndexError):  # it has ended, or is no TCP connection
+            connection.close()
+        else:
+            self._sweep_if_full()
+            self._enter(visitor)
+
+    async def open(self, host: str, port: int, is_shared: bool = False) -> list[socket.socket]:
         """Raises OSError unless it can listen on one of the host's addresses at least."""
         found = await self._loop.getaddrinfo(
             host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
         )
-        errors = []
+        errors, before = [], len(self.listeners)
+        create = partial(socket.create_server, backlog=_ACCEPT_QUEUE, reuse_port=is_shared)
         for family, address in dict.fromkeys((each[0], each[4]) for each in found):
             try:
-                self.listeners.append(socket.create_server(address, family=family, backlog=_ACCEPT_QUEUE))
+                self.listeners.append(create(address, family=family))
             except OSError as error:
                 errors.append(error)
         # The machine may lack IPv6, but an address that is in use or forbidden is the operator's to know.
         errors.sort(key=lambda error: error.errno in _NO_SUCH_FAMILY)
-        if errors and (not self.listeners or errors[0].errno not in _NO_SUCH_FAMILY):
+        if errors and (len(self.listeners) == before or errors[0].errno not in _NO_SUCH_FAMILY):
             self.close()
             raise OSError(errors[0].errno, os.strerror(errors[0].errno or 0))
-        for listener in self.listeners:
+        for listener in self.listeners[before:]:
             listener.setblocking(False)
             self._resume(listener)
+        return self.listeners[before:]
 
     def close(self) -> None:
+        for shared in self._shared.values():
+            shared.close()
         while self.listeners:
             self._loop.remove_reader(self.listeners[-1].fileno())
             self.listeners.pop().close()
@@ -88,8 +109,7 @@ class Lobby:
             self._loop.add_reader(listener.fileno(), self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        if self._count + _ACCEPTS_A_PASS > self._most:
-            self._sweep()
+        self._sweep_if_full()
         for _ in range(_ACCEPTS_A_PASS):
             try:
                 connection, address = listener.accept()
@@ -102,14 +122,16 @@ class Lobby:
                 self._loop.remove_reader(listener.fileno())
                 self._loop.call_later(_PAUSE_S, self._resume, listener)
                 return
-            self._enter(Visitor(connection, address[0]))
+            self._enter(Visitor(connection, address[0]), self._shared.get(listener))
 
-    def _sweep(self) -> None:
+    def _sweep_if_full(self) -> None:
+        if self._count + _ACCEPTS_A_PASS <= self._most:
+            return
         left = {source: [each for each in some if each.waits] for source, some in self._visitors.items()}
         self._visitors = {source: some for source, some in left.items() if some}
         self._count = sum(map(len, self._visitors.values()))
 
-    def _enter(self, visitor: Visitor) -> None:
+    def _enter(self, visitor: Visitor, shared: SharedPort | None = None) -> None:
         self._visitors.setdefault(visitor.source, []).append(visitor)
         self._count += 1
         if self._count > self._most:
@@ -120,9 +142,12 @@ class Lobby:
             )
             with suppress(OSError):
                 oldest.connection.shutdown(socket.SHUT_RDWR)  # its transport sees the end, and closes it
-        self._handshakes.start(self._shake_hands(visitor))
+        self._handshakes.start(self._shake_hands(visitor, shared))
 
-    async def _shake_hands(self, visitor: Visitor) -> None:
+    async def _shake_hands(self, visitor: Visitor, shared: SharedPort | None) -> None:
+        if shared and not await shared.is_for_us(visitor.connection):
+            visitor.connection.close()
+            return
         try:
             transport, _ = await aiofastnet.connect_accepted_socket(
                 self._loop,

@@ -18,6 +18,7 @@ Stuck = Literal["stopped", "disk"]  # why a worker does not get on, through no f
 # bounds, which also keep NaN out, and a figure beyond them closes the link.
 Amount = Annotated[float, Meta(ge=0, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 52)]
+RestSeconds = Annotated[float, Meta(ge=0, le=60)]
 Remark = Annotated[str, Meta(max_length=1000)]
 # The hashes of a supplier's builds whose snapshots (`unfaithful`) or scouts have given wrong rows.
 Builds = Annotated[list[Annotated[str, Meta(max_length=64)]], Meta(max_length=10_000)]
@@ -102,6 +103,7 @@ class Load(Message):
     stuck: Annotated[dict[str, Stuck], Meta(max_length=MOST_STUCK)] = {}  # by copy
     overtakes: bool = False  # earlier messages were waiting for the link
     seated: Annotated[dict[str, Count], Meta(max_length=20_000)] = {}  # the instances of models with seats
+    rest_s: RestSeconds = 0.0  # as in the last Pulse. If not 0, it speaks only when asked, or when it drains
 
 
 class Taker(Struct, array_like=True, frozen=True):
@@ -130,6 +132,9 @@ class Pulse(Message):
     usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
     unlike_scouts: Builds = []
     lost_scouts: Builds = []
+    rest_s: RestSeconds = (
+        0.0  # if not 0, no run here needs the supplier, and the next Pulse may be so far off
+    )
 
 
 class Brokers(Message):

@@ -44,6 +44,21 @@ class Beat(Part):
     code_digest: bytes = b""  # of its override code, which any broker takes
     code_folder: str = ""  # where it keeps that
     brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
+    missed_suppliers: frozenset[str] = frozenset()  # those of its runs that it has not heard just now
+    wants_hosts: bool = True  # False: `heard_hosts` are of no use to it, and may be left out
+
+
+class BriefBeat(Part):
+    """A Beat whose other fields are as in the last on its link."""
+
+    masters: int
+    logs: int
+    free_bytes: int
+    promised_bytes: int
+    counted_batches: int
+    lag_s: float
+    unix_s: float
+    spare_memory_bytes: int
 
 
 class NewRun(Struct, array_like=True):
