@@ -136,7 +136,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | **broken**: 525, 651 | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
-| S10 | With `images`, a unit that is restored from one gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed |
+| S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed |
 
 ## Who sees and may do what
 

@@ -8,7 +8,9 @@ Found by the directed tests of 0.4.0.
 **Fix.** A costly group has a [second copy](../computing-twice.md) that trails it from the start. It confirms the snapshot at once, and takes over. The restored copy then
 checks it in turn. Without snapshots the run still saves on at once, but its end waits for a new second copy.
 
-**What remains.** A whole replay is still needed where a model's seats are limited or its hosts are over half full, where it uses files and lacks `exact_state`, where one host had both copies, and when it is
+**Since 0.6.0** contained models recover from [images](../runner.md), their second copies too: `test_no_copy_begins_at_step_0_again`.
+
+**What remains,** for open models. A whole replay is still needed where a model's seats are limited or its hosts are over half full, where it uses files and lacks `exact_state`, where one host had both copies, and when it is
 the second copy's host that dies. A replacement from the first copy's snapshot would not be an independent computation.
 
 **Cost.** A second instance's memory for the whole run.

@@ -2,7 +2,7 @@
 
 **How it showed.** An OpenModelica that was installed under `/tmp` wrote that folder into its exports. The loader looks there, so all 16 models of `exported` were open. With another folder in its place, all were contained. Found by a tester (a model) of runners.
 
-**Open.** The guard could answer that nothing is there, where a confined instance would find nothing.
-These make a model open too, though they need not: `realpath`, `std::filesystem::copy_file`, Fortran's scratch files, and `setlocale(LC_ALL, ...)` of a locale on the disk.
+**Fix.** A runner finds what its model would find outside one: nothing, where a confined instance has an empty folder, and otherwise the host's file. Only a write there, or a look into a shared path, makes it open.
+The guard also answers `readlink`, and allows `umask`, `fchmod`, `sendfile` and opening a folder of the host's. Those had cost the images of models with `realpath`, `std::filesystem::copy_file`, Fortran's scratch files or a locale.
 
 **Test.** Under `tests/fmi/runner`, by this bug's number.

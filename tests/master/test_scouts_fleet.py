@@ -22,13 +22,14 @@ count = 1
 hosts = 1
 round_trip_ms = 20
 models = "models/ash"
+defaults.images = false
 scouts = true
 [suppliers.birch]
 hosts = 1
 round_trip_ms = 20
 models = "models/birch"
 scouts = true
-defaults = {{ parameters = ["*"], paths = ["path"], shared_paths = ["FOLDER"] }}
+defaults = {{ images = false, parameters = ["*"], paths = ["path"], shared_paths = ["FOLDER"] }}
 [suppliers.capped]
 hosts = 1
 round_trip_ms = 20

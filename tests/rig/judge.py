@@ -757,9 +757,7 @@ class Judge:
             self.counts["moves"] += details["moves"]
             restored = [self.scenario(run)["units"][r[0]] for r in details["recoveries"] if r[1] > 0]
             self.counts["hoarders restored"] += sum("hoarder" in model for model in restored)
-            if self.plan["settings"].get(
-                "defaults.images"
-            ):  # that is the owner's word, for models that share no path
+            if self.plan["settings"].get("defaults.images", True):  # models that share no path need no word
                 restored = [model for model in restored if model.startswith(("osprey/", "petrel/"))]
             if restored and not self.plan["tuned"]:
                 self.broke("snapshots need their owner's word", seen[0][0], run)

@@ -33,7 +33,8 @@ class Plan:
 NIGHT = {"night": (7, 2000), "hard": (3, 1000), "open": (4, 12000), "delayed": (2, 8000)}
 LOCKSTEP = {"night": (5, 1000), "open": (6, 2000), "delayed": (3, 2000)}
 HEAVY = {"heavy": (6, 5000), "open": (3, 20000)}
-SNAPSHOTS = {"recovery_target_s": 1, "link_mbit_s": 8000}  # so that short runs get snapshots
+# So that short runs get snapshots, of their models' own state.
+SNAPSHOTS = {"recovery_target_s": 1, "link_mbit_s": 8000, "defaults.images": False}
 STORM = ("brokers", "hosts", "hosts", "stores")
 MEANING = {
     "table": 0.6,

@@ -93,7 +93,7 @@ def test_they_give_what_fmpy_gives_in_every_format(tmp_path, monkeypatch, capfd)
         units, wires, expected = units | more_units, wires + more_wires, expected | more_expected
 
     keen = {"scouts": True, "exact_state": True, "recovery_target_s": 1e-4}
-    with fleet_of(tmp_path, {"ash": keen, "birch": keen}) as night:
+    with fleet_of(tmp_path, {"ash": keen | {"defaults": {"images": False}}, "birch": keen}) as night:
         assert night.fleet.model_problems() == []
         with pytest.raises(Refused, match="ash/unrepeatable does not repeat itself"):
             night.client.submit(scenario("never", 5, {"a": "ash/unrepeatable"}))

@@ -27,6 +27,7 @@ SETTINGS = {
     "proxy": "",
     "exact_state": ["writes_file"],
     "recovery_target_s": 1e-4,
+    "policy": {"writes_file": {"images": False}},
     "defaults": {"customers": ["korvath"], "parameters": ["gain", "path", "Binary_start"], "outputs": ["y"]},
 }
 

@@ -95,7 +95,8 @@ class Tenant:
         self.was_cut_off = False  # from its master, which may have given it up for lost
         self.epoch = place.epoch
         config = agent.config
-        self.has_images = not start.is_open and all(model.is_contained for model in models)
+        may_use_runner = not start.is_open and (start.beginning is None or start.beginning.may_use_runner)
+        self.has_images = may_use_runner and all(model.is_contained for model in models)
         if not self.has_images:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)

@@ -1,11 +1,16 @@
 """A call that would leave state outside an instance's memory and folder is never carried out."""
 
-import pytest
-from support import snippets
-from support.fmi import take
+import tempfile
 
+import pytest
+from msgspec.structs import replace
+from support import snippets
+from support.fmi import take, unit
+
+from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.runner.guard import Uncontained
+from convoy.fmi.sandbox import namespaces
 
 
 @pytest.mark.parametrize(
@@ -36,8 +41,8 @@ from convoy.fmi.runner.guard import Uncontained
         ('fopen("../../../outside/kept", "w");', "leaves its folder"),
         ('fopen(resource("../../../../outside/kept"), "w");', "leaves its folder"),
         ('open("/usr/convoy-test-never-made", O_WRONLY);', "writes /usr"),
-        ('open("/usr", O_RDONLY);', "no plain file"),
-        ('access("/tmp/state", F_OK);', "/tmp/state"),
+        ('readdir(opendir("/usr"));', "lists or enters /usr"),
+        ('fopen("/tmp/convoy-test-never-made", "w");', "writes /tmp"),
         ('fopen("/proc/self/maps", "r");', "/proc/self/maps"),
     ],
 )
@@ -52,10 +57,54 @@ def test_the_instance_is_ended_before_the_call(model, contained, tmp_path, deed,
     assert {path.name: path.read_text() for path in outside.iterdir()} == {"kept": "old"}
 
 
-@pytest.mark.xfail(strict=True, raises=Uncontained, reason="bug 887")
-def test_a_search_path_from_its_build_machine_leaves_a_model_contained(contained, tmp_path):
+def test_a_search_path_from_its_build_machine_leaves_a_model_contained(contained, tmp_path):  # bug 887
     link = ["-Wl,--no-as-needed,-rpath,/tmp/convoy-test-never-made", "-l:libpthread.so.0"]
-    contained(unpack(snippets.build(tmp_path / "m.fmu", link=link), tmp_path / "m"))
+    built = unpack(snippets.build(tmp_path / "m.fmu", step="y = 1;", link=link), tmp_path / "m")
+    assert take(contained(built), [0]) == [1]
+
+
+@pytest.mark.parametrize(
+    "truth",
+    [
+        '!strcmp(realpath("../work/./", a), getcwd(b, 4096)) && !access(realpath(resource("."), a), 0)',
+        '!realpath("nothing", a) && !strcmp(realpath("/usr/bin/..", a), "/usr")',
+        'setlocale(LC_ALL, "C.utf8") && mbstowcs(0, "\\xc2\\xb0", 0) == 1',
+        # As std::filesystem::copy_file, and Fortran's scratch files:
+        '(fd = creat("x", 0200)) && !fchmod(fd, 0600) && sendfile(fd, open("/etc/passwd", 0), 0, 4) == 4',
+        'umask(022) == 0177 && mkstemp(strcpy(a, "XXXXXX")) > 0',
+    ],
+)
+def test_ordinary_habits_leave_a_model_contained(model, contained, tmp_path, truth):  # bug 887
+    top = "#include <locale.h>\n#include <sys/sendfile.h>\nchar a[4096], b[4096]; int fd;"
+    group = contained(model(top, "umask(0177);", f"y = {truth};", files={"resources/table": b""}))
+    group.save(tmp_path / "image")
+    group.restore(tmp_path / "image")
+    assert take(group, [0]) == [1]
+
+
+@pytest.mark.skipif(bool(namespaces.refusal()), reason="no instance is confined here")
+def test_it_finds_nothing_where_a_confined_instance_would_not(model, contained, tmp_path):
+    with tempfile.NamedTemporaryFile(dir="/tmp") as file:
+        step = f'y = access("/tmp", 0) + 2 * (open("{file.name}", 0) < 0 && errno == ENOENT);'
+        group = contained(model(step=step))
+        group.save(tmp_path / "image")
+        assert take(group, [0]) == [2]
+        group.restore(tmp_path / "image")
+        assert take(group, [0]) == [2]
+
+
+def test_a_model_that_looks_into_a_shared_path_is_open(model, contained, tmp_path):
+    built = replace(model(step='access("/srv/shared/flag", 0);'), access=Access(("/srv/shared",)))
+    with pytest.raises(Uncontained, match="which instances share"):
+        take(contained(built), [0])
+
+
+def test_a_models_objects_lie_in_one_order_in_a_runner_and_outside(model, contained, bench):
+    start = """for (int size = 24; size < 250000; size = size * 3 / 2)
+        for (char *last = 0, *next, n = 0; n < 6; n++, last = next) y += (next = malloc(size)) < last;"""
+    built = model(start=start)
+    (plain := bench.group(unit(built))).read(), plain.start()
+    assert take(contained(built), [0]) == take(plain, [0]) == [0]
 
 
 def test_what_a_model_prints_reaches_its_workers_output(model, contained, capfd):

@@ -155,6 +155,8 @@ def test_check_names_each_problem(write, convoy, tmp_path, fmus):
         '"x1"',
         "bms: exact_state is ignored",
         "audit cannot be written",
+        "it is not shared, so if this host dies",
+        "recovers from images",
     ):
         assert words in text
 

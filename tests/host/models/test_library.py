@@ -70,7 +70,8 @@ def test_a_misspelt_policy_is_reported(tmp_path, fmus):
 
 
 def test_exact_state_needs_both_the_owner_and_the_probe(tmp_path, fmus):
-    config = host_config(tmp_path, exact_state=("lag2", "bms"), scouts=("lag3",))
+    as_open = Policy(customers=("*",), images=False)
+    config = host_config(tmp_path, exact_state=("lag2", "bms"), scouts=("lag3",), defaults=as_open)
     for name, data in fmus.items():
         (config.models / f"{name}.fmu").write_bytes(data)
     interfaces = [offer.interface for offer in asyncio.run(opened(config)).offers()]

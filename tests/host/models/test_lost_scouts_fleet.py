@@ -1,4 +1,4 @@
-"""What `models` and `check` say of a model that loses its scouts only after the probe's last step."""
+"""What `models` and `check` say of an open model that loses its scouts only after the probe's last step."""
 
 import json
 import time
@@ -14,7 +14,7 @@ def scenario(lab):
     looks = 'struct stat s; if (t > 2) stat("stop.flag", &s);'
     lab.fmu("a", [U, Y], top="#include <sys/stat.h>", step=looks + "R[2] += h * (1 - R[2] - 0.1 * R[1]);")
     lab.fmu("b", [U, Y], supplier="t", step="R[2] += h * (R[1] - R[2]);")
-    lab.up(hosts=2, round_trip_ms=10, more="scouts = true")
+    lab.up(hosts=2, round_trip_ms=10, more="scouts = true\ndefaults.images = false")
     return lab.scenario("run", {"x": "a", "y": "t/b"}, [("x.y", "y.u"), ("y.y", "x.u")], step=0.01, stop=5)
 
 

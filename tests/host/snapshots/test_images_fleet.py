@@ -1,9 +1,9 @@
-"""With `images`, a contained model recovers from one though it cannot save its state, and others replay."""
+"""A contained model recovers from one though it cannot save its state, and others replay."""
 
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y
 
-SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.images = true\ndefaults.seats = 4"
+SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
 LOGS = """
     FILE *log = fopen("log", "a"); fprintf(log, "%g,", R[2]); R[2] += 1e-9 * ftell(log) + h * (1 - R[1]);
     fclose(log); for (volatile int i = 0; i < 60000; i++) {}
@@ -31,6 +31,6 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
     rows = lab.run({"a": ("late", "parameters = { gain = 2 }")}, stop=100)
     assert rows == lab.reference() and rows["a.y"][-1] > 500
     node = lab.dir / "nodes/s-1"
-    assert "without images, as it looks at /tmp/convoy-test-state" in next(node.rglob("*.jsonl")).read_text()
+    assert "without images, as it writes /tmp/convoy-test-state" in next(node.rglob("*.jsonl")).read_text()
     said = lab.convoy("host", "check", "--config", node / "host.toml").stdout
     assert said.count("it has no images") == said.count("it has no images: it calls clone") == 1

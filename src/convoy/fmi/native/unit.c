@@ -3,12 +3,14 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <float.h>
+#include <malloc.h>
 #include <math.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "brought.h"
 #include "loader.h"
@@ -112,8 +114,28 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
 
+/* Uses up the heap's gaps, which differ from process to process. The objects that a model makes next then lie in the
+ * same order in a worker, a runner and the reference, and some models add up their objects in that order. */
+static void fill_heaps_gaps(void) {
+    int models_errno = errno;
+    enum { LARGE = 64 << 10, CACHED = 1032, STEP = 16 }; /* glibc keeps a list of gaps for each size up to CACHED */
+    char *volatile taken = malloc(256 << 10); /* glibc then maps only larger objects apart, as it does after Python's start */
+    free(taken);
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations" /* mallinfo2 needs glibc 2.33 */
+    struct mallinfo heap = mallinfo();
+    char *unused_from = (char *)sbrk(0) - heap.keepcost;
+    long most_bytes = heap.fordblks + (1L << 20); /* should these objects come from another heap, as a thread's do */
+    for (size_t size = LARGE; size > STEP; size = size > 2 * CACHED ? size / 2 : size > CACHED ? CACHED : size - STEP) {
+        do taken = malloc(size);
+        while (taken && taken < unused_from && (most_bytes -= size) > 0);
+        free(realloc(taken, size + 2 * CACHED)); /* or it would be a new gap */
+    }
+    errno = models_errno;
+}
+
 static bool load(Loop *loop, Unit *unit, const char *path) {
     brought_check(path);
+    fill_heaps_gaps();
     unit->library = loader_load(path);
     if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
     return (unit->do_step = unit_function(loop, unit, "DoStep"));
@@ -122,6 +144,7 @@ static bool load(Loop *loop, Unit *unit, const char *path) {
 static bool instantiate(Loop *loop, Unit *unit) {
     void *function = unit_function(loop, unit, unit->version == 2 ? "Instantiate" : "InstantiateCoSimulation");
     if (!function) return false;
+    fill_heaps_gaps();
     if (unit->version == 2) {
         typedef void *Instantiate(const char *, int, const char *, const char *, void *, int visible, int logging);
         void *callbacks[] = {log2_, calloc, free, NULL, unit};
@@ -156,6 +179,7 @@ bool unit_instantiate(Loop *loop, Unit *unit, const char *library) {
 bool unit_set_up(Loop *loop, Unit *unit) { return EXPERIMENT("SetupExperiment", int); }
 
 bool unit_initialise(Loop *loop, Unit *unit) {
+    fill_heaps_gaps();
     if (unit->version == 3) return EXPERIMENT("EnterInitializationMode", bool);
     return unit_call(loop, unit, "EnterInitializationMode");
 }
@@ -206,6 +230,7 @@ bool unit_tick(Loop *loop, Unit *unit, const Clock *clock) {
 }
 
 bool unit_start(Loop *loop, Unit *unit) {
+    fill_heaps_gaps();
     return unit_call(loop, unit, "ExitInitializationMode") &&
            (!unit->uses_events || unit_settle_events(loop, unit, unit->start, false));
 }

@@ -58,7 +58,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     forward: tuple[tuple[str, int], ...] = ()  # the hosts and ports of servers
     network: Network | None = None  # None is "own", but its owner has not said so
     unconfined: bool = False  # it may run where namespaces are refused
-    images: bool = False  # it lives in a runner if it is contained
+    images: bool = True  # it lives in a runner if it is contained
 
 
 class Model(Struct, frozen=True, omit_defaults=True):

@@ -41,7 +41,7 @@ class Probe(Struct, frozen=True):
     loadable: bool = True
     conduct: Conduct | None = None  # only what any probe on a like host would find
     missed_server: str | None = None  # what it did with sockets that its owner has not declared
-    images_problem: str | None = "it was not tried in a runner"  # why it can have none
+    images_problem: str | None = "its probe did not get that far"  # why it can have none
 
 
 class Restore(Struct, frozen=True):
@@ -98,9 +98,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
                 first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
             )
             verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
-        if model.access.images:
-            verdict = trials.in_runner(first, verdict)
-        return replace(verdict, start=start)
+        return replace(trials.in_runner(first, verdict), start=start)
 
 
 def evidence(
@@ -123,6 +121,8 @@ def evidence(
         scouts_off = second.problem or second.scouts_off
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
+        verdict = trials.in_runner(first, verdict)
+        scouts_off = scouts_off if verdict.images_problem else verdict.scouts_problem
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
 
 
@@ -160,7 +160,7 @@ class _Trials:
     """Runs one model's trials, each in a new process."""
 
     def __init__(self, model: Model, step_s: float, processes: Processes) -> None:
-        self._model = model
+        self._model = replace(model, is_contained=False)  # as an earlier probe may have found it
         self._step_s = step_s
         self._processes = processes
         self.varies = bool(model.inputs)
@@ -220,11 +220,15 @@ class _Trials:
 
     def in_runner(self, first: Outcome, verdict: Probe) -> Probe:
         """Adds whether it gives the same rows in a runner, and then from an image. Call it last."""
+        if not self._model.access.images:
+            return replace(verdict, images_problem="its policy says `images = false`")
+        if not (first.rows and verdict.repeatable):
+            return verdict
         if is_python_model(Path(self._model.folder, "resources")):
             return replace(verdict, images_problem="it runs in Python")
         self._model = replace(self._model, is_contained=True)
         (saving,) = self.run(Pass(max(first.rows), save_at=(50,), scouts=True))
-        problem = _difference(first, saving) or _restore_problem(first, saving, self.restores(first, saving))
+        problem = _difference(first, saving)
         scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
         return replace(verdict, images_problem=problem, scouts_problem=scouts_problem)
 

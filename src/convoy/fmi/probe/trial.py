@@ -191,6 +191,17 @@ class _Life:
         outcome.memory_bytes = max(_resident_bytes() - self._resident_before, 0)
         outcome.scouts_off = outcome.scouts_off or group.scouts_off
         group.end_scout()
+        for step in outcome.saved if group.has_images else ():
+            self._repeat_from_image(step)
+
+    def _repeat_from_image(self, step: int) -> None:
+        """That takes no other trial, as a restore makes a new runner in a new folder."""
+        rows, last_step = dict(self._outcome.rows), self._group.step
+        self._group.restore(self._states / f"state-{step}")
+        while self._group.step < last_step:
+            self._step()
+        if self._outcome.rows != rows:
+            raise ConvoyError(f"after a restore from step {step}, its outputs differ")
 
     def _step(self) -> float:
         inputs = self._input_row(self._group.step + 1)

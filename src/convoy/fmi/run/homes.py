@@ -13,8 +13,9 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.loop import Process
 from convoy.fmi.runner import image, process, script
+from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.own_folder import Checksums
-from convoy.fmi.sandbox import isolate, python_models
+from convoy.fmi.sandbox import confinement, isolate, namespaces, python_models
 from convoy.fmi.sandbox.isolate import Quarters
 
 
@@ -59,7 +60,7 @@ class InRunner:
         self._work_dir = work_dir
         self._progress_fd = progress_fd
         self._checksums = Checksums()
-        self._unit_count = 0
+        self._models: list[Model] = []
         self.runner = process.start(self._new_folder())
 
     @property
@@ -79,9 +80,10 @@ class InRunner:
         return reply
 
     def quarters(self, model: Model) -> Quarters:
-        self._unit_count += 1
-        runner, name = self.runner, Path(f"unit-{self._unit_count}")
-        own = isolate.furnish(model, runner.folder / name, has_company=self._unit_count > 1)
+        self._models.append(model)
+        self.runner.hide(self._is_hidden)
+        runner, name = self.runner, Path(f"unit-{len(self._models)}")
+        own = isolate.furnish(model, runner.folder / name, has_company=len(self._models) > 1)
         for file in model.stock.files:
             path, known = name / "fmu" / file.path, (file.size_bytes, file.checksum)
             if not checksums.is_stamped(found := (runner.folder / path).stat(), file):  # an edited library
@@ -89,6 +91,13 @@ class InRunner:
             self._checksums.pristine[path] = known
         folder, resources, library = map(runner.shown, (own.folder, own.resources, own.library))
         return own._replace(folder=folder, resources=resources, library=library)
+
+    def _is_hidden(self, path: str) -> bool:
+        """A model finds what it would find outside a runner. One that would be confined there is alone."""
+        for shared in (each for model in self._models for each in model.access.shared_paths):
+            if namespaces.is_within(path, [shared, os.path.realpath(shared)]):
+                raise Uncontained(f"it looks into {shared}, which instances share")
+        return confinement.is_private(path, self._models[0])
 
     def count_loads(self) -> int:
         return self.runner.opened_files
@@ -103,5 +112,6 @@ class InRunner:
         """Another runner takes this one's place."""
         old = self.runner
         self.runner = image.restore(path, contents, old.folder, self._checksums, self._new_folder())
+        self.runner.hide(self._is_hidden)
         old.close()
         shutil.rmtree(old.folder, ignore_errors=True)

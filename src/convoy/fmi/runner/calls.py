@@ -4,16 +4,16 @@ _TABLE = """
     read=0 write=1 open=2 close=3 stat=4 fstat=5 lstat=6 lseek=8 mmap=9 mprotect=10 munmap=11 brk=12
     rt_sigaction=13 rt_sigprocmask=14 rt_sigreturn=15 ioctl=16 pread64=17 pwrite64=18 readv=19 writev=20
     access=21 pipe=22 sched_yield=24 mremap=25 madvise=28 shmget=29 dup=32 dup2=33 nanosleep=35 alarm=37
-    setitimer=38 getpid=39 socket=41 sendmsg=46 clone=56 fork=57 vfork=58 execve=59 exit=60 kill=62 uname=63
-    semget=64 msgget=68 fcntl=72 flock=73 fsync=74 fdatasync=75 truncate=76 ftruncate=77 getcwd=79 chdir=80
-    fchdir=81 rename=82 mkdir=83 rmdir=84 creat=85 link=86 unlink=87 symlink=88 readlink=89 chmod=90 umask=95
-    gettimeofday=96 getrusage=98 sysinfo=99 times=100 getuid=102 getgid=104 geteuid=107 getegid=108
-    sigaltstack=131 prctl=157 arch_prctl=158 tuxcall=184 gettid=186 time=201 futex=202
-    sched_getaffinity=204 getdents64=217 set_tid_address=218 restart_syscall=219 clock_gettime=228
-    clock_getres=229 clock_nanosleep=230 exit_group=231 tgkill=234 openat=257 newfstatat=262
-    set_robust_list=273 dup3=292
-    pipe2=293 prlimit64=302 getcpu=309 seccomp=317 getrandom=318 memfd_create=319 statx=332 rseq=334
-    mkdirat=258 unlinkat=263 clone3=435 close_range=436
+    setitimer=38 getpid=39 sendfile=40 socket=41 sendmsg=46 clone=56 fork=57 vfork=58 execve=59 exit=60
+    kill=62 uname=63 semget=64 msgget=68 fcntl=72 flock=73 fsync=74 fdatasync=75 truncate=76 ftruncate=77
+    getcwd=79 chdir=80 fchdir=81 rename=82 mkdir=83 rmdir=84 creat=85 link=86 unlink=87 symlink=88 readlink=89
+    chmod=90 fchmod=91 umask=95 gettimeofday=96 getrusage=98 sysinfo=99 times=100 getuid=102 getgid=104
+    geteuid=107 getegid=108 sigaltstack=131 prctl=157 arch_prctl=158 tuxcall=184 gettid=186 time=201 futex=202
+    sched_getaffinity=204 getdents64=217 set_tid_address=218 restart_syscall=219 fadvise64=221
+    clock_gettime=228 clock_getres=229 clock_nanosleep=230 exit_group=231 tgkill=234 openat=257 mkdirat=258
+    newfstatat=262 unlinkat=263 readlinkat=267 fchmodat=268 faccessat=269 set_robust_list=273 dup3=292
+    pipe2=293 prlimit64=302 getcpu=309 seccomp=317 getrandom=318 memfd_create=319 copy_file_range=326
+    statx=332 rseq=334 clone3=435 close_range=436 faccessat2=439
 """
 
 NUMBERS = {name: int(number) for name, number in (entry.split("=") for entry in _TABLE.split())}

@@ -11,6 +11,7 @@ import os
 import signal
 import stat
 import struct
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -30,7 +31,7 @@ _ALLOWED = """
     mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
     futex set_robust_list set_tid_address exit exit_group
     gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
-    getrandom sysinfo sched_getaffinity getcpu
+    getrandom sysinfo sched_getaffinity getcpu umask sendfile copy_file_range fadvise64
 """
 # So with these, if an argument has one of some values under a mask.
 _ALLOWED_IF = {
@@ -41,8 +42,8 @@ _ALLOWED_IF = {
     "arch_prctl": (0, 0xFFFFFFFF, [0x1002, 0x3001]),  # ARCH_SET_FS, and a question about CET
 }
 _DEVICES = ("/dev/null", "/dev/zero", "/dev/random", "/dev/urandom")
-# What lies here tells of this process, or is not what a confined instance would find.
-_NOT_THE_HOSTS = ("/proc/", "/dev/", "/run/", "/tmp/", "/var/tmp/")
+_NOT_THE_HOSTS = ("/proc/", "/dev/")  # what lies here tells of this process, or is no plain file
+_ABOVE_ITS_FOLDER = {str(each) for each in Path(script.FOLDER).parents[:-1]}  # `realpath` must find no link
 _OF_THE_MACHINE = ("/proc/cpuinfo/", "/proc/meminfo/", "/proc/stat/", "/proc/sys/")
 
 _NOTE, _RESPONSE = struct.Struct("QI4xi12x6q"), struct.Struct("QqiI")
@@ -52,13 +53,26 @@ _RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 
 _ADD_FD, _IN_ITS_PLACE, _ADDED_FD = 0x40182103, 1, struct.Struct("Q4I")
 _SWITCH_AT_ONCE = 1
 _WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
-_FROM_A_FOLDER = ("openat", "newfstatat", "unlinkat", "mkdirat")
+_FROM_A_FOLDER = [
+    "openat",
+    "newfstatat",
+    "unlinkat",
+    "mkdirat",
+    "readlinkat",
+    "fchmodat",
+    "faccessat",
+    "faccessat2",
+]
 _NO_FOLLOW = 0x100
 _CHANGES = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 
 
 class Uncontained(ConvoyError):
     """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
+
+
+class _Hidden(Exception):
+    """A call names what a confined instance would not find, whatever the host has there."""
 
 
 class Identity(Struct, array_like=True):
@@ -90,7 +104,9 @@ def _filter() -> bytes:
         tests = [line for value in values for line in ((equal, 0, 1, value), allow)]
         code += (equal, 0, len(tests) + 3, NUMBERS[name]), argument[index], (mask, 0, 0, bits), *tests, notify
     # With restartable sequences the kernel writes into the process. glibc does without, as on an old kernel.
-    code += (equal, 0, 1, NUMBERS["rseq"]), (give, 0, 0, fail | errno.ENOSYS)
+    # So do those who would rather call `statx`.
+    for name in "rseq", "statx":
+        code += (equal, 0, 1, NUMBERS[name]), (give, 0, 0, fail | errno.ENOSYS)
     code += (equal, 0, 3, NUMBERS["close"]), argument[0], (at_least, 1, 0, script.CONTROL_FD), allow, notify
     return b"".join(struct.pack("HBBI", *line) for line in code)
 
@@ -106,6 +122,7 @@ class Guard:
         self._identity = identity
         self.numbers = FileNumbers(pid)
         self._continuity = Continuity(pid, identity.readings)
+        self.is_hidden: Callable[[str], bool] = lambda path: False  # from a confined instance
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
@@ -136,6 +153,8 @@ class Guard:
                     result = self._judge(name, *arguments[:5])
                 except Broken as error:
                     raise Uncontained(f"it was restored from an image, and then {error}") from None
+                except _Hidden:
+                    result = -errno.ENOENT
                 except OSError as error:
                     fcntl.ioctl(self.listener, _STILL_WAITS, bytes(note[:8]))
                     raise Uncontained(f"its call of {name} cannot be judged: {error}") from error
@@ -153,18 +172,22 @@ class Guard:
             case "open":
                 self._open(a, b)
             case "newfstatat" if fd == _WORKING_FOLDER or self._text(b):
-                path = self._readable(b)
-                return None if d & _NO_FOLLOW and os.path.islink(path) else self._describe(path, c)
+                return self._describe_named(b, c, follows=not d & _NO_FOLLOW)
             case "newfstatat":
                 return self._describe(f"/proc/{self._caller}/fd/{fd}", c)
             case "fstat":
                 return self._describe(f"/proc/{self._caller}/fd/{fd}", b)
-            case "stat":
-                return self._describe(self._readable(a), b)
+            case "stat" | "lstat":
+                return self._describe_named(a, b, follows=name == "stat")
+            case "readlink" | "readlinkat":
+                path = self._looked_at(a if name == "readlink" else b)
+                return -errno.EINVAL if path.startswith(self._folder) and os.path.exists(path) else None
             case "getdents64":
                 return self._list(fd, b, c % (1 << 32))
-            case "access":
-                self._readable(a)
+            case "access" | "faccessat" | "faccessat2":
+                self._looked_at(a if name == "access" else b)
+            case "fchmod":
+                self._require_within(f"fd/{fd}")
             case "creat":
                 self._open(a, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
             case "truncate":
@@ -173,7 +196,7 @@ class Guard:
                 self.numbers.expect(self._require_own(a if name == "mkdir" else b))
             case "unlink" | "rmdir" | "chmod" | "chdir":
                 self._require_own(a)
-            case "unlinkat":
+            case "unlinkat" | "fchmodat":
                 self._require_own(b)
             case "rename":
                 self._require_own(a)
@@ -242,35 +265,54 @@ class Guard:
             raise Uncontained(f"it changes or enters {path}")
         return path
 
+    def _require_within(self, link: str) -> str:
+        """Gives the path to which one of its links in /proc leads."""
+        path = os.readlink(f"/proc/{self._caller}/{link}")
+        if not f"{path}/".startswith(self._folder):
+            raise Uncontained(f"it changes, lists or enters {path}")
+        return path
+
     def _require_unmapped(self, path: str) -> None:
         """Its scouts would see the change, even once they had gone back to a step before it."""
         with open(f"/proc/{self._pid}/maps", "rb", buffering=0) as maps:
             if b" %s\n" % os.fsencode(os.path.normpath(path)) in maps.readall():
                 raise Uncontained(f"it writes {path}, which it has mapped")
 
+    def _looked_at(self, address: int) -> str:
+        return self._folder if self._text(address) in _ABOVE_ITS_FOLDER else self._readable(address)
+
     def _readable(self, address: int) -> str:
         path, is_own = self._find(address)
         if not is_own and path not in (script.PROGRAM, *_DEVICES):
-            for spelling in {f"{path}/", f"{os.path.realpath(path)}/"}:
+            spellings = {f"{os.path.normpath(path)}/", f"{os.path.realpath(path)}/"}
+            if any(map(self.is_hidden, spellings)):
+                raise _Hidden
+            for spelling in spellings:
                 if spelling.startswith(_NOT_THE_HOSTS) and not spelling.startswith(_OF_THE_MACHINE):
                     raise Uncontained(f"it looks at {path}")
             self._continuity.note_file(path)
         return path
 
     def _open(self, address: int, flags: int) -> None:
-        path = self._readable(address)
         if flags & os.O_TMPFILE == os.O_TMPFILE:
             raise Uncontained("it makes a file with no name")
-        if path.startswith(self._folder) and flags & _CHANGES:
-            self._require_unmapped(path)
-            self.numbers.expect(path)
-        if not path or path.startswith(self._folder) or path in (script.PROGRAM, *_DEVICES):
-            return
-        self.opened_files += 1
         if flags & _CHANGES:
-            raise Uncontained(f"it writes {path}")
-        if os.path.exists(path) and not os.path.isfile(path):
-            raise Uncontained(f"it opens {path}, which is no plain file")
+            path, is_own = self._find(address)
+            if is_own:
+                self._require_unmapped(path)
+                self.numbers.expect(path)
+            elif path not in _DEVICES:
+                raise Uncontained(f"it writes {path}")
+            return
+        path = self._readable(address)
+        if path and not path.startswith(self._folder) and path not in (script.PROGRAM, *_DEVICES):
+            self.opened_files += 1
+            if os.path.exists(path) and not (os.path.isfile(path) or os.path.isdir(path)):
+                raise Uncontained(f"it opens {path}, which is no plain file")
+
+    def _describe_named(self, name_address: int, address: int, follows: bool) -> int | None:
+        path = self._looked_at(name_address)
+        return self._describe(path, address) if follows or not os.path.islink(path) else None
 
     def _describe(self, path: str, address: int) -> int | None:
         """With no number that differs on another host. ld.so tells libraries apart by their inodes."""
@@ -294,6 +336,7 @@ class Guard:
         """The kernel would give true inode numbers. The folder's position counts its entries."""
         if not os.path.isdir(link := f"/proc/{self._pid}/fd/{fd}"):
             return None
+        self._require_within(f"fd/{fd}")
         _, position, _, flags, *_ = Path(f"/proc/{self._pid}/fdinfo/{fd}").read_text().split()
         entries, end = self.numbers.entries(link, int(position), room_bytes)
         if entries:
@@ -314,7 +357,7 @@ class Guard:
         return self.numbers.last
 
     def _tell_working_folder(self, address: int, room_bytes: int) -> int:
-        real = os.readlink(f"/proc/{self._caller}/cwd")
+        real = self._require_within("cwd")
         name = os.fsencode(script.FOLDER + real[len(self._folder) - 1 :]) + b"\0"
         if len(name) > room_bytes:
             return -errno.ERANGE

@@ -6,7 +6,7 @@ import select
 import signal
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
@@ -121,6 +121,11 @@ class Runner:
     def opened_files(self) -> int:
         """How often it has opened one of the host's."""
         return self._guard.opened_files if self._guard else 0
+
+    def hide(self, is_hidden: Callable[[str], bool]) -> None:
+        """From now on it finds nothing at those of the host's paths."""
+        assert self._guard, "it has ended"
+        self._guard.is_hidden = is_hidden
 
     def shown(self, path: Path) -> Path:
         """The name by which the runner knows something in its folder."""

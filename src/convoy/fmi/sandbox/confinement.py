@@ -99,7 +99,9 @@ def is_private(path: str, model: Model) -> bool:
     """Whether each instance has a file of its own at this real path, whatever the host has there."""
     if not (namespaces.is_within(path, _COVERED) and is_confined(model)):
         return False
-    return not namespaces.is_within(path, [*_spellings(model.access.shared_paths), *_left_in_sight(model)])
+    in_sight = [*_spellings(model.access.shared_paths), *_left_in_sight(model)]
+    is_above = any(namespaces.is_within(each, [path]) for each in (*in_sight, *_COVERED))
+    return not (is_above or namespaces.is_within(path, in_sight))
 
 
 def _hosts_socket_files(shared: Collection[str]) -> list[str]:

@@ -148,7 +148,9 @@ async def vault(config: HostConfig) -> list[Finding]:
     text = f"{config.vault} works; all hosts' uploads together keep within {share_mbit_s:g} Mbit/s"
     found = [Finding("ok", "vault", text)]
     if Path(config.vault).is_relative_to(config.data):
-        text = "only this host can see it; a shared folder or S3 would let others use its snapshots"
+        text = (
+            "it is not shared, so if this host dies, its units replay from step 0. Use a shared folder or S3"
+        )
         found.append(Finding("note", "vault", text))
     if abs(offset_s := entry.modified_s - time.time()) > 300:
         found.append(Finding("note", "vault", f"its clock is {offset_s:+.0f} s from this host's"))
@@ -256,6 +258,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         )
         return
     customers = "every customer" if interface.customers is None else listed(interface.customers) or "nobody"
+    recovery = (
+        "from images" if model.is_contained else "from snapshots" if interface.exact_state else "by replay"
+    )
     yield Finding(
         "ok",
         name,
@@ -263,12 +268,12 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
         f"publishes {len(interface.inputs)} inputs, "
         f"{len(interface.outputs)} of {len(model.outputs)} outputs and "
         f"{len(interface.parameters)} of {len(model.parameters)} parameters; "
-        f"recovers {'from snapshots' if interface.exact_state else 'by replay'}; "
+        f"recovers {recovery}; "
         f"scouts {'on' if interface.scouts else 'off'}",
     )
     if prepared.model.access.images and prepared.images_problem:
         yield Finding("note", name, f"it has no images: {prepared.images_problem}")
-    if chosen(config.exact_state, name) and not interface.exact_state:
+    if chosen(config.exact_state, name) and not prepared.restores:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     if chosen(config.scouts, name) and prepared.scouts_problem:
         yield Finding("note", name, f"it can have no scouts: {prepared.scouts_problem}")

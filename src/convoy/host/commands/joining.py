@@ -22,7 +22,7 @@ _HEADER = """\
 # Keys that you may want to add above the first [table]:
 #   vault = "/mnt/shared/convoy"   where all your hosts keep snapshots, or "s3://BUCKET/PREFIX"
 #   link_mbit_s = 200              the link to it; uploads keep within a tenth
-#   exact_state = ["MODEL"]        after `convoy qualify MODEL.fmu`
+#   exact_state = ["MODEL"]        for one that has no images, after `convoy qualify MODEL.fmu`
 
 """
 

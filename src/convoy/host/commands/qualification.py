@@ -49,10 +49,14 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
         yield "  starts    only if it is told a stop time, which runs find out by themselves"
     if found.needs_inputs_first:
         yield "  starts    only if its inputs are set before it is read, which runs find out by themselves"
+    yield f"  images    {f'no: {probe.images_problem}' if probe.images_problem else 'yes: it is contained'}"
     for restore in found.restores:
         outcome = f"NO: {restore.problem}" if restore.problem else "the same bits in a new process"
         yield f"  restores  from step {restore.step:,} ({restore.state_bytes:,} bytes): {outcome}"
     yield ""
+    if not probe.images_problem:
+        yield "It recovers from images, with no setting. The rest matters only in a group with an open model,"
+        yield "or if it reaches outside its own folder in a run."
     replay = f"about {probe.step_cost_s * _LONG_RUN_STEPS:,.1f} s of CPU at step {_LONG_RUN_STEPS:,}"
     if not probe.restores:
         yield f"Leave it out of exact_state: {probe.restore_problem}."

@@ -60,17 +60,14 @@ class Policy(Struct, frozen=True):
     # for a model that uses no fixed path, port or key. See journal/own-namespaces.md.
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
-    # A contained model then recovers in seconds from an exact image, and keeps its scouts although it writes
-    # files. Off, as each exchange costs one more hop, an image does not yet name the inputs that led to it,
-    # and bugs 883 and 884 are open. Set it for costly models, and those with logs. See journal/runner.md.
-    images: bool | None = None
+    images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
 
     def access(self) -> Access:
         if len(self.forward or ()) > _MOST_FORWARDED:
             raise ValueError(f"forward: list at most {_MOST_FORWARDED} addresses")
         forward = tuple(map(_server, self.forward or ()))
         return Access(
-            self.shared_paths or (), forward, self.network, bool(self.unconfined), bool(self.images)
+            self.shared_paths or (), forward, self.network, bool(self.unconfined), self.images is not False
         )
 
     def __post_init__(self) -> None:
@@ -184,7 +181,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
     scouts: Choice = False
     scout_cores: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # None: whatever real steps leave idle
 
-    # Spares a costly model a replay from step 0 when its host dies, which takes 0.5 to 8 s at step 150,000
+    # Spares an open model a replay from step 0 when its host dies, which takes 0.5 to 8 s at step 150,000
     # for typical models, and minutes for those of a millisecond a step. Off, as 7 of 18 real FMUs that
     # declare serialisation restored wrongly, 3 of them silently. Turn it on for costly models that pass
     # `convoy qualify`. See journal/restoring-real-fmus.md and journal/computing-twice.md.

@@ -141,5 +141,7 @@ class Attempt:
             rounds = dialogue.questions[: dialogue.questions.index(LEAVE)]
             inputs = [inputs for inputs, _, _ in rounds if inputs is not None]
             gaps = [gaps for _, gaps, _ in rounds] if self._treatments.late else []
-            beginnings.append(Beginning(inputs, rows.get(0, 1), dialogue.care, gaps, dialogue.warned))
+            beginnings.append(
+                Beginning(inputs, rows.get(0, 1), dialogue.care, gaps, dialogue.warned, may_use_runner=True)
+            )
         return ExchangeRecord(beginnings, self._rounds.settled)

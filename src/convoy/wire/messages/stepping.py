@@ -59,6 +59,7 @@ class Beginning(Struct, array_like=True):
     care: Care = Care()
     gaps: list[Gaps] = []  # for each round, if any unit of the run was late
     warned: tuple[int, ...] = ()  # as in the Reading of that row
+    may_use_runner: bool = False  # 0.5.0 had none, and its runs go on from the snapshots that it took
 
 
 class ForCopy(Message):
