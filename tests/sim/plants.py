@@ -5,7 +5,9 @@ import itertools
 from msgspec import structs
 
 from convoy.broker.cluster.idempotency import Tickets
+from convoy.broker.directory.backlog import Stage
 from convoy.broker.runs import replica_survey
+from convoy.broker.runs.local_runs import Held
 from convoy.host.agent import Agent
 from convoy.log.engine import Engine
 from convoy.log.follow import on_append
@@ -160,3 +162,17 @@ def generations_are_never_closed(patch):
 
 def a_store_that_was_set_aside_is_never_read(patch):
     patch.setattr("support.front.Machine.undone_stores", lambda machine: [])
+
+
+def a_run_starts_once_it_is_admitted(patch):
+    class Early:
+        ADMITTED = OPEN = Stage.ADMITTED
+
+    advance = Held._advance
+
+    def advance_early(held, run):
+        with patch.context() as inner:
+            inner.setattr("convoy.broker.runs.local_runs.Stage", Early)
+            advance(held, run)
+
+    patch.setattr(Held, "_advance", advance_early)

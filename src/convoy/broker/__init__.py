@@ -4,6 +4,7 @@ Imports point down this list:
 
     api        Answers the requests of customers, operators and joining members.
     submit     Resolves submitted scenarios, and saves them as one batch.
+    admission  Gives the waiting runs of large batches their logs, in fair shares.
     upkeep     Background work: balancing, re-replication, removal and retention.
     runs       The runs that a broker holds: their logs, budgets, status and rows.
     restore    Tells whether a broker's disk is current after a start or a restore.

@@ -7,6 +7,7 @@ from typing import Protocol
 
 from msgspec import msgpack, structs
 
+from convoy.broker.admission import admitter
 from convoy.broker.api import members
 from convoy.broker.api.dispatch import Desk
 from convoy.broker.base import halt
@@ -162,6 +163,7 @@ class Broker:
         self._tasks.repeat(1.0, self.held.repin)
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
+        self._tasks.repeat(admitter.PERIOD_S, self._when_sure(admitter.Admitter(self.cluster).review))
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
@@ -304,6 +306,15 @@ class Broker:
                 self.held.discard([*entry.run_ids(), *entry.table_ids()])
             elif isinstance(entry, entries.Abandoned) and entry.batch not in directory.batches:
                 self.held.discard([run for run in self._logs.names() if run.startswith(entry.batch)])
+            elif isinstance(entry, entries.Admitted):
+                for batch_id, moves in entry.moves.items():
+                    live = backlog.live if (backlog := directory.backlogs.get(batch_id)) else ()
+                    indexes = [index for index in (*moves.admitted, *moves.opened) if index in live]
+                    self.held.moved_on(runs := [batches.run_id(batch_id, index) for index in indexes])
+                    for run in runs:
+                        self.verdicts.take(run)
+            elif isinstance(entry, entries.LogsFound):
+                self.held.moved_on(entry.runs)
             elif isinstance(entry, entries.Cancelled):
                 self.held.cancel_soon(entry.batch)
             elif isinstance(entry, entries.Deleted) and (batch := directory.batches.get(entry.batch)):
@@ -386,6 +397,8 @@ class Broker:
         match question:
             case peer_wire.Survey():
                 return await self._reporter.survey(question)
+            case peer_wire.Glance():
+                return await admitter.answer(self.cluster, self.held, question)
             case peer_wire.ReadRows():
                 return await self.held.reader.read_rows(question)
             case peer_wire.ReadJob():

@@ -34,6 +34,8 @@ COMMANDS = {
     "results": Command("customer.results", "results", "Write results as Parquet, CSV or MDF4."),
     "dashboard": Command("customer.dashboard", "dashboard", "Open the dashboard in a browser."),
     "cancel": Command("customer.runs", "cancel", "End runs and free their places."),
+    "pause": Command("customer.runs", "pause", "Start no more of a batch's runs for now."),
+    "resume": Command("customer.runs", "resume", "Go on with a paused batch."),
     "models": Command("customer.catalogue", "models", "List or describe the models on offer."),
     "check": Command("customer.scenarios", "check", "Check scenarios without running them."),
     "import": Command("customer.scenarios", "import_", "Make a scenario from an SSP system."),

@@ -42,6 +42,7 @@ class Copy(NamedTuple):
     has_records: bool = False  # its job or its end
     sound: bool = False  # it is a member, no change is under way, and it is not known to lack anything
     deleted: bool = False
+    is_known: bool = False  # it has heard of the log, though it may hold nothing of it
 
 
 class Logs(Engine):
@@ -232,11 +233,11 @@ class Logs(Engine):
     def copy_of(self, log: str) -> Copy:
         state, replica = self._state, self._held(log)
         if state.is_deleted(log) or replica is None:
-            return Copy(deleted=state.is_deleted(log))
+            return Copy(deleted=state.is_deleted(log), is_known=log in state.replicas)
         members = replica.members.everyone if replica.members else ()
         settled = state.name in members and replica.settled_members is not None
         has_records = self.ended(log) or bool(state.reader.find_last(log, Kind.JOB, replica.head.length))
-        return Copy(members, has_records, has_records and settled and not replica.behind)
+        return Copy(members, has_records, has_records and settled and not replica.behind, is_known=True)
 
     def fold_deletions(self, is_gone: Callable[[str], bool]) -> None:
         """Keeps one mark in place of many, for each family that has been deleted as a whole."""

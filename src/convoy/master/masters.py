@@ -8,7 +8,7 @@ from convoy.capabilities import OURS, Software
 from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
 from convoy.master.placement import moves, repinning
-from convoy.master.placement.admission import Admission, Applicant
+from convoy.master.placement.admission import Admission, Applicant, Owner
 from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.run import Run
@@ -33,6 +33,10 @@ _AFTER_EVERY_EPOCH = 1 << 62
 
 def _raise(error: Exception) -> None:
     raise error
+
+
+def _owner(run: Run) -> Owner:
+    return run.job.customer, run.job.submitted_by
 
 
 class Masters:
@@ -112,11 +116,12 @@ class Masters:
     def _admit(self, wait_s: float) -> int:
         """Gives how many runs step."""
         runs: dict[Applicant, Run] = {run.opening: run for run in self._runs.values() if run.opening}
-        openings = [(run.roster.rank, opening) for opening, run in runs.items()]
+        openings = [(run.roster.rank, _owner(run), opening) for opening, run in runs.items()]
         running = len(self._runs) - len(runs)
         queued = sum(opening.phase == "waiting" for opening in runs)
         self._clock.credit_bytes = footprint.credit_bytes(len(self._runs) - queued)
-        for opening in self._admission.tick(openings, running, wait_s):
+        owners = (_owner(run) for run in self._runs.values() if not run.opening)
+        for opening in self._admission.tick(openings, owners, wait_s):
             self._guard(runs[opening].job.id, opening.reserve)
         return running
 
@@ -269,6 +274,12 @@ class Masters:
     def note_compared(self, run_id: str, comparison: Comparison) -> None:
         if tenure := self._tenures.get(run_id):
             tenure.comparison = comparison
+
+    def awaited_suppliers(self, run_id: str) -> set[str] | None:
+        """None if it has all its places. Otherwise those at whose hosts it is queued."""
+        if run := self._runs.get(run_id):
+            return run.opening.awaited_suppliers() if run.opening and run.opening.is_queued else None
+        return None
 
     def is_initialising(self, run_id: str) -> bool:
         """Another master would have to begin its search for treatments afresh."""

@@ -61,6 +61,11 @@ class Opening:
     def wants_admission(self) -> bool:
         return self._reserving.wants_admission
 
+    def awaited_suppliers(self) -> set[str]:
+        """Those whose hosts it has asked for a place, and that have not granted it."""
+        pending = self._reserving.pending if self.phase == "reserving" else ()
+        return {slot.marks.group.supplier for slot in pending}
+
     @property
     def outcome(self) -> ExchangeRecord | Literal["placed"] | Failure | None:
         if self._under_way:

@@ -176,7 +176,7 @@ def test_last_is_ones_own_and_every_change_has_a_name():
     other = cluster.submit([ring(1)], who=COLLEAGUE)
     assert [(s.id, s.submitted_by) for s in cluster.status(["last"])] == [(run, "ada") for run in own]
     assert [status.id for status in cluster.status(["last"], who=COLLEAGUE)] == other
-    cluster.demand(rq.Cancel(own[1]), who=COLLEAGUE)
+    cluster.demand(rq.Cancel(own[1], not_mine=True), who=COLLEAGUE)
     cluster.demand(rq.Cancel(batch_of(own)), who=OPERATOR)
     assert [status.cancelled_by for status in cluster.status(own)] == ["operator eve", "cy"]
     cluster.demand(rq.Delete(batch_of(own)))

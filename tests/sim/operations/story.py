@@ -3,6 +3,7 @@
 Each act begins on a sound cluster, and must leave one. A finished run is lost only if no disk has it.
 """
 
+from contextlib import ExitStack
 from random import Random
 from typing import NamedTuple
 from unittest.mock import patch
@@ -13,6 +14,7 @@ from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import requests as rq
+from sim import admission
 from sim.checker import require
 from sim.disk import Image
 
@@ -29,9 +31,11 @@ class Backup(NamedTuple):
 
 
 class Operations:
+    limits = ()
+
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
-        self.trace = trace
+        self.trace, self.limits = trace, admission.limits(seed).items()
         self.replicas = random.choice([1, 3, 3, 3, 5])
         count, witness = max(self.replicas + random.choice([0, 0, 1, 2]), 2), random.random() < 0.7
         self.begin(Cluster(random.getrandbits(64), count, self.replicas, witness))
@@ -53,7 +57,9 @@ class Operations:
         self.long_run = None  # one that goes on throughout
 
     def run(self):
-        with patch("convoy.broker.upkeep.rereplication._LOST_S", LOST_S):
+        with patch("convoy.broker.upkeep.rereplication._LOST_S", LOST_S), ExitStack() as stack:
+            for name, value in self.limits:
+                stack.enter_context(patch(name, value))
             if self.random.random() < 0.3:
                 [self.long_run] = self.cluster.submit([ring(LONG_STEPS)])
             for act in self.acts:

@@ -3,11 +3,12 @@
 import pytest
 
 from sim import plants
+from sim.admission import WAITING_FROM
 from sim.operations.story import Operations
 from sim.seeds import failure
 
 
-@pytest.mark.parametrize("first", range(0, 60, 10))
+@pytest.mark.parametrize("first", [*range(0, 60, 10), WAITING_FROM])
 def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Operations, seed))] == []
 

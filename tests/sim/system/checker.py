@@ -6,6 +6,7 @@ Expectations come from the scenario and the contract's plain loop. Of the produc
 import struct
 from collections import Counter, defaultdict
 
+import zstandard
 from msgspec import msgpack, structs
 from support import toys
 
@@ -53,6 +54,8 @@ class Checker(checker.Checker):
         self.started_runs = set()
         self.furthest_steps = Counter()  # that any real instance of a unit has taken
         self.shared_tables = set()  # their logs
+        self._unopened = set()  # runs that had to wait, until the directory lets them start
+        self._batches = set()
         self._copy_epochs = {}
         self._batch_names = {}  # by scenario: those submitted with it
         self._batch_ids = {}  # by those names; None if it was refused
@@ -108,14 +111,19 @@ class Checker(checker.Checker):
 
     def _newly_saved(self, log, record):
         super()._newly_saved(log, record)
-        if record.kind == Kind.JOB and isinstance(msgpack.decode(record.data), list):
+        is_part = record.data.startswith(zstandard.FRAME_HEADER)
+        if record.kind == Kind.JOB and (is_part or isinstance(msgpack.decode(record.data), list)):
             self.shared_tables.add(log)
+        if log == DIRECTORY:
+            self._note_openings(msgpack.decode(record.data))
         if log == DIRECTORY or log in self.shared_tables:
             return
         run = self.runs[log]
+        require(record.kind == Kind.JOB or log not in self._unopened, f"{log} began before it was opened")
         require(run.end is None, f"{log} saved a record after its end")
         if record.kind == Kind.JOB:
             job = msgpack.decode(record.data, type=Job)
+            require(job.id == log and (record.mark or not run.oracle), f"{log} got another's job, or two")
             run.oracle, run.columns = self.oracles[job.plan.name], job.plan.columns
         elif record.kind == Kind.ROWS:
             first, last = self._compare(log, record.data)
@@ -124,6 +132,17 @@ class Checker(checker.Checker):
         elif record.kind == Kind.END:
             run.end = msgpack.decode(record.data, type=RunStatus)
             self._check_end(log, run)
+
+    def _note_openings(self, entry):
+        if (batch := entry.get("effect") or {}).get("type") == "Batch" and batch["id"] not in self._batches:
+            self._batches.add(batch["id"])  # an entry may be saved twice
+            self._unopened |= {f"{batch['id']}-{batch['runs'] - back}" for back in range(batch["later"])}
+        for batch, (_, opened, _) in entry["moves"].items() if entry["type"] == "Admitted" else ():
+            self._unopened -= {f"{batch}-{index + 1}" for index in opened}
+
+    def _is_dropped(self, name):
+        """Whether it may be called ended with no log. If it ever gets one, that is after its end."""
+        return name in self._unopened and self.runs[name].cancelled and not self.runs[name].oracle
 
     def _compare(self, name, data):
         run, (first, count, cells, rows) = self.runs[name], blocks.unpack(data)
@@ -180,6 +199,8 @@ class Checker(checker.Checker):
             require(status.saved_step <= run.saved_step, f"{name} shows unsaved step {status.saved_step}")
             if shown_ended or status.state in ENDED:
                 logged = structs.replace(status, submitted_by=None, cancelled_by=None, cancelled_at=None)
+                if not run.end and status.state == "cancelled" and self._is_dropped(name):
+                    run.end = logged
                 require(logged == run.end, f"{name} is shown as {status.state}, which is not its saved end")
                 run.shown_ended = True
             run.shown_step = max(run.shown_step, status.saved_step)
@@ -203,7 +224,8 @@ class Checker(checker.Checker):
             require(
                 page.blocks or first_step > shown_step, f"{name} lacks step {first_step}, which was shown"
             )
-            require(not page.ended or (run.end and step > run.saved_step), f"{name} ends early, at {step}")
+            has_end = run.end or self._is_dropped(name)
+            require(not page.ended or (has_end and step > run.saved_step), f"{name} ends early, at {step}")
 
         return check
 

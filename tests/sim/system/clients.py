@@ -156,6 +156,20 @@ class Clients:
 
             self._insist(rq.Cancel(run), answered)
 
+    def pause(self):
+        """For a few seconds."""
+
+        def resume(_):
+            self._cluster.after(self._random.random() * 4, self._insist, rq.Pause(batch, resumes=True), done)
+
+        def done(_):
+            self.unanswered -= 1
+
+        if self.runs:
+            self._note(f"pause {(batch := batch_of(self.runs[-1:]))}")
+            self.unanswered += 1
+            self._insist(rq.Pause(batch), resume)
+
     def delete(self):
         """Mostly a batch that has been seen to end. Any other may be refused, and must then stay."""
         if not self.runs or (batch := batch_of([self._random.choice(self.runs)])) in self.deleted:

@@ -9,6 +9,7 @@ from support import toys
 
 from convoy.log.model import DIRECTORY
 from convoy.wire.messages import requests as rq
+from sim import admission
 from sim.checker import require
 from sim.faults import FAULTY_S, WIDER_FROM, Faults
 from sim.system.checker import leftovers
@@ -78,6 +79,8 @@ class Story(Faults):
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
         aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
         self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
+        self.waits = seed >= admission.WAITING_FROM
+        self.limits |= admission.limits(seed)
         self.limits["convoy.host.copy._SILENT_S"] = 10.0
         if random.random() < 0.7:
             self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}
@@ -143,6 +146,9 @@ class Story(Faults):
             self.repeat(self.clients.cancel, 30.0)
             self.repeat(self.clients.delete, 5.0)
             self.repeat(self.clients.set_retention, 8.0)
+            if self.waits:
+                self.repeat(self.clients.pause, 6.0)
+                self.repeat(self.clients.cancel, 8.0)
             self.repeat(self.strike_broker, self.broker_gap_s)
             self.repeat(self.strike_host, self.host_gap_s)
             self.tend()
@@ -167,7 +173,7 @@ class Story(Faults):
     def submit(self):
         random = self.random
         self.batches += 1
-        names = [f"s{self.batches}{letter}" for letter in "abc"[: random.choice([1, 1, 2, 3])]]
+        names = [f"s{self.batches}{letter}" for letter in "abcd"[: random.choice([1, 1, 2, 3]) + self.waits]]
         scenarios = [self.scenario(name) for name in names]
         if tables := next((each.tables for each in scenarios if each.tables), None):
             scenarios = [replace(each, tables=each.tables and tables) for each in scenarios]
@@ -444,7 +450,7 @@ class Story(Faults):
         self.wait(lambda: all(n in self.brokers[n].logs.alive() for n in self.staying()), self.staying, 1.5)
         for run in self.clients.kept():
             known, rows = self.checker.runs[run], self.cluster.rows(run, self.random.choice(self.staying()))
-            right = known.oracle.rows[: known.saved_step + 1]
+            right = known.oracle.rows[: known.saved_step + 1] if known.oracle else []
             require(rows == right, f"the result of {run} is not lockstep's")
 
     def check_tidy(self):

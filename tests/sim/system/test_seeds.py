@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from sim import plants
+from sim.admission import WAITING_FROM
 from sim.checker import Violation
 from sim.faults import WIDER_FROM
 from sim.seeds import failure
@@ -25,6 +26,7 @@ SEEDS = 200
         *range(WIDER_FROM, WIDER_FROM + 30, 10),
         *range(MIXED_FROM, MIXED_FROM + 30, 10),
         *range(IMAGES_FROM, IMAGES_FROM + 30, 10),
+        *range(WAITING_FROM, WAITING_FROM + 20, 10),
     ],
 )
 def test_seeds(first):
@@ -87,6 +89,11 @@ def pausing_brokers(story):
 
 def losing_a_broker(story):
     story.broker_faults, story.broker_gap_s = [story.lose_for_good], 1.0
+
+
+def test_a_run_that_starts_before_it_is_opened_is_caught(monkeypatch):
+    plants.a_run_starts_once_it_is_admitted(monkeypatch)
+    assert any("before it was opened" in (failure(Story, WAITING_FROM + n) or "") for n in range(10))
 
 
 def test_a_retention_that_outlives_an_override_is_caught(monkeypatch):

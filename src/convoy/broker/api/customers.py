@@ -8,6 +8,7 @@ current, except where a method is told otherwise.
 import statistics
 import time
 from collections.abc import Iterable
+from itertools import groupby, islice
 from typing import Any, cast
 
 import msgspec
@@ -15,11 +16,13 @@ import msgspec
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
 from convoy.broker.directory import batches
+from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue_limit import supplier_of
-from convoy.broker.directory.entries import Cancelled, Deleted
+from convoy.broker.directory.entries import Cancelled, Deleted, Paused
 from convoy.broker.runs.reading import ask_replicas, members_of
-from convoy.broker.runs.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline
+from convoy.broker.runs.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline, waits_for
+from convoy.broker.runs.table_store import TableStore
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.scenario.model import limits
@@ -28,11 +31,12 @@ from convoy.text import listed, quoted
 from convoy.wire.formats.records import Job
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import ReadJob, ReadRows
-from convoy.wire.messages.status import ENDED, RunStatus
+from convoy.wire.messages.status import ENDED, RunStatus, State
 from convoy.wire.trust.identity import Identity
 
 LISTED_RUNS = 5000  # by a status without targets, unless the newest batch alone has more
 _MAX_STATUS_RUNS = 5 * limits.SCENARIOS
+_LISTED_FAILURES = 100  # of a batch, in a summary
 _RETRY_S = 0.1
 
 
@@ -51,8 +55,9 @@ def _lacks_brokers(status: RunStatus) -> bool:
 class CustomerRequests:
     """Shows, reads, cancels and deletes a company's runs, and lists the models and hosts open to it."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, tables: TableStore) -> None:
         self._cluster = cluster
+        self._tables = tables
         self._directory = cluster.directory
         self.surveyor = Surveyor(cluster)
 
@@ -108,14 +113,50 @@ class CustomerRequests:
             runs, older_runs = self._select(who, request)
         except Refused as refusal:
             raise (doubt or refusal) from None
+        unlisted: list[rq.Unlisted] = []
+        if request.summary and not doubt:
+            runs, unlisted = self._summarise(runs)
         cancel = request.rest_of == "cancel" and all(map(self._directory.cancellation, runs))
-        page = await self._gather(runs, cancel, request.brief and (len(runs) > 1 or bool(request.rest_of)))
+        page = await self._gather(
+            runs, cancel, request.brief and (len(runs) > 1 or bool(request.rest_of or unlisted))
+        )
         statuses = page.runs
         if doubt:
             if not (request.rest_of or any(map(_lacks_brokers, statuses))):
                 raise doubt
             statuses = [self._unproven(s) for s in statuses if self._directory.fate(s.id) == "committed"]
-        return rq.Statuses(statuses, older_runs, stale=bool(doubt), asker=who.name, rest=page.rest)
+        return rq.Statuses(
+            statuses, older_runs, stale=bool(doubt), asker=who.name, rest=page.rest, unlisted=unlisted
+        )
+
+    def _summarise(self, runs: list[str]) -> tuple[list[str], list[rq.Unlisted]]:
+        """Of each large batch that is there whole, it leaves out the runs that the directory can count."""
+        directory, logs, kept, unlisted = self._directory, self._cluster.logs, list[str](), []
+        if logs.losses or directory.settled_overrides < logs.overrides:  # its ends may have been undone
+            return runs, []
+        for batch_id, group in groupby(runs, lambda run: run.rpartition("-")[0]):
+            own, batch, backlog = list(group), directory.batches[batch_id], directory.backlogs.get(batch_id)
+            if backlog is None or len(own) < directory.count_runs(batch):
+                kept += own
+                continue
+            failed = list(islice(backlog.at(Stage.FAILED), _LISTED_FAILURES))
+            kept += (batches.run_id(batch_id, index) for index in sorted([*backlog.live, *failed]))
+            count = backlog.stages.count
+            counts: dict[State, int] = {
+                "queued": backlog.waiting,
+                "finished": count(Stage.FINISHED),
+                "failed": count(Stage.FAILED) - len(failed),
+                "cancelled": count(Stage.CANCELLED) + count(Stage.DROPPED),
+            }
+            saved_steps, why = (
+                backlog.steps[Stage.FINISHED],
+                backlog.waiting and waits_for(self._cluster, batch),
+            )
+            steps = saved_steps + backlog.steps[Stage.WAITING]
+            unlisted.append(
+                rq.Unlisted(batch_id, {s: n for s, n in counts.items() if n}, steps, saved_steps, why or "")
+            )
+        return kept, unlisted
 
     def _unproven(self, status: RunStatus) -> RunStatus:
         """Without a current directory, the run may have been cancelled or deleted, or its asker revoked."""
@@ -212,7 +253,11 @@ class CustomerRequests:
     # Results
 
     async def job(self, customer: str | None, request: rq.GetJob) -> rq.RunJob:
-        data = await self._read(customer, ReadJob(request.run, request.has_rows), bytes)
+        self.require_runs(customer, [request.run])
+        if self._directory.stage(request.run) < Stage.OPEN:
+            data = await self._tables.first_job(request.run)
+        else:
+            data = await self._read(customer, ReadJob(request.run, request.has_rows), bytes)
         return rq.RunJob(msgspec.msgpack.decode(data, type=Job))
 
     def require_runs(self, customer: str | None, runs: Iterable[str]) -> None:
@@ -223,6 +268,9 @@ class CustomerRequests:
     async def rows(self, customer: str | None, request: rq.GetRows) -> rq.Rows:
         if not 0 <= request.first_step <= limits.STEPS + 1:
             raise Refused(f"a run has no step {request.first_step}")
+        self.require_runs(customer, [request.run])
+        if (stage := self._directory.stage(request.run)) < Stage.OPEN:
+            return rq.Rows([], request.first_step, ended=stage is Stage.DROPPED)
         limit_bytes = max(1, min(request.limit_bytes, rq.MAX_PAGE_BYTES))
         digest_steps = max(0, min(request.digest_steps, limits.STEPS + 1))
         question = ReadRows(request.run, request.first_step, limit_bytes, digest_steps)
@@ -253,21 +301,40 @@ class CustomerRequests:
 
     async def prepare_cancel(self, who: Identity, request: rq.Cancel) -> Proposal:
         self._existing(customer_of(who), request.target)
+        self._require_own(who, request, "cancelled")
         return Proposal(Cancelled(*batches.split(request.target), self._act(who)))
+
+    def _require_own(self, who: Identity, request: rq.Cancel | rq.Delete | rq.Pause, done: str) -> None:
+        owner = self._directory.batches[batches.split(request.target)[0]].submitted_by
+        if who.role != "operator" and owner not in (None, who.name) and not request.not_mine:
+            raise Refused(
+                f"nothing was {done}, as {owner} submitted {request.target}; to go ahead, add --not-mine"
+            )
+
+    async def prepare_pause(self, who: Identity, request: rq.Pause) -> Proposal:
+        self._existing(customer_of(who), request.target)
+        batch, index = batches.split(request.target)
+        self._require_own(who, request, done := "resumed" if request.resumes else "paused")
+        if index is not None:
+            raise Refused(f"{request.target} is a run, and only a whole batch can be {done}; name {batch}")
+        if request.resumes:
+            return Proposal(Paused(batch, None), f"{batch} goes on")
+        text = f"{batch} is paused: its runs under way go on, and no others start until `convoy resume`"
+        return Proposal(Paused(batch, self._act(who)), text)
 
     async def cancelled(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:
         """The reply, once the request has been granted."""
         return await self._gather(self._find(customer, request.target), cancel=True)
 
     async def prepare_delete(self, who: Identity, request: rq.Delete) -> Proposal:
-        statuses = await self.surveyor.outcomes(self._find(customer_of(who), request.target))
-        if not statuses:
+        runs = self._find(customer_of(who), request.target)
+        listed_runs, unlisted = self._summarise(runs)
+        statuses = await self.surveyor.outcomes(listed_runs)
+        if not (statuses or unlisted):
             return Proposal(None, f"{request.target} is deleted")
-        owner = self._directory.batches[batches.split(request.target)[0]].submitted_by
-        if who.role != "operator" and owner not in (None, who.name) and not request.not_mine:
-            raise Refused(
-                f"nothing was deleted, as {owner} submitted {request.target}; to go ahead, add --not-mine"
-            )
+        self._require_own(who, request, "deleted")
+        if waiting := sum(each.counts.get("queued", 0) for each in unlisted):
+            raise Refused(f"nothing was deleted, as {waiting:,} runs have yet to start; cancel them first")
         if going := [s.id for s in statuses if s.state not in ENDED and s.saved_step is not None]:
             raise Refused(
                 f"nothing was deleted, as some runs have not ended: {listed(going)}; cancel them first"
@@ -279,5 +346,6 @@ class CustomerRequests:
             raise Unavailable(
                 f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
             )
-        text = f"deleted {len(statuses):,} run{'s' * (len(statuses) != 1)}"
+        count = len(runs) if unlisted else len(statuses)
+        text = f"deleted {count:,} run{'s' * (count != 1)}"
         return Proposal(Deleted(*batches.split(request.target), self._act(who)), text)

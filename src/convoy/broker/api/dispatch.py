@@ -55,7 +55,7 @@ class Desk:
         self._verdicts = verdicts
         self._submissions = Submissions(cluster, random, resolve)
         self._tickets = Tickets(cluster, random)
-        self.customers = CustomerRequests(cluster)
+        self.customers = CustomerRequests(cluster, held.tables)
         self.operators = OperatorRequests(cluster, self._tickets, probation)
 
     def ask(self, who: Identity, request: rq.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
@@ -164,6 +164,10 @@ class Desk:
             case rq.Cancel():
                 await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
                 return await customers.cancelled(customer, request)
+            case rq.Pause():
+                return rq.Done(
+                    await tickets.decide(who, request, lambda: customers.prepare_pause(who, request))
+                )
             case rq.Delete():
                 return rq.Done(
                     await tickets.decide(who, request, lambda: customers.prepare_delete(who, request))

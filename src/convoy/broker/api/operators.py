@@ -21,7 +21,7 @@ from convoy.text import listed
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import AtRisk, Doomed, FindDoomed, GetHistory, Risks
 from convoy.wire.trust import override_code
-from convoy.wire.trust.identity import Identity
+from convoy.wire.trust.identity import Identity, check_name
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +80,8 @@ class OperatorRequests:
         days = self._directory.retention_in_force(self._cluster.logs.overrides)
         suspended = None if days else self._directory.retention_days
         removed = sorted(self._directory.removed)
-        return rq.BrokerList(rows, not current, days, self._probation.doubt(), suspended, removed)
+        doubt, shares = self._probation.doubt(), dict(self._directory.shares)
+        return rq.BrokerList(rows, not current, days, doubt, suspended, removed, shares=shares)
 
     def is_served_in_doubt(self, request: rq.AnyRequest) -> bool:
         """The rest waits: these brokers may be written off, or have forgotten the caller's revocation."""
@@ -136,6 +137,12 @@ class OperatorRequests:
                 return broker_changes.set_sites(self._cluster, request.sites)
             case rq.SetRetention():
                 return self._set_retention(request.days)
+            case rq.SetShare():
+                check_name(request.company, "company")
+                if not 1e-3 <= request.share <= 1e3:
+                    raise Refused("a share must lie between 0.001 and 1,000")
+                text = f"{request.company} has a share of {request.share:g}; a company that has none has 1"
+                return Proposal(entries.ShareSet(request.company, request.share), text)
             case rq.Invite():
                 return self.membership.invite(operator, request)
             case rq.Withdraw():

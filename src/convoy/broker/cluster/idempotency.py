@@ -117,7 +117,7 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
     match request:
         case rq.Submit():
             return f"{who.company}: key {request.key}"
-        case rq.Cancel() | rq.Delete():
+        case rq.Cancel() | rq.Delete() | rq.Pause():
             batch = batches.split(request.target)[0]
             company = known[batch].customer if who.role == "operator" and batch in known else who.company
             return f"{company}: batch {batch}"
@@ -125,6 +125,8 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
             return "brokers"
         case rq.Invite() | rq.Revoke():
             return f"members of {request.company}"
+        case rq.SetShare():
+            return f"share of {request.company}"
         case rq.Withdraw():
             return f"invitation {request.invitation}"
     return type(request).__name__

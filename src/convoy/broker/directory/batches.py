@@ -5,7 +5,7 @@ import re
 
 import msgspec
 import zstandard
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, field, structs
 
 _ID = re.compile(r"(b[0-9a-f]{10})(?:-([1-9][0-9]{0,5}))?")
 
@@ -22,11 +22,22 @@ class Slot(Struct, frozen=True, array_like=True):
     memory_bytes: int = 0  # that it takes on its master
 
 
+class Later(Struct):
+    """The runs of a batch that get their logs only when they are admitted. They follow all its others."""
+
+    names: list[str] = []
+    kind_of: list[int] = []
+    kinds: list[Slot] = []  # each different one once, with no name or members
+    part_ends: list[int] = []  # for each part, how many of these runs it and those before it hold
+    builds: list[tuple[str, str, str]] = []  # the supplier, model and hash of all that they use
+
+
 class Details(Struct, frozen=True):
     """The part of a batch that is stored packed."""
 
-    slots: tuple[Slot, ...]  # of the runs, and then of the shared tables
+    slots: tuple[Slot, ...]  # of the runs that got their logs at once, then of the tables and the parts
     notes: list[str]
+    later: Later = field(default_factory=Later)
 
 
 class DiskUse(Struct, frozen=True, array_like=True):
@@ -53,23 +64,42 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     tables: int = 0  # that its runs share. Their logs are named like further runs.
     disk_use: DiskUse | None = None
     secret: bytes = b""  # that only brokers know. It keys the masks of its runs on receipts.
+    later: int = 0  # how many of its runs had to wait for admission
+    parts: int = 0  # that hold those runs' jobs. Their logs follow the tables', and are treated like them.
 
     @property
     def details(self) -> Details:
         return _unpack(self.packed)
 
+    def kind(self, index: int) -> Slot:
+        """Like `slot`, but the name and members may be missing."""
+        details, place = self.details, index - (self.runs - self.later)
+        if 0 <= place < self.later:
+            return details.later.kinds[details.later.kind_of[place]]
+        return details.slots[index if place < 0 else index - self.later]
+
+    def slot(self, index: int, members: tuple[str, ...]) -> Slot:
+        """`members` are those that it was admitted with, if it had to wait."""
+        if not 0 <= (place := index - (self.runs - self.later)) < self.later:
+            return self.kind(index)
+        return structs.replace(self.kind(index), name=self.details.later.names[place], members=members)
+
+    def run_names(self) -> list[str]:
+        details = self.details
+        return [slot.name for slot in details.slots[: self.runs - self.later]] + details.later.names
+
     def run_ids(self) -> list[str]:
         return [run_id(self.id, index) for index in range(self.runs)]
 
     def table_ids(self) -> list[str]:
-        return [run_id(self.id, self.runs + number) for number in range(self.tables)]
+        return [run_id(self.id, self.runs + number) for number in range(self.tables + self.parts)]
 
 
 def pack(details: Details) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(details))
 
 
-@functools.lru_cache(maxsize=8)
+@functools.lru_cache(maxsize=32)
 def _unpack(packed: bytes) -> Details:
     return msgspec.msgpack.decode(zstandard.decompress(packed), type=Details)
 

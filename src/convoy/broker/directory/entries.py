@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec import Struct, field
 
 from convoy.broker.base.topology import Topology
+from convoy.broker.directory.backlog import Moves
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
 from convoy.log.model import Generation
@@ -116,6 +117,33 @@ class Cancelled(Entry, frozen=True):
     act: Act
 
 
+class Admitted(Entry, frozen=True):
+    """Runs of large batches get their logs, may start, or have ended. See `backlog`."""
+
+    moves: dict[str, Moves]  # by batch
+    overrides: int  # that its proposer knew of; it is void once a later one is settled
+
+
+class LogsFound(Entry, frozen=True):
+    """These runs have logs, though an override has undone their admission."""
+
+    runs: list[str]
+
+
+class Paused(Entry, frozen=True):
+    """No more of a batch's runs start."""
+
+    batch: str
+    act: Act | None  # None: they do again
+
+
+class ShareSet(Entry, frozen=True):
+    """A company's weight in admission. Those that have none count as 1."""
+
+    company: str
+    share: float
+
+
 class Retention(Entry, frozen=True):
     """How long ended batches are kept."""
 
@@ -214,6 +242,7 @@ Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | GenerationBegun
+    | Admitted | LogsFound | Paused | ShareSet
 )  # fmt: skip
 
 

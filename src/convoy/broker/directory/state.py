@@ -12,10 +12,12 @@ from typing import Literal
 from msgspec import structs
 
 from convoy.broker.directory import batches, catalogue_limit, early_closings
+from convoy.broker.directory.backlog import Backlog, Stage
 from convoy.broker.directory.batches import Batch, Slot
 from convoy.broker.directory.closings import Closings
 from convoy.broker.directory.entries import (
     Abandoned,
+    Admitted,
     Adopted,
     AnyEntry,
     BrokerAdded,
@@ -30,13 +32,16 @@ from convoy.broker.directory.entries import (
     GenerationBegun,
     Invited,
     Location,
+    LogsFound,
     LossesSettled,
     Met,
     MetricsToken,
     ModelKnown,
+    Paused,
     Retention,
     Revoked,
     RevokedAgain,
+    ShareSet,
     SignedOut,
     SitesSet,
     Stated,
@@ -104,6 +109,9 @@ class Directory:
         self.decisions = Decisions()
         self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
         self.deletions: dict[str, dict[int | None, Act]] = {}
+        self.backlogs: dict[str, Backlog] = {}  # of the batches in which runs had to wait
+        self.pauses: dict[str, Act] = {}  # by batch
+        self.shares: dict[str, float] = {}  # by company
         self._by_key: dict[tuple[str, str], str] = {}
         self._abandoned: set[str] = set()
         self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
@@ -139,6 +147,12 @@ class Directory:
                 self._abandoned.add(entry.batch)
             case Cancelled():
                 self.cancellations.setdefault(entry.batch, {}).setdefault(entry.index, entry.act)
+                if backlog := self.backlogs.get(entry.batch):
+                    backlog.cancel(entry.index)
+            case Admitted() | LogsFound() | Paused():
+                self._admit(entry)
+            case ShareSet():
+                self.shares[entry.company] = entry.share
             case Deleted():
                 self._delete(entry)
             case Retention():
@@ -154,8 +168,10 @@ class Directory:
                 self._change_brokers(entry)
             case GenerationBegun() if entry.generation != self.generation:
                 self._begin(entry.generation)
-            case LossesSettled():
-                self.settled_overrides = max(self.settled_overrides, entry.overrides)
+            case LossesSettled() if entry.overrides > self.settled_overrides:
+                self.settled_overrides = entry.overrides
+                for backlog in self.backlogs.values():
+                    backlog.forget_ends()
             case ModelKnown():
                 self._know(entry)
             case Stated():
@@ -197,6 +213,13 @@ class Directory:
             return "gone" if batch_id in self._abandoned else "undecided"
         return "committed" if batch.packed and index not in self._deleted.get(batch_id, ()) else "gone"
 
+    def stage(self, log: str) -> Stage:
+        batch_id, index = batches.split(log)
+        backlog = self.backlogs.get(batch_id)
+        if backlog is None or index is None or index >= len(backlog.stages):
+            return Stage.OPEN
+        return Stage(backlog.stages[index])
+
     def cancellation(self, run: str) -> Act | None:
         return _first_act(self.cancellations, run)
 
@@ -214,8 +237,11 @@ class Directory:
             [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
         )
 
-    def logs_of(self, batch: Batch) -> list[str]:
-        """Those of its runs and shared tables that are not deleted."""
+    def logs_of(self, batch: Batch, waiting: bool = False) -> list[str]:
+        """Those of its runs, tables and parts that are not deleted. `waiting` adds runs that have none."""
+        if (backlog := self.backlogs.get(batch.id)) and not waiting:
+            indexes = (i for i, stage in enumerate(backlog.stages) if Stage.ADMITTED <= stage < Stage.DELETED)
+            return [*batch.table_ids(), *(batches.run_id(batch.id, index) for index in indexes)]
         return [*batch.table_ids(), *self.runs_of(batch)] if batch.packed else []
 
     def is_table(self, log: str) -> bool:
@@ -230,7 +256,25 @@ class Directory:
         """Of a committed run."""
         batch_id, index = batches.split(run)
         assert index is not None
-        return self.batches[batch_id], self.batches[batch_id].details.slots[index]
+        batch, backlog = self.batches[batch_id], self.backlogs.get(batch_id)
+        return batch, batch.slot(index, backlog.members[index] if backlog and index < batch.runs else ())
+
+    def _admit(self, entry: Admitted | LogsFound | Paused) -> None:
+        if isinstance(entry, Paused):
+            if entry.act and self.fate(entry.batch) == "committed":
+                self.pauses.setdefault(entry.batch, entry.act)
+            else:
+                self.pauses.pop(entry.batch, None)
+        elif isinstance(entry, LogsFound):
+            for run in entry.runs:
+                if self.stage(run) < Stage.ADMITTED:
+                    batch, index = batches.split(run)
+                    self.backlogs[batch].move(index or 0, Stage.ADMITTED)
+        elif entry.overrides >= self.settled_overrides:
+            for batch, moves in entry.moves.items():
+                if backlog := self.backlogs.get(batch):
+                    # A broker's removal counts only the logs that were admitted before it began to leave.
+                    backlog.take(moves, set() if batch in self.pauses else set(self.staying()))
 
     def _commit(self, batch: Batch) -> None:
         if batch.id in self.batches or batch.id in self._abandoned:
@@ -241,6 +285,8 @@ class Directory:
             self._abandoned.add(batch.id)  # its client tries again, and the disks are then looked at afresh
         elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
             self.batches[batch.id] = batch
+            if batch.later:
+                self.backlogs[batch.id] = Backlog(batch)
         else:
             self._abandoned.add(batch.id)  # a retry through another broker got there first
 
@@ -260,9 +306,13 @@ class Directory:
         deleted = self._deleted.setdefault(batch.id, set())
         if entry.index is not None:
             deleted.add(entry.index)
+            if backlog := self.backlogs.get(batch.id):
+                backlog.move(entry.index, Stage.DELETED)
         if entry.index is None or len(deleted) == batch.runs:
             self.batches[batch.id] = structs.replace(batch, packed=b"")
             del self._deleted[batch.id]
+            self.backlogs.pop(batch.id, None)
+            self.pauses.pop(batch.id, None)
             self.running_time.forget(batch.id)
 
     # Brokers

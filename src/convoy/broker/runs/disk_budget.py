@@ -1,14 +1,41 @@
 """The disk space that the runs held here have yet to take."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 
+from convoy.broker.base.replica_placement import Placer
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import Stage
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 
 _LOOKUPS_A_SLICE = 500
 _MEASURES_A_SLICE = 200
+_USABLE_SHARE = (
+    0.97  # of a disk's free bytes; the rest is for the store's own, and for the entry that deletes
+)
+
+
+def placer(cluster: Cluster, waiting_bytes: int = 0) -> Placer:
+    """By the brokers' heartbeats. It leaves room for runs of so many bytes, which may go to any broker."""
+    topology, peers = cluster.topology(), cluster.peers
+    machines = topology.machines
+    free_bytes: dict[str, int] = {}
+    promised_bytes: Counter[str] = Counter()
+    for name, beat in peers.beats.items():
+        if name in machines and beat.state != "disk failed":  # that is placed on last, and counted as down
+            # Brokers on one machine are taken to share a disk.
+            free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
+            share_bytes = waiting_bytes * topology.replicas // len(machines)
+            promised_bytes[machines[name]] += beat.promised_bytes + share_bytes
+    room_bytes = {each: int(free * _USABLE_SHARE) - promised_bytes[each] for each, free in free_bytes.items()}
+    masters = {name: beat.masters for name, beat in peers.willing().items() if name in machines}
+    return Placer(topology, masters, peers.ready(), peers.fit_to_lead(), room_bytes)
+
+
+def waiting_bytes(cluster: Cluster) -> int:
+    """What the logs will take of all the runs that have yet to be admitted."""
+    return sum(each.size_bytes[Stage.WAITING] for each in cluster.directory.backlogs.values())
 
 
 class Stock:
@@ -31,20 +58,20 @@ class Stock:
         if len(self._new_batches) == 1:
             self._tasks.spawn(self._take_in())
 
+    def take(self, run: str) -> None:
+        """Of a committed run that has been admitted, or a table."""
+        if not self._logs.ended(run) and self._directory.fate(run) == "committed":
+            _, slot = self._directory.slot(run)
+            if self._name in slot.members:
+                self._logs.create(run, slot.members)  # it may have been down when the others did
+            if self._logs.holds(run):
+                self.promise(run, slot.size_bytes)
+
     async def _take_in(self) -> None:
         """A few runs at a time, as a broker that starts goes through every batch that there is."""
-
-        def take(run: str) -> None:
-            if not self._logs.ended(run) and self._directory.fate(run) == "committed":
-                _, slot = self._directory.slot(run)
-                if self._name in slot.members:
-                    self._logs.create(run, slot.members)  # it may have been down when the others did
-                if self._logs.holds(run):
-                    self.promise(run, slot.size_bytes)
-
         while self._new_batches:
             if batch := self._directory.batches.get(self._new_batches[0]):
-                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_SLICE, take)
+                await self._tasks.sliced(self._directory.logs_of(batch), _LOOKUPS_A_SLICE, self.take)
             await self._tasks.pause()
             self._new_batches.popleft()
         self.counted_batches = len(self._directory.batches)

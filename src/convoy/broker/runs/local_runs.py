@@ -2,13 +2,14 @@
 
 import itertools
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from functools import cache, partial
 
 import msgspec
 
 from convoy.broker.base.tasks import Signal
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.broker.restore.receipts import ReceiptBook
 from convoy.broker.runs.disk_budget import Stock
@@ -33,6 +34,8 @@ _STRANDED_S = 5.0  # a host that only starts again is back by then, and a batch 
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
 _LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
 _CANCELS_A_SLICE = 50
+_DISCARDS_A_SLICE = 1000
+_PAUSED = Rest(frozenset(), is_paused=True)
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
 
@@ -97,6 +100,12 @@ class Held:
     async def share_room(self) -> None:
         room, now_s, is_absent = self.room, self._tasks.now_s, cache(self._cluster.is_absent)
         room.wake(is_absent, now_s)
+        room.resume(self._directory.pauses.__contains__)
+        for run in list(self.led) if self._directory.pauses else ():
+            if self._masters.is_idle(run) and self._is_paused(run):
+                room.rest(run, True, _PAUSED)
+                self._masters.set_aside(run, now_s)
+                self._let_go(run)
         ousted, granted = room.review(self._masters.is_idle, now_s)
         for run in ousted:
             if not self._is_new(run) and (status := self._masters.status(run, brief=True)):
@@ -156,6 +165,12 @@ class Held:
         self._look_at([run for run in self.epochs if run.startswith(batch)])
         self._stock.committed(batch)
 
+    def moved_on(self, runs: Sequence[str]) -> None:
+        """They have been admitted, or opened."""
+        for run in runs:
+            self._stock.take(run)
+        self._look_at([run for run in runs if run in self.epochs])
+
     def cancel_soon(self, batch: str) -> None:
         """End those of the batch's runs that are led here, and that the directory has as cancelled."""
         if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
@@ -163,11 +178,16 @@ class Held:
         waiting = (run for run in self.room.waiting if run.startswith(batch))
         self._look_at([run for run in waiting if self._directory.cancellation(run)])
 
-    def discard(self, runs: Iterable[str]) -> None:
-        for run in runs:
+    def discard(self, runs: Sequence[str]) -> None:
+        def discard(run: str) -> None:
             if self._logs.holds(run):
                 self.deposed(run)
                 self._logs.delete(run)
+
+        for run in [*runs[:_DISCARDS_A_SLICE], *(self.epochs.keys() & runs[_DISCARDS_A_SLICE:])]:
+            discard(run)
+        if len(runs) > _DISCARDS_A_SLICE:
+            self._tasks.spawn(self._tasks.sliced(runs, _DISCARDS_A_SLICE, discard))
 
     # From an empty log to a run with a master
 
@@ -203,7 +223,8 @@ class Held:
             if run in self._arriving:
                 self._arriving.pop(run)[1].discard(run)
             is_newest = record.mark >= self._job_marks.get(run, 0)
-            if is_newest and fate == "committed" and run in self.epochs and not self._logs.ended(run):
+            is_open = fate == "committed" and self._directory.stage(run) >= Stage.OPEN
+            if is_newest and is_open and run in self.epochs and not self._logs.ended(run):
                 self._begin(run, record.data)
         elif run in self.epochs and run not in self._appended:
             if run in self._arriving:
@@ -211,7 +232,29 @@ class Held:
                 self._appended.add(run)
             elif fate == "committed":
                 self._appended.add(run)
-                self._tasks.spawn(self._end_lost(run, self.epochs[run]))
+                self._tasks.spawn(self._fill(run, self.epochs[run]))
+
+    async def _fill(self, run: str, epoch: int) -> None:
+        """Its log is empty. Only a current directory can say that it has never had its job."""
+        directory, is_ours = self._directory, partial(self._is_ours, run, epoch)
+        while is_ours() and directory.stage(run) < Stage.OPEN:
+            try:
+                await self._directory_log.catch_up()
+                if is_ours() and directory.stage(run) < Stage.ADMITTED:  # the directory has lost that
+                    self._appended.discard(run)
+                    return
+                if is_ours() and directory.stage(run) is Stage.ADMITTED:
+                    job = await self.tables.first_job(run)
+                    if is_ours():
+                        self._logs.append(run, Kind.JOB, 0, job)
+                    return
+            except Unavailable:
+                await self._tasks.sleep(_RETRY_S)
+            except Refused as error:
+                if is_ours():
+                    self._end_without_job(run, f"{error}; submit the run again")
+                return
+        await self._end_lost(run, epoch)
 
     async def _end_lost(self, run: str, epoch: int) -> None:
         """Its log is empty. An override excuses that only until the losses that it accepted are settled."""
@@ -242,9 +285,14 @@ class Held:
             self._ending.discard(run)
             self._look_at([run])
         elif is_ours():
-            end = outline(self._directory, run, lost=True)
-            end.ended_at = self._unix_s()
-            self._end(run, msgspec.msgpack.encode(end))
+            self._end_without_job(
+                run, "the run was lost with its brokers' data, as an operator accepted; submit it again"
+            )
+
+    def _end_without_job(self, run: str, error: str) -> None:
+        end = outline(self._directory, run)
+        end.state, end.error, end.ended_at = "failed", error, self._unix_s()
+        self._end(run, msgspec.msgpack.encode(end))
 
     def _begin(self, run: str, first_record: bytes) -> None:
         term = (run, self.epochs[run])
@@ -259,6 +307,8 @@ class Held:
         elif not self._has_room(run):
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
+        elif self._is_paused(run):
+            self.room.rest(run, True, _PAUSED)
         elif absent := self._in_vain(job := _decode_job(first_record)):
             self.room.rest(run, True, Rest(absent))
         elif job.shared:
@@ -269,6 +319,10 @@ class Held:
 
     def _is_new(self, run: str) -> bool:
         return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))
+
+    def _is_paused(self, run: str) -> bool:
+        is_meant = split(run)[0] in self._directory.pauses and not self._directory.cancellation(run)
+        return is_meant and self._is_new(run)
 
     def _has_room(self, run: str) -> bool:
         batch, slot = self._directory.slot(run)
@@ -291,6 +345,7 @@ class Held:
             log.info("run taken over", extra={"run": run, "step": step})
         self.led[run] = self._tasks.now_s
         self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
+        job = msgspec.structs.replace(job, submitted_by=self._directory.batches[job.batch].submitted_by or "")
         self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s)
         if self._directory.cancellation(run):
             self._masters.cancel(run, self._tasks.now_s)

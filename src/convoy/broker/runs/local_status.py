@@ -6,7 +6,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.run_log import OneLog
-from convoy.broker.runs.status import outline
+from convoy.broker.runs.status import outline, pause_note
 from convoy.master.runlog import Unreadable
 from convoy.master.warning_count import saved_warnings
 from convoy.wire.formats.records import Kind
@@ -75,7 +75,11 @@ class Reporter:
             status.note_warnings(saved_warnings(OneLog(self._logs, run)).units)
         except Unreadable:
             return None
-        if rest := self._held.room.rests.get(run):
+        rest = self._held.room.rests.get(run)
+        if rest and rest.is_paused:
+            if act := self._directory.pauses.get(status.batch):
+                status.notes.append(pause_note(act, status.batch))
+        elif rest:
             status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
             status.notes += [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]
         else:

@@ -34,6 +34,7 @@ class Rest(NamedTuple):
     suppliers: frozenset[str]  # that it waits for
     until_s: float | None = None  # None: until one of them is heard
     notes: Sequence[str] = ()  # of its last status
+    is_paused: bool = False  # then only `resume` ends the rest
 
 
 class Room:
@@ -83,7 +84,16 @@ class Room:
     def wake(self, is_absent: Callable[[str], bool], now_s: float) -> None:
         """Queues the runs whose rest is over. `is_absent` is asked of suppliers."""
         for run, rest in list(self.rests.items()):
+            if rest.is_paused:
+                continue
             if not all(map(is_absent, rest.suppliers)) if rest.until_s is None else now_s >= rest.until_s:
+                del self.rests[run]
+                self._queue(self.waiting[run])
+
+    def resume(self, is_paused: Callable[[str], bool]) -> None:
+        """`is_paused` is asked of batches."""
+        for run, rest in list(self.rests.items()):
+            if rest.is_paused and not is_paused(self.waiting[run].batch):
                 del self.rests[run]
                 self._queue(self.waiting[run])
 

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Collection, Set
 
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.errors import Unavailable
 from convoy.log.logs import Copy
@@ -24,14 +25,17 @@ async def answer(cluster: Cluster, question: Census) -> list[Copy] | None:
 
 
 async def take(
-    cluster: Cluster, batches: list[str], brokers: Collection[str], version: int = 0
+    cluster: Cluster, batches: list[str], brokers: Collection[str], version: int = 0, waiting: bool = False
 ) -> AsyncIterator[tuple[str, Copies]]:
-    """Of the batches' logs. Raises Unavailable unless each broker answers, having reached `version`."""
+    """Of the batches' logs. Raises Unavailable unless each broker answers, having reached `version`.
+
+    With `waiting`, also of the runs that should have none.
+    """
     directory = cluster.directory
     logs: list[str] = []
     for number, batch in enumerate(batches, 1):
         if batch in directory.batches:
-            logs += directory.logs_of(directory.batches[batch])
+            logs += directory.logs_of(directory.batches[batch], waiting)
         while len(logs) >= _LOGS_A_QUESTION or (logs and number == len(batches)):
             question, logs = Census(version, logs[:_LOGS_A_QUESTION]), logs[_LOGS_A_QUESTION:]
             asked = {
@@ -57,7 +61,7 @@ async def doomed(cluster: Cluster, question: FindDoomed) -> Doomed | None:
     directory, runs, batches = cluster.directory, list[str](), set[str]()
     try:
         async for log, copies in take(cluster, list(directory.batches), question.brokers):
-            if not is_nowhere(copies):
+            if not is_nowhere(copies) or directory.stage(log) < Stage.OPEN:
                 continue
             if directory.is_table(log):
                 batches.add(split(log)[0])

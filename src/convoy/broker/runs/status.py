@@ -12,8 +12,12 @@ from convoy.broker.base import halt
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Signal
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import Stage
+from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.state import Directory
+from convoy.text import listed
 from convoy.wire.messages.peers import Findings, Survey
+from convoy.wire.messages.requests import PAGE_RUNS, Act
 from convoy.wire.messages.status import ENDED, RunStatus, UnitStatus
 
 RIDE_OUT_S = 6.0  # longer than the worst failover
@@ -26,17 +30,43 @@ _DECODES_A_SLICE = 500
 _decode = msgspec.msgpack.Decoder(RunStatus).decode
 
 
-def outline(directory: Directory, run: str, lost: bool = False) -> RunStatus:
-    """A run's status from the directory alone: stalled, or failed if its log is lost."""
+def outline(directory: Directory, run: str) -> RunStatus:
+    """A run's status from the directory alone, as if its brokers were out of reach."""
     batch, slot = directory.slot(run)
     models = msgspec.msgpack.decode(slot.units, type=dict[str, str])
     units = {unit: UnitStatus(model, recovers_by=None) for unit, model in models.items()}
     status = RunStatus(run, slot.name, "stalled", None, slot.steps, None, units)
     status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at
-    if lost:
-        status.state = "failed"
-        status.error = "the run was lost with its brokers' data, as an operator accepted; submit it again"
     return status
+
+
+def is_unopened(directory: Directory, run: str) -> bool:
+    """Whether the directory can speak for a run. One that has a log is cancelled only by its last record."""
+    stage = directory.stage(run)
+    return stage < Stage.ADMITTED or (stage is Stage.ADMITTED and not directory.cancellation(run))
+
+
+def waits_for(cluster: Cluster, batch: Batch) -> str:
+    """Why a batch's waiting runs have not been admitted, in a sentence."""
+    directory = cluster.directory
+    if act := directory.pauses.get(batch.id):
+        return pause_note(act, batch.id)
+    if directory.settled_overrides < cluster.logs.overrides:
+        return "It waits until every broker has said what it holds, after an override."
+    if absent := sorted({name for name, _, _ in batch.details.later.builds if cluster.is_absent(name)}):
+        return f"It waits for earlier runs of its batch, which lack a host of {listed(absent)}."
+    size_bytes = max(kind.size_bytes for kind in batch.details.later.kinds)
+    if full := [n for n, b in cluster.peers.beats.items() if b.free_bytes - b.promised_bytes < size_bytes]:
+        return f"It waits for earlier runs of its batch, and for room on the disk of {listed(sorted(full))}."
+    others = (each for name, each in directory.backlogs.items() if name != batch.id)
+    shared = " Other batches wait too, and the least recent use goes first." * any(
+        each.waiting for each in others
+    )
+    return f"It waits until earlier runs of its batch have got their places on hosts.{shared}"
+
+
+def pause_note(act: Act, batch: str) -> str:
+    return f"{act.by} has paused its batch; `convoy resume {batch}` lets it start."
 
 
 def _cut_to_page(runs: list[str], found: dict[str, bytes]) -> list[str]:
@@ -68,6 +98,7 @@ class Surveyor:
     """Asks the brokers for runs' statuses, and waits out a failover."""
 
     def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
         self._directory = cluster.directory
         self._logs = cluster.logs
         self._peers = cluster.peers
@@ -93,7 +124,11 @@ class Surveyor:
             self._final.clear()
             self._final_bytes = 0
         found: dict[str, bytes] = {}
-        asked, latest = (runs, None) if self._logs.losses else await self._gather(runs, found, cancel, brief)
+        asked, latest, unopened = runs[:PAGE_RUNS], None, set[str]()
+        if not self._logs.losses:
+            unopened = {run for run in asked if is_unopened(self._directory, run)}
+            asked, latest = await self._gather(asked, unopened, found, cancel, brief)
+        notes: dict[str, str] = {}  # by batch
         statuses: list[RunStatus] = []
         size_bytes = done = 0
         for run in asked:
@@ -106,6 +141,8 @@ class Surveyor:
                 status = _decode(data)
                 if status.state in ENDED:
                     self._remember(run, data)
+            elif run in unopened and self._directory.fate(run) == "committed":
+                status = self._unopened(run, notes)
             elif self._directory.fate(run) == "committed":
                 status = self._doubt(run, latest) if latest else self._halted(run)
             else:
@@ -117,12 +154,13 @@ class Surveyor:
         return statuses, runs[done:]
 
     async def _gather(
-        self, runs: list[str], found: dict[str, bytes], cancel: bool, brief: bool
+        self, runs: list[str], unopened: set[str], found: dict[str, bytes], cancel: bool, brief: bool
     ) -> tuple[list[str], _Round]:
         """Fills `found` for the first runs, as far as brokers can vouch. Gives those, and the last round."""
 
         def lacking() -> list[str]:
-            return [run for run in runs if run not in found and self._directory.fate(run) == "committed"]
+            asked = (run for run in runs if run not in found and run not in unopened)
+            return [run for run in asked if self._directory.fate(run) == "committed"]
 
         started_s, latest = self._tasks.now_s, _Round([], 0)
         found.update((run, self._final[run]) for run in runs if run in self._final)
@@ -194,12 +232,26 @@ class Surveyor:
         members, written_off = self._members(run, latest), self._logs.written_off()
         silent = self._directory.brokers.keys() - latest.answered - written_off
         status = outline(self._directory, run)
-        listed = (self._directory.brokers.keys() & members) - written_off
-        absent = listed - (self._peers.willing().keys() & latest.answered)
-        starting = listed - self._peers.ready().keys()  # as a rule, these wait for the absent too
+        known = (self._directory.brokers.keys() & members) - written_off
+        absent = known - (self._peers.willing().keys() & latest.answered)
+        starting = known - self._peers.ready().keys()  # as a rule, these wait for the absent too
         status.waiting_for = sorted(
             absent.union(latest.waiting_for.get(run, ())) or starting or silent or members
         )
+        return status
+
+    def _unopened(self, run: str, notes: dict[str, str]) -> RunStatus:
+        status, stage = outline(self._directory, run), self._directory.stage(run)
+        status.state, status.saved_step, status.computed_step = "queued", -1, -1
+        if stage is Stage.DROPPED and (act := self._directory.cancellation(run)):
+            status.state, status.ended_at = "cancelled", act.at
+        elif stage is Stage.WAITING:
+            if status.batch not in notes:
+                notes[status.batch] = waits_for(self._cluster, self._directory.batches[status.batch])
+            status.notes = [notes[status.batch]]
+        else:
+            members = listed(self._directory.slot(run)[1].members) or "the brokers"
+            status.notes = [f"It has been admitted, and waits for {members} to save its job."]
         return status
 
     def _halted(self, run: str) -> RunStatus:

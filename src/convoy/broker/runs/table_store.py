@@ -1,7 +1,9 @@
-"""Fetching the tables that a batch's runs share, from whichever broker holds one.
+"""Fetching a batch's shared tables and the parts with its waiting jobs, from whichever broker holds one.
 
 Each has a log of its own, with one record that never changes. So any one replica can serve it.
 """
+
+from bisect import bisect_right
 
 import msgspec
 
@@ -9,6 +11,7 @@ from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.formats import packed_batch
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.formats.shared_tables import CACHED_BYTES, Numbers, with_numbers
@@ -16,12 +19,14 @@ from convoy.wire.messages.peers import ReadTable
 
 _READ_S = 10.0
 
+_Stored = Numbers | list[msgspec.Raw]
+
 
 class Missing(Unavailable):
     """No replica of a table can be reached now."""
 
     def __init__(self, brokers: list[str]) -> None:
-        super().__init__(f"an input table of the batch cannot be read now; waiting for {', '.join(brokers)}")
+        super().__init__(f"a table of the batch cannot be read now; waiting for {', '.join(brokers)}")
         self.brokers = brokers
 
 
@@ -30,8 +35,9 @@ class TableStore:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._cache: Cache[str, Numbers] = Cache(CACHED_BYTES)
-        self._fetching: dict[str, Future[Numbers | ConvoyError]] = {}
+        self._cache: Cache[str, _Stored] = Cache(CACHED_BYTES)
+        self._parts: Cache[str, _Stored] = Cache(4 * packed_batch.PART_BYTES)
+        self._fetching: dict[str, Future[_Stored | ConvoyError]] = {}
 
     async def complete(self, job: Job) -> Job:
         """The job with all its tables' numbers. Raises what `numbers` does."""
@@ -42,12 +48,26 @@ class TableStore:
         batch = self._cluster.directory.batches.get(batch_id)
         if batch is None or not batch.packed or not 0 <= number < batch.tables:
             raise Refused(f"batch {batch_id} has no such table")
-        name = batches.run_id(batch.id, batch.runs + number)
-        if numbers := self._cache.get(name):
-            return numbers
+        numbers = await self._get(batches.run_id(batch.id, batch.runs + number), self._cache)
+        assert isinstance(numbers, Numbers)
+        return numbers
+
+    async def first_job(self, run: str) -> bytes:
+        """Of a committed run that had to wait for admission. Raises what `numbers` does."""
+        batch_id, index = batches.split(run)
+        batch = self._cluster.directory.batches[batch_id]
+        ends, place = batch.details.later.part_ends, (index or 0) - (batch.runs - batch.later)
+        part = bisect_right(ends, place)
+        jobs = await self._get(batches.run_id(batch.id, batch.runs + batch.tables + part), self._parts)
+        assert isinstance(jobs, list)
+        return bytes(jobs[place - ends[part]])
+
+    async def _get(self, name: str, cache: Cache[str, _Stored]) -> _Stored:
+        if stored := cache.get(name):
+            return stored
         if name not in self._fetching:
             members = self._cluster.directory.slot(name)[1].members
-            self._fetching[name] = self._cluster.tasks.spawn(self._fetch(name, members))
+            self._fetching[name] = self._cluster.tasks.spawn(self._fetch(name, members, cache))
             self._fetching[name].when_done(lambda: self._forget(name))
         if isinstance(outcome := await self._fetching[name], ConvoyError):
             raise outcome
@@ -56,13 +76,19 @@ class TableStore:
     def _forget(self, name: str) -> None:
         del self._fetching[name]
 
-    async def _fetch(self, name: str, members: tuple[str, ...]) -> Numbers | ConvoyError:
+    async def _fetch(
+        self, name: str, members: tuple[str, ...], cache: Cache[str, _Stored]
+    ) -> _Stored | ConvoyError:
         cluster, without, is_given_up = self._cluster, set(), False
         # Any other broker may hold it by now, if a replica has been replaced.
         for peer in dict.fromkeys([cluster.name, *members, *cluster.peers.beats]):
             if data := await cluster.peers.ask(peer, ReadTable(name), bytes | bool, _READ_S):
+                if cache is self._parts:
+                    jobs = packed_batch.unpack_part(data)
+                    cache.put(name, jobs, min(sum(map(len, jobs)), packed_batch.PART_BYTES))
+                    return jobs
                 numbers = msgspec.msgpack.decode(data, type=Numbers)
-                self._cache.put(name, numbers, numbers.size_bytes)
+                cache.put(name, numbers, numbers.size_bytes)
                 return numbers
             if data is not None:
                 without.add(peer)
@@ -70,7 +96,8 @@ class TableStore:
         written_off = cluster.logs.written_off()
         unheard = cluster.directory.brokers.keys() - without - written_off
         if not unheard and (written_off or is_given_up):
-            return Refused("an input table was lost with its brokers' data, as an operator accepted")
+            what = "its plan" if cache is self._parts else "an input table"
+            return Refused(f"{what} was lost with its brokers' data, as an operator accepted")
         return Missing(sorted(unheard.intersection(members) or unheard or members))
 
     def read(self, question: ReadTable) -> bytes | bool | None:

@@ -11,7 +11,6 @@ from collections.abc import Callable
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory import batches
 from convoy.errors import Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.resolve import checks
@@ -110,7 +109,11 @@ class Verdicts:
         known.update(new)
         for batch in [cluster.directory.batches[id] for id in new]:
             if batch.packed and batch.submitted_at > cluster.unix_s() - _FOLLOWED_S:
-                for index, slot in enumerate(batch.details.slots):
-                    if (slot.has_rules or slot.steps >= _SURVEYED_STEPS) and slot.members[0] == cluster.name:
-                        self._followed[batches.run_id(batch.id, index)] = 0
-                await cluster.tasks.pause()
+                await cluster.tasks.sliced(cluster.directory.logs_of(batch), 10 * _LOOKS_A_SLICE, self.take)
+
+    def take(self, run: str) -> None:
+        """Of a run that has been admitted."""
+        if self._cluster.directory.fate(run) == "committed":
+            _, slot = self._cluster.directory.slot(run)
+            if (slot.has_rules or slot.steps >= _SURVEYED_STEPS) and self._cluster.name in slot.members[:1]:
+                self._followed.setdefault(run, 0)

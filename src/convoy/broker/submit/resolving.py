@@ -6,21 +6,34 @@ A broker has it done by a process of its own (see `resolver`), and takes the out
 import hashlib
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from functools import cache
+from functools import cache, partial
+from itertools import chain, islice
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Raw, Struct, structs
 
 from convoy import capabilities
 from convoy.broker.directory import batches
+from convoy.broker.directory.batches import Later, Slot
 from convoy.errors import Refused
 from convoy.log.model import MAX_RECORD_BYTES
 from convoy.master.footprint import footprint_bytes
+from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Scenario, at
 from convoy.scenario.model.interface import CELL_BYTES, Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
+from convoy.scenario.resolve.cases import Cases
 from convoy.scenario.resolve.resolver import notes, resolve_all
-from convoy.wire.formats.packed_batch import MAX_BATCH_BYTES, JobPacker, Parcel, unpack_scenarios
+from convoy.wire.formats.cache import Cache
+from convoy.wire.formats.packed_batch import (
+    MAX_BATCH_BYTES,
+    PART_BYTES,
+    JobPacker,
+    Parcel,
+    pack_part,
+    unpack_scenarios,
+)
 from convoy.wire.formats.records import Job
 from convoy.wire.formats.shared_tables import without_shared
 
@@ -28,6 +41,8 @@ _MAX_NOTES = 50
 _MAX_CHECKED_BYTES = 128 << 20  # of the packed jobs in one reply
 _PIECE_RUNS = 16
 _PIECE_BYTES = 256 << 10
+_PART_RUNS = 1024
+_KEPT_BYTES = 8 << 20
 
 
 class Order(Struct):
@@ -42,6 +57,7 @@ class Order(Struct):
     priority: int
     scouts: bool
     packs_jobs: bool  # for a check that sends them back
+    at_once: int = limits.SCENARIOS  # the first so many get their logs now, and the others wait
 
 
 class Resolved(Struct, gc=False):
@@ -56,6 +72,12 @@ class Resolved(Struct, gc=False):
     has_rules: bool = False
     memory_bytes: int = 0
 
+    def slot(self, members: tuple[str, ...]) -> Slot:
+        size_bytes = self.result_bytes + self.job_bytes
+        return Slot(
+            self.name, self.steps, size_bytes, members, Raw(self.units), self.has_rules, self.memory_bytes
+        )
+
 
 class Digest(Struct, tag=True):
     """The first piece: of what is submitted, and not of where the files lay or how their paths were spelt."""
@@ -67,6 +89,14 @@ class Runs(Struct, tag=True):
     """The next few runs, each with its origin and its `sketch`."""
 
     runs: list[tuple[Resolved, str, Plan]]
+
+
+class Part(Struct, tag=True):
+    """The jobs of the next runs that wait. It is placed and stored like a table."""
+
+    packed: Resolved
+    runs: Later  # its kinds follow those of the earlier parts
+    sketches: list[tuple[str, Plan]]  # those that are new, each with the origin of a run
 
 
 class Tables(Struct, tag=True):
@@ -89,7 +119,7 @@ class Stopped(Struct, tag=True):
     refused: bool = True  # or else another broker may do better
 
 
-Piece = Digest | Runs | Tables | Finished | Stopped
+Piece = Digest | Runs | Part | Tables | Finished | Stopped
 
 
 def pieces(order: Order) -> Iterator[Piece]:
@@ -99,45 +129,115 @@ def pieces(order: Order) -> Iterator[Piece]:
         yield Stopped(str(error))
 
 
-def _pieces(order: Order) -> Iterator[Piece]:
-    @cache
-    def versions(model: str) -> list[Interface]:
-        return msgspec.msgpack.decode(order.models[model], type=list[Interface])
+class _Facts(NamedTuple):
+    """What holds for all the runs whose plans differ only in their parameters' numbers."""
 
+    plan: Plan  # of the first
+    run: Resolved  # with no name or job
+    notes: list[str]
+    sketch: Plan
+
+
+class _Run(NamedTuple):
+    """One scenario, resolved."""
+
+    name: str
+    origin: str
+    job: bytes
+    facts: _Facts
+
+
+class _Resolver:
+    """Of one order's scenarios."""
+
+    def __init__(self, order: Order, parcel: Parcel) -> None:
+        self.said, self.used = Counter[str](), set[str]()
+        self._order, self._parcel = order, parcel
+        self._versions = cache(
+            lambda model: msgspec.msgpack.decode(order.models[model], type=list[Interface])
+        )
+
+    def runs(self) -> Iterator[_Run]:
+        cases, known = Cases(self._resolve), Cache[int, _Facts](_KEPT_BYTES)
+        for index, entry in enumerate(self._parcel.entries):
+            bare = self._parcel.bare_scenario(index)
+            plan, first = cases.plan(bare, tuple(entry.shared.items()), partial(self._parcel.scenario, index))
+            job = _encode(self._order, index, bare, plan, entry.shared)
+            if not (facts := known.get(id(first))):  # it keeps that plan alive, and so its id unique
+                known.put(id(first), facts := _facts(first, len(job), entry.shared), len(job))
+            self.said.update(facts.notes)
+            yield _Run(plan.name, bare.origin, job, facts)
+
+    def _resolve(self, scenario: Scenario) -> tuple[Plan, list[Interface]]:
+        models, wanted = self._order.models, {unit.model for unit in scenario.units.values()}
+        self.used |= wanted
+        offered = [version for model in wanted if model in models for version in self._versions(model)]
+        if not wanted <= models.keys():  # an unknown model is refused with the name of the nearest
+            offered += [_named(model) for model in models if model not in wanted]
+        return _with_needs(resolve_all([scenario], offered, self._order.costs_s)[0], scenario), offered
+
+
+def _groups(runs: Iterator[_Run], count: int, limit_bytes: int) -> Iterator[list[_Run]]:
+    group, size_bytes = list[_Run](), 0
+    for run in runs:
+        group.append(run)
+        if len(group) == count or (size_bytes := size_bytes + len(run.job)) >= limit_bytes:
+            yield group
+            group, size_bytes = [], 0
+    if group:
+        yield group
+
+
+def _first_runs(order: Order, runs: Iterator[_Run]) -> Iterator[Runs]:
+    packer, sent_bytes = JobPacker(), 0
+    for group in _groups(runs, _PIECE_RUNS, _PIECE_BYTES):
+        piece = Runs([])
+        for name, origin, job, facts in group:
+            sent = job if order.batch else packer.pack(job) if order.packs_jobs else b""
+            if not order.batch and (sent_bytes := sent_bytes + len(sent)) > _MAX_CHECKED_BYTES:
+                raise Refused("the resolved scenarios are too large to send back; take fewer at a time")
+            run = structs.replace(facts.run, name=name, job=sent, job_bytes=len(job))
+            piece.runs.append((run, origin, facts.sketch))
+        yield piece
+
+
+def _waiting_runs(runs: Iterator[_Run]) -> Iterator[Part]:
+    kinds, sketches = dict[bytes, int](), set[bytes]()
+    for group in _groups(runs, _PART_RUNS, PART_BYTES):
+        packed = pack_part([run.job for run in group])
+        part, kind_of = Part(Resolved(packed, len(packed)), Later(), []), dict[int, int]()
+        for name, origin, _, facts in group:
+            if id(facts) not in kind_of:
+                if (key := msgspec.msgpack.encode(facts.run)) not in kinds:
+                    kinds[key] = len(kinds)
+                    part.runs.kinds.append(facts.run.slot(()))
+                kind_of[id(facts)] = kinds[key]
+                if (key := msgspec.msgpack.encode(facts.sketch)) not in sketches:
+                    sketches.add(key)
+                    part.sketches.append((origin, facts.sketch))
+            part.runs.names.append(name)
+            part.runs.kind_of.append(kind_of[id(facts)])
+        yield part
+
+
+def _pieces(order: Order) -> Iterator[Piece]:
     parcel = unpack_scenarios(order.scenarios)
     if order.batch:
         yield Digest(_digest(parcel))
-    said, used, packer = Counter[str](), set[str](), JobPacker()
-    resolved_bytes = sent_bytes = 0
-    piece, piece_bytes = Runs([]), 0
-    for index, entry in enumerate(parcel.entries):
-        scenario = parcel.scenario(index)
-        wanted = {unit.model for unit in scenario.units.values()}
-        used |= wanted
-        offered = [version for model in wanted if model in order.models for version in versions(model)]
-        if not wanted <= order.models.keys():  # an unknown model is refused with the name of the nearest
-            offered += [_named(model) for model in order.models if model not in wanted]
-        plan = _with_needs(resolve_all([scenario], offered, order.costs_s)[0], scenario)
-        run = _encode(order, index, scenario, plan, entry.shared)
-        said.update(notes(plan))
-        if (resolved_bytes := resolved_bytes + run.job_bytes) > MAX_BATCH_BYTES:
+    resolver, stored_bytes = _Resolver(order, parcel), 0
+    runs, said = resolver.runs(), resolver.said
+    for piece in chain[Runs | Part](_first_runs(order, islice(runs, order.at_once)), _waiting_runs(runs)):
+        stored = [piece.packed] if isinstance(piece, Part) else [run for run, _, _ in piece.runs]
+        if (stored_bytes := stored_bytes + sum(len(each.job) for each in stored)) > MAX_BATCH_BYTES:
             raise Refused(f"the resolved batch is over {MAX_BATCH_BYTES >> 20:,} MiB; submit it in parts")
-        if not order.batch:
-            run.job = packer.pack(run.job) if order.packs_jobs else b""
-            if (sent_bytes := sent_bytes + len(run.job)) > _MAX_CHECKED_BYTES:
-                raise Refused("the resolved scenarios are too large to send back; take fewer at a time")
-        piece.runs.append((run, scenario.origin, sketch(plan)))
-        piece_bytes += run.job_bytes
-        if len(piece.runs) == _PIECE_RUNS or piece_bytes >= _PIECE_BYTES or index == len(parcel.entries) - 1:
-            yield piece
-            piece, piece_bytes = Runs([]), 0
+        yield piece
     for part in parts([numbers.size_bytes for numbers in parcel.tables], _PIECE_RUNS, _PIECE_BYTES):
         encoded = (msgspec.msgpack.encode(parcel.tables[number]) for number in part)
         yield Tables([Resolved(data if order.batch else b"", len(data)) for data in encoded])
     shown = [note for note, _ in said.most_common(_MAX_NOTES)]
     if len(said) > len(shown):
         shown.append(f"and {len(said) - len(shown):,} more notes like these; `convoy status RUN` has a run's")
-    yield Finished(shown, sorted(used))
+    yield Finished(shown, sorted(resolver.used))
 
 
 def _with_needs(plan: Plan, scenario: Scenario) -> Plan:
@@ -167,7 +267,7 @@ def _digest(parcel: Parcel) -> bytes:
     return digest.digest()[:16]
 
 
-def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: dict[str, int]) -> Resolved:
+def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: dict[str, int]) -> bytes:
     run_id = order.batch and batches.run_id(order.batch, index)
     job = Job(run_id, order.batch, order.customer, plan, order.submitted_at, order.priority, order.scouts)
     original = scenario.original
@@ -179,13 +279,16 @@ def _encode(order: Order, index: int, scenario: Scenario, plan: Plan, shared: di
     if len(data) > MAX_RECORD_BYTES:
         with at(scenario.origin):
             raise Refused(f"resolved, it is larger than the limit of {MAX_RECORD_BYTES >> 20} MiB")
+    return data
+
+
+def _facts(plan: Plan, job_bytes: int, shared: dict[str, int]) -> _Facts:
     models = {unit.name: f"{supplier}/{unit.model}" for supplier, unit in plan.unit_specs()}
     result_bytes = (plan.steps + 1) * plan.row_cells * CELL_BYTES
     units = msgspec.msgpack.encode(models)
-    memory_bytes = footprint_bytes(plan, len(data), shared)
-    return Resolved(
-        data, len(data), plan.name, plan.steps, result_bytes, units, bool(plan.rules), memory_bytes
-    )
+    memory_bytes = footprint_bytes(plan, job_bytes, shared)
+    run = Resolved(b"", job_bytes, "", plan.steps, result_bytes, units, bool(plan.rules), memory_bytes)
+    return _Facts(plan, run, notes(plan), structs.replace(sketch(plan), name=""))
 
 
 def sketch(plan: Plan) -> Plan:

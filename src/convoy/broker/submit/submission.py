@@ -1,7 +1,8 @@
 """Accepting a batch: all of its runs or none, whichever broker dies when.
 
 1. Have every scenario resolved (see `resolving`), under a new random batch id, and deal its groups to hosts.
-2. Save each job as the first record of its own log, and likewise each shared table.
+2. Save each job as the first record of its own log, and likewise each shared table. In a large batch only the
+   first runs get a log. The others' jobs are saved in parts, until they are admitted: see `admission`.
    Nothing runs yet, and no customer can see it.
 3. Commit the batch with the directory entry that decides the request: see `tickets`.
 
@@ -19,19 +20,20 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec import Raw
 
-from convoy.broker.base.replica_placement import Placer
 from convoy.broker.base.tasks import Future, Signal
 from convoy.broker.cluster import adoption
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Proposal
 from convoy.broker.directory import batches
-from convoy.broker.directory.batches import Batch, Details, DiskUse, Slot
+from convoy.broker.directory.batches import Batch, Details, DiskUse, Later, Slot
 from convoy.broker.directory.entries import Abandoned
+from convoy.broker.runs import disk_budget
 from convoy.broker.runs.local_runs import STORE_S
 from convoy.broker.submit.resolving import (
     Digest,
     Finished,
     Order,
+    Part,
     Piece,
     Resolved,
     Runs,
@@ -43,6 +45,7 @@ from convoy.broker.upkeep.orphans import ORPHAN_S
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import MAX_RECORD_BYTES
 from convoy.master.placement.dealing import Dealer
+from convoy.scenario.model import limits
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.records import Job
@@ -65,9 +68,9 @@ _SLICE_UNITS = 4000
 _PARCEL_RUNS = 100
 _PARCEL_BYTES = 4 << 20
 _PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
-_USABLE_SHARE = (
-    0.97  # of a disk's free bytes; the rest is for the store's own, and for the entry that deletes
-)
+_LEAST_AT_ONCE, _MOST_AT_ONCE = 8, 512  # of a batch's runs get their logs as it is accepted
+_BUSY_RUNS = 340  # for each broker: with so many unended logs, only the least do
+_LUMPS = 500  # in which the waiting runs are tried on the disks
 _STORING_S = ORPHAN_S / 2
 _PARCEL_S = 15.0
 _NEWS_S = 0.25
@@ -99,6 +102,8 @@ class _Outcome(NamedTuple):
 
     runs: list[Resolved]
     tables: list[Resolved]
+    parts: list[Resolved]
+    later: Later
     notes: list[str]
 
 
@@ -116,8 +121,8 @@ class Submissions:
     async def check(self, customer: str, request: Check, gone: Gone) -> Checked:
         with ExitStack() as turn:
             work = await self._begin(turn, customer, "", request, gone)
-            runs, tables, said = await self._resolve(work, None, gone)
-            await self._place("", [*runs, *tables])
+            runs, tables, _, _, said = await self._resolve(work, None, gone)
+            await self._place([("", each) for each in (*runs, *tables)], Later())
         jobs = [run.job for run in runs] if request.jobs else []
         return Checked(said, sum(run.result_bytes for run in runs), jobs)
 
@@ -156,9 +161,9 @@ class Submissions:
             raise Overtaken
         if not batch.packed:
             return Submitted(batch.id, [], [f"batch {batch.id} was accepted, and has been deleted since"])
-        details = batch.details
-        runs = [Accepted(run, slot.name) for run, slot in zip(batch.run_ids(), details.slots, strict=False)]
-        return Submitted(batch.id, runs, details.notes)
+        return Submitted(
+            batch.id, list(map(Accepted, batch.run_ids(), batch.run_names())), batch.details.notes
+        )
 
     async def _store_batch(
         self, who: Identity, request: Submit, work: _Work, digest: bytes, gone: Gone
@@ -168,22 +173,22 @@ class Submissions:
         if cluster.directory.fate(batch_id) != "undecided":
             raise Unavailable("the batch's random id was taken")
         dealer = Dealer(cluster.masters.hosts, cluster.tasks.now_s)
-        runs, tables, said = await self._resolve(work, dealer, gone)
+        runs, tables, stored_parts, later, said = await self._resolve(work, dealer, gone)
         await self._deal(dealer, runs)
-        logs = [*runs, *tables]
-        slots, disk_use = await self._place(batch_id, logs)
-        new = [
-            NewRun(batches.run_id(batch_id, index), slot.members, run.job)
-            for index, (run, slot) in enumerate(zip(logs, slots, strict=True))
-        ]
+        count = len(runs) + len(later.names)
+        indexed = [*enumerate(runs), *enumerate([*tables, *stored_parts], count)]
+        logs = [(batches.run_id(batch_id, index), each) for index, each in indexed]
+        slots, disk_use = await self._place(logs, later)
+        new = [NewRun(name, slot.members, each.job) for (name, each), slot in zip(logs, slots, strict=True)]
         if not await self._store_all(new):
             await cluster.directory_log.propose(Abandoned(batch_id))
             raise Unavailable("the brokers could not store the batch in time; nothing was accepted")
-        packed = batches.pack(Details(tuple(slots), said))
-        log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": len(runs)})
+        packed = batches.pack(Details(tuple(slots), said, later))
+        log.info("batch stored", extra={"batch": batch_id, "by": str(who), "runs": count})
         return Batch(
-            batch_id, customer, request.key, digest, submitted_at, request.priority, len(runs), packed,
-            who.name, request.scouts, len(tables), disk_use, secrets.token_bytes(16),
+            batch_id, customer, request.key, digest, submitted_at, request.priority, count, packed,
+            who.name, request.scouts, len(tables), disk_use, secrets.token_bytes(16), len(later.names),
+            len(stored_parts),
         )  # fmt: skip
 
     # Resolving
@@ -218,9 +223,11 @@ class Submissions:
         offers = reversed(cluster.masters.hosts.offers())  # so that current versions count
         costs_s = {offered.interface.model: offered.step_cost_s for offered in offers}
         priority, packs_jobs = (0, request.jobs) if isinstance(request, Check) else (request.priority, False)
+        beats = cluster.peers.beats.values()
+        room = min(max(sum(_BUSY_RUNS - beat.masters for beat in beats), _LEAST_AT_ONCE), _MOST_AT_ONCE)
         return Order(
             request.scenarios, models, costs_s, customer, batch, cluster.unix_s(), priority, request.scouts,
-            packs_jobs,
+            packs_jobs, room if batch else limits.SCENARIOS,
         )  # fmt: skip
 
     async def _next(self, work: _Work, gone: Gone) -> Piece:
@@ -237,17 +244,33 @@ class Submissions:
 
     async def _resolve(self, work: _Work, dealer: Dealer | None, gone: Gone) -> _Outcome:
         runs, tables, order = list[Resolved](), list[Resolved](), work.order
+        stored_parts, later, builds = list[Resolved](), Later(), set[tuple[str, str, str]]()
+        fitting: Plan | None = None
         while not isinstance(piece := await self._next(work, gone), Finished):
             if isinstance(piece, Tables):
                 tables += piece.tables
-            elif isinstance(piece, Runs):
-                for run, origin, sketch in piece.runs:
+            elif isinstance(piece, Part):
+                for origin, sketch in piece.sketches:
                     with at(origin):
                         await self._require_fit(sketch)
+                    builds.update(
+                        (g.supplier, u.model, u.sha256) for g in sketch.groups for u in g.spec.units
+                    )
+                stored_parts.append(piece.packed)
+                later.names += piece.runs.names
+                later.kind_of += piece.runs.kind_of
+                later.kinds += piece.runs.kinds
+                later.part_ends.append(len(later.names))
+            elif isinstance(piece, Runs):
+                for run, origin, sketch in piece.runs:
+                    if sketch != fitting:
+                        with at(origin):
+                            await self._require_fit(fitting := sketch)
                     if dealer:
                         dealer.add(Job("", order.batch, order.customer, sketch, 0.0, scouts=order.scouts))
                     runs.append(run)
-        return _Outcome(runs, tables, [*self._warnings(piece.models), *piece.notes])
+        later.builds = sorted(builds)
+        return _Outcome(runs, tables, stored_parts, later, [*self._warnings(piece.models), *piece.notes])
 
     async def _deal(self, dealer: Dealer, runs: list[Resolved]) -> None:
         tasks = self._cluster.tasks
@@ -284,40 +307,27 @@ class Submissions:
 
     # Placing and storing
 
-    async def _place(self, batch: str, runs: list[Resolved]) -> tuple[list[Slot], DiskUse]:
+    async def _place(self, logs: list[tuple[str, Resolved]], later: Later) -> tuple[list[Slot], DiskUse]:
+        """The runs that wait are only tried on the disks, as the brokers may be others when they start."""
         cluster = self._cluster
-        topology = cluster.topology()
-        machines = topology.machines
+        machines = cluster.topology().machines
         if cluster.tasks.now_s < self._settled_s:  # or the first brokers to start would get every run
             await cluster.peers.changed.until(lambda: machines.keys() <= cluster.peers.beats.keys(), 1.0)
         await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
-        beats = {name: beat for name, beat in cluster.peers.beats.items() if name in machines}
         counts = (beat.counted_batches for beat in cluster.peers.ready().values())
         counted = min([len(cluster.directory.batches), *counts])
-        free_bytes: dict[str, int] = {}
-        promised_bytes: Counter[str] = Counter()
-        for name, beat in beats.items():
-            if beat.state != "disk failed":  # it is placed on last, and counted as down
-                # Brokers on one machine are taken to share a disk.
-                free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
-                promised_bytes[machines[name]] += beat.promised_bytes
-        room_bytes = {
-            machine: int(free * _USABLE_SHARE) - promised_bytes[machine]
-            for machine, free in free_bytes.items()
-        }
-        masters = {name: beat.masters for name, beat in cluster.peers.willing().items() if name in machines}
-        placer = Placer(topology, masters, cluster.peers.ready(), cluster.peers.fit_to_lead(), room_bytes)
-        slots: list[Slot] = []
+        placer, slots = disk_budget.placer(cluster, disk_budget.waiting_bytes(cluster)), list[Slot]()
 
-        def place(run: Resolved) -> None:
-            size_bytes = run.result_bytes + run.job_bytes
-            members = placer.place(batches.run_id(batch, len(slots)), size_bytes)
-            units = Raw(run.units)
-            slots.append(
-                Slot(run.name, run.steps, size_bytes, members, units, run.has_rules, run.memory_bytes)
-            )
+        def place(log: tuple[str, Resolved]) -> None:
+            name, each = log
+            slots.append(each.slot(placer.place(name or str(len(slots)), each.result_bytes + each.job_bytes)))
 
-        await cluster.tasks.sliced(runs, 200, place)
+        def try_lump(first: int) -> None:
+            kinds = later.kind_of[first::_LUMPS]
+            placer.place(str(first), sum(later.kinds[kind].size_bytes for kind in kinds))
+
+        await cluster.tasks.sliced(logs, 200, place)
+        await cluster.tasks.sliced(range(min(len(later.names), _LUMPS)), 200, try_lump)
         return slots, DiskUse(counted, *placer.use_bytes())
 
     def _all_promises_known(self) -> bool:

@@ -3,6 +3,7 @@
 from functools import cache
 
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.broker.directory.entries import Abandoned
 from convoy.broker.runs.local_runs import Held
@@ -38,6 +39,7 @@ class Sweeper:
         self._logs.fold_deletions(cache(lambda batch: self._directory.fate(batch) == "gone"))
         undecided: dict[str, float] = {}
         begun: dict[str, str] = {}  # a run of each such batch that has saved more than its job
+        unadmitted: list[str] = []
 
         def judge(run: str) -> None:
             fate = self._directory.fate(run)
@@ -48,6 +50,8 @@ class Sweeper:
                 undecided[batch] = self._undecided_since_s.get(batch, self._tasks.now_s)
                 if self._logs.ended(run) or self._logs.last_mark(run, Kind.ROWS) >= 0:
                     begun[batch] = run
+            elif self._directory.stage(run) < Stage.ADMITTED:
+                unadmitted.append(run)
 
         await self._tasks.sliced(self._logs.names(), _LOOKUPS_A_SLICE, judge)
         if begun and not self._logs.overrides:
@@ -56,6 +60,11 @@ class Sweeper:
             for run in begun.values():
                 if self._directory.fate(run) == "undecided":
                     self._logs.note_loss(f"run {run} was accepted, and the directory has lost it")
+        if unadmitted:
+            await self._directory_log.catch_up()
+            if self._directory.settled_overrides >= self._logs.overrides:  # or else that takes them in
+                for run in (run for run in unadmitted if self._directory.stage(run) < Stage.ADMITTED):
+                    self._logs.note_loss(f"run {run} was admitted, and the directory has lost that")
         self._undecided_since_s = undecided
         for batch, since_s in undecided.items():
             if self._tasks.now_s - since_s > ORPHAN_S:

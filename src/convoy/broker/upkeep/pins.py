@@ -1,4 +1,4 @@
-"""Tells hosts which builds unfinished runs pin. Each broker speaks for the logs that it holds."""
+"""Tells hosts which builds unfinished runs pin. Each broker speaks for its logs, and for waiting runs."""
 
 from collections.abc import Callable, Mapping, Set
 
@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.batches import split
 from convoy.errors import Unavailable
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
@@ -100,7 +101,7 @@ class Pinning:
             # Until its batch is committed, a log may be a run's or a table's.
             if directory.fate(run) == "undecided":
                 complete = False
-            elif not directory.is_table(run):
+            elif not directory.is_table(run) and not self._pins_backlog(split(run)[0]):
                 if (pins := self._read(run)) is None:
                     complete = False
                 else:
@@ -109,13 +110,23 @@ class Pinning:
         await tasks.sliced(names, _LOOKUPS_A_SLICE, look)
         await tasks.sliced(unread, _READS_A_SLICE, read)
         self._of_run, self._by_supplier, self._complete = found, {}, complete
-        for supplier, pin in sorted(frozenset().union(*set(found.values()))):
+        waiting = {
+            (supplier, Pin(model, sha256))
+            for batch in filter(self._pins_backlog, directory.backlogs)
+            for supplier, model, sha256 in directory.batches[batch].details.later.builds
+        }
+        for supplier, pin in sorted(waiting.union(*set(found.values()))):
             self._by_supplier.setdefault(supplier, []).append(pin)
         self._told = {host: told for host, told in self._told.items() if host in self._hosts}
         for host in sorted(self._hosts):
             self._tell(host)
         if rest_s := len(names) // _LOOKUPS_A_SLICE * PERIOD_S:  # ended logs cost a look-up each
             await tasks.sleep(min(rest_s, _LONGEST_REST_S))
+
+    def _pins_backlog(self, batch: str) -> bool:
+        """Whether all its builds stay pinned. So a run needs no look at its log, which may be empty yet."""
+        backlog = self._cluster.directory.backlogs.get(batch)
+        return backlog is not None and not backlog.is_over
 
     def _read(self, run: str) -> SupplierPins | None:
         """None while its job has not arrived here, or is being repaired."""

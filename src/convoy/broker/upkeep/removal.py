@@ -7,7 +7,8 @@ import logging
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
-from convoy.broker.directory.entries import BrokerLeaving, BrokerRemoved, Deleted, LossesSettled
+from convoy.broker.directory.backlog import Stage
+from convoy.broker.directory.entries import BrokerLeaving, BrokerRemoved, Deleted, LogsFound, LossesSettled
 from convoy.broker.runs import replica_survey
 from convoy.errors import Unavailable
 from convoy.text import listed
@@ -52,8 +53,9 @@ class Departures:
             generation and not cluster.logs.have_joined(brokers)
         ):
             return
+        found: list[str] = []  # the logs of runs whose admission the directory has lost
         async for name, copies in replica_survey.take(
-            cluster, list(directory.batches), brokers, directory.version
+            cluster, list(directory.batches), brokers, directory.version, waiting=True
         ):
             if any(copy.deleted for copy in copies.values()):
                 # The override has undone its deletion in the directory, but nothing can undo it in the log.
@@ -61,12 +63,16 @@ class Departures:
                 await cluster.directory_log.propose(
                     Deleted(batch, None if directory.is_table(name) else index)
                 )
+            elif directory.stage(name) < Stage.ADMITTED:
+                found += [name] * any(copy.is_known for copy in copies.values())
             elif replica_survey.is_nowhere(copies):
                 settled = False
                 # Founders that are all still there elect a master by themselves.
                 if not any(copy.members and brokers.issuperset(copy.members) for copy in copies.values()):
                     cluster.logs.revive(name)
-        if settled:
+        if found:
+            await cluster.directory_log.propose(LogsFound(found))
+        elif settled:
             await cluster.directory_log.propose(LossesSettled(overrides, generation))
         else:
             await cluster.tasks.sleep(_COUNT_AGAIN_S)
@@ -82,7 +88,11 @@ class Departures:
         suspects, missing = list(directory.batches), None
         for _ in range(2):  # one count can miss a log that moves between two answers
             found = replica_survey.take(cluster, suspects, brokers, directory.version)
-            lacking = {name async for name, copies in found if replica_survey.is_nowhere(copies, removed)}
+            lacking = {
+                name
+                async for name, copies in found
+                if replica_survey.is_nowhere(copies, removed) and directory.stage(name) >= Stage.OPEN
+            }
             missing = lacking if missing is None else missing & lacking
             suspects = sorted({batches.split(name)[0] for name in missing})
         if (version, overrides) == (directory.brokers_version, cluster.logs.overrides):

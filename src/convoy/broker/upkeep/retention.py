@@ -84,6 +84,8 @@ class Retention:
 
     async def _ended_unix_s(self, batch: Batch) -> float:
         """The latest stamp of its runs' saved ends, or infinity unless all are known."""
+        if (backlog := self._directory.backlogs.get(batch.id)) and not backlog.is_over:
+            return math.inf
         statuses = await self._surveyor.outcomes(self._directory.runs_of(batch))
         return max(((s.ended_at or 0.0) if s.state in ENDED else math.inf for s in statuses), default=0.0)
 

@@ -263,6 +263,23 @@ def retention(
     _order(profile, request)
 
 
+@app.command()
+def share(
+    company: Annotated[str | None, typer.Argument(help="A customer.")] = None,
+    weight: Annotated[float | None, typer.Argument(help="Against 1 for each of the others.")] = None,
+    profile: Profile = None,
+) -> None:
+    """Set a company's share of the hosts, for when large batches compete. With no weight, show the shares."""
+    if company and weight is not None:
+        _order(profile, rq.SetShare(company, weight))
+        return
+    shares = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).shares
+    for name in [company] if company else sorted(shares):
+        say(f"{name}: {shares.get(name, 1):g}")
+    if not company:
+        say("any other company: 1")
+
+
 @app.command("metrics-token")
 def metrics_token(profile: Profile = None) -> None:
     """Print a new bearer token for /metrics, and void the last one."""

@@ -1,4 +1,4 @@
-"""`convoy submit`, `status`, `cancel` and `delete`."""
+"""`convoy submit`, `status`, `pause`, `resume`, `cancel` and `delete`."""
 
 import contextlib
 import sys
@@ -18,6 +18,9 @@ from convoy.client.reports.report import Report
 from convoy.errors import ConvoyError, Refused
 from convoy.wire.messages.requests import Submitted
 from convoy.wire.messages.status import ENDED, RunStatus
+
+BatchId = Annotated[str, typer.Argument(metavar="BATCH", help="Its id.")]
+NotMine = Annotated[bool, typer.Option("--not-mine", help="Even if a colleague submitted it.")]
 
 
 def submit(
@@ -178,10 +181,27 @@ def status(
         _require_passed(runs, verdicts)
 
 
-def cancel(target: options.Id, as_json: options.Json = False, profile: options.Profile = None) -> None:
+def pause(batch: BatchId, not_mine: NotMine = False, profile: options.Profile = None) -> None:
+    """Start no more of a batch's runs until `convoy resume`. Those under way go on."""
+    with Client(profile) as client:
+        say(client.pause(batch, not_mine=not_mine))
+
+
+def resume(batch: BatchId, not_mine: NotMine = False, profile: options.Profile = None) -> None:
+    """Let a paused batch's runs start again."""
+    with Client(profile) as client:
+        say(client.resume(batch, not_mine=not_mine))
+
+
+def cancel(
+    target: options.Id,
+    not_mine: NotMine = False,
+    as_json: options.Json = False,
+    profile: options.Profile = None,
+) -> None:
     """End a run, or all of a batch, and free their places. Saved rows stay, for `results --partial`."""
     with Client(profile) as client:
-        runs = client.cancel(target)
+        runs = client.cancel(target, not_mine=not_mine)
     if as_json:
         print_json({"runs": runs})
     else:
@@ -193,7 +213,7 @@ def cancel(target: options.Id, as_json: options.Json = False, profile: options.P
 
 def delete(
     target: options.Id,
-    not_mine: Annotated[bool, typer.Option("--not-mine", help="Even if a colleague submitted it.")] = False,
+    not_mine: NotMine = False,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:

@@ -82,14 +82,18 @@ class Following:
         return self.statuses(ids, brief=brief).runs
 
     def statuses(
-        self, ids: Sequence[str] = (), *, brief: bool = False, current: bool = False
+        self, ids: Sequence[str] = (), *, brief: bool = False, current: bool = False, summary: bool = False
     ) -> requests.Statuses:
         """Like `status`, for ids only, and with the number of older runs that were left out.
 
         Without a majority the reply is `stale`, and may lack the newest batches. `current` raises instead.
+        A `summary` only counts a large batch's waiting and ended runs, in `unlisted`.
         """
         return self._completed(
-            self._page(requests.GetStatus(list(ids), brief, current)), "status", brief, current
+            self._page(requests.GetStatus(list(ids), brief, current, summary=summary)),
+            "status",
+            brief,
+            current,
         )
 
     def _completed(
@@ -97,10 +101,10 @@ class Following:
     ) -> requests.Statuses:
         """Adds the later pages to the first."""
         while whole.rest:
-            page = self._page(requests.GetStatus(whole.rest, brief, current, of))
+            page = self._page(requests.GetStatus(whole.rest[: requests.PAGE_RUNS], brief, current, of))
             whole.runs += page.runs
             whole.stale |= page.stale
-            whole.rest = page.rest
+            whole.rest[: requests.PAGE_RUNS] = page.rest
         return whole
 
     def _page(self, request: requests.GetStatus) -> requests.Statuses:
@@ -127,7 +131,7 @@ class Following:
             raise Refused(f"several runs of one batch are named {quoted(target)}; give an id: {listed(ids)}")
         return ids[0] if ids else target
 
-    def _ask_by_id(self, request: requests.Cancel | requests.Delete, reply: type[R]) -> R:
+    def _ask_by_id(self, request: requests.Cancel | requests.Delete | requests.Pause, reply: type[R]) -> R:
         """What cannot be undone takes no name, whose meaning a later submission could change."""
         try:
             return self.session.ask(request, reply)
@@ -173,16 +177,23 @@ class Following:
             runs = latest
         return runs
 
-    def cancel(self, target: Target) -> list[RunStatus]:
-        """End the target's runs and keep their saved rows. One that lacks its brokers ends later."""
-        first = self._ask_by_id(requests.Cancel(_word(target)), requests.Statuses)
+    def pause(self, batch: Target, *, not_mine: bool = False) -> str:
+        """Start no more of a batch's runs until `resume`. Those under way go on. Returns what happened."""
+        return self._ask_by_id(requests.Pause(_word(batch), not_mine), requests.Done).text
+
+    def resume(self, batch: Target, *, not_mine: bool = False) -> str:
+        return self._ask_by_id(requests.Pause(_word(batch), not_mine, resumes=True), requests.Done).text
+
+    def cancel(self, target: Target, *, not_mine: bool = False) -> list[RunStatus]:
+        """End the target's runs and keep their saved rows. One that lacks its brokers ends later.
+
+        What a colleague submitted needs `not_mine`, as it does for `pause`, `resume` and `delete`.
+        """
+        first = self._ask_by_id(requests.Cancel(_word(target), not_mine), requests.Statuses)
         return self._completed(first, "cancel", brief=False, current=False).runs
 
     def delete(self, target: Target, *, not_mine: bool = False) -> str:
-        """Delete an ended run, or a batch of ended runs, for good. Returns what happened.
-
-        What a colleague submitted needs `not_mine`.
-        """
+        """Delete an ended run, or a batch of ended runs, for good. Returns what happened."""
         return self._ask_by_id(requests.Delete(_word(target), not_mine), requests.Done).text
 
     def job(self, run_id: str) -> Job:

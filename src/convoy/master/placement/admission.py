@@ -1,20 +1,22 @@
 """When a broker has room for more runs.
 
 More runs than it can serve would only make all of them slower. The load of a run shows a second or two after
-its start, so runs are let in a few at a time, and the rest stay queued.
+its start, so runs are let in a few at a time, and the rest stay queued. The company with the fewest runs
+here goes first, and within it the priority and then the person with the fewest.
 """
 
-from collections.abc import Collection
-from heapq import nsmallest
+from collections import Counter
+from collections.abc import Collection, Iterable
 from typing import Protocol
 
 Rank = tuple[int, float, str]  # a run's negated priority, submission time and id; the lowest goes first
+Owner = tuple[str, str]  # the company and the person
 
 _FULL_S = 0.25  # a broker takes no more runs while steps wait this long for it
 _BURST_RUNS = 192
 _RUNS_A_TICK = 8
 _MOST_INITIALISING = 192
-_FEWEST_ADMITTED = 8  # whatever delays a broker, it makes progress
+_FEWEST_ADMITTED = 8  # whatever delays a broker, each person makes progress
 
 
 class Applicant(Protocol):
@@ -37,18 +39,33 @@ class Admission:
         self._credit = _BURST_RUNS
 
     def tick(
-        self, openings: Collection[tuple[Rank, Applicant]], running: int, wait_s: float
+        self, openings: Collection[tuple[Rank, Owner, Applicant]], running: Iterable[Owner], wait_s: float
     ) -> list[Applicant]:
         """The waiting runs that may now ask the hosts for places. `wait_s` is what a step waits now."""
         self._wait_s += (wait_s - self._wait_s) / 8
         self._credit = 0 if self._wait_s > _FULL_S else min(self._credit + _RUNS_A_TICK, _BURST_RUNS)
-        ready = [(rank, opening) for rank, opening in openings if opening.wants_admission]
-        if not ready:
+        queues: dict[Owner, list[tuple[Rank, Applicant]]] = {}  # the first in rank last
+        ready = (each for each in openings if each[2].wants_admission)
+        for rank, owner, opening in sorted(ready, key=lambda each: each[0], reverse=True):
+            queues.setdefault(owner, []).append((rank, opening))
+        if not queues:
             return []
-        initialising = sum(opening.phase == "exchanging" for _, opening in openings)
-        asking = sum(opening.phase == "reserving" for _, opening in openings)
-        admitted = running + initialising + asking
-        room = max(min(self._credit, _MOST_INITIALISING - initialising), _FEWEST_ADMITTED - admitted)
-        chosen = [opening for _, opening in nsmallest(room, ready, key=lambda pair: pair[0])]
+        admitted = Counter(running)
+        admitted.update(owner for _, owner, each in openings if each.phase in ("exchanging", "reserving"))
+        companies = Counter(company for company, _ in admitted.elements())
+        initialising = sum(opening.phase == "exchanging" for _, _, opening in openings)
+        room, chosen = min(self._credit, _MOST_INITIALISING - initialising), list[Applicant]()
+
+        def turn(owner: Owner) -> tuple[int, int, int, Rank]:
+            rank = queues[owner][-1][0]
+            return companies[owner[0]], rank[0], admitted[owner], rank
+
+        while owners := [
+            o for o in queues if queues[o] and (len(chosen) < room or admitted[o] < _FEWEST_ADMITTED)
+        ]:
+            owner = min(owners, key=turn)
+            chosen.append(queues[owner].pop()[1])
+            admitted[owner] += 1
+            companies[owner[0]] += 1
         self._credit = max(self._credit - len(chosen), 0)
         return chosen

@@ -9,7 +9,7 @@ CSV_CELLS = 20_000_000
 SSP_FILE_BYTES = 32 << 20  # of each XML file, unpacked
 SSP_ITEMS = 500_000  # elements, connectors, connections and values, with subsystems expanded
 
-SCENARIOS = 10_000  # in a batch
+SCENARIOS = 100_000  # in a batch
 UNITS = 1_000
 VARIABLES = 1_000_000  # inputs and outputs of all units, used or not
 CONNECTIONS = 50_000

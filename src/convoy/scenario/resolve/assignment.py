@@ -98,6 +98,14 @@ def assign(
     return found
 
 
+def assign_number(name: str, unit: Unit, part: Part, *, needs_units: bool) -> Value:
+    """What `assign` gives a numeric variable that the unit names once, whole, and by its own name."""
+    key = part.whole.name
+    if needs_units:
+        _require_unit(name, _Given(key, part, unit.parameters[key], unit.origins.get(key)))
+    return parameters.typed(unit.parameters[key], part.whole)
+
+
 def _require_unit(unit: str, given: _Given) -> None:
     """A scenario's own plain number is in the model's unit. A sheet's may be in any."""
     variable = given.part.variable

@@ -19,6 +19,7 @@ from convoy.wire.formats.records import Job
 from convoy.wire.formats.shared_tables import NOTHING, Numbers, with_numbers
 
 MAX_BATCH_BYTES = 1 << 30  # of a batch's scenarios with each different table, before compression
+PART_BYTES = 8 << 20  # of the jobs in one part, before compression and apart from the last
 _SHARED_FROM_BYTES = 16 << 10  # a smaller table is not worth a log of its own
 
 
@@ -126,6 +127,15 @@ def _check_size(count: int, size_bytes: int) -> None:
             f"the scenarios and their tables take more than the {MAX_BATCH_BYTES >> 20:,} MiB that a batch "
             "may take; submit them in several batches"
         )
+
+
+def pack_part(jobs: Sequence[bytes]) -> bytes:
+    """Encoded jobs of waiting runs, as they are stored. Each takes about as much as is its own."""
+    return zstandard.compress(msgspec.msgpack.encode(list(map(Raw, jobs))))
+
+
+def unpack_part(packed: bytes) -> list[Raw]:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=list[Raw])
 
 
 class JobPacker:

@@ -210,8 +210,16 @@ class ReadUndone(Part):
     first_index: int
 
 
+class Glance(Part):
+    """Answer: an `admitter.Sight` of these runs, and of all that the broker leads."""
+
+    unopened: list[str]
+    opened: list[str]
+
+
 Question = (
     Vouch
+    | Glance
     | ReadUndone
     | ReadStopwatch
     | Store

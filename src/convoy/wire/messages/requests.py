@@ -15,12 +15,13 @@ from convoy.scenario.model.rules import Rules
 from convoy.wire.formats.records import Job
 from convoy.wire.formats.shared_tables import Numbers
 from convoy.wire.messages.receipts import Receipt, Receipts
-from convoy.wire.messages.status import HostStatus, RunStatus
+from convoy.wire.messages.status import HostStatus, RunStatus, State
 from convoy.wire.messages.survival import Survival
 from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import InvitedRole
 
 MAX_PAGE_BYTES = 8 << 20
+PAGE_RUNS = 5000  # the most statuses in one reply
 MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
 MAX_JUDGED_RUNS = 50  # in one request
 MAX_OPEN_REQUESTS = 64  # on one connection
@@ -154,6 +155,17 @@ class GetStatus(Request):
     brief: bool = False  # of several runs, leave out the units, loops and moves, which are most of the work
     current: bool = False  # fail rather than give a stale answer
     rest_of: Literal["status", "cancel"] | None = None  # the targets are the `rest` of the reply to that
+    summary: bool = False  # of a large batch, only count the runs that wait or have ended: see `Unlisted`
+
+
+class Unlisted(Struct):
+    """Those of a batch's runs that a summary leaves out. It lists all under way, and some that failed."""
+
+    batch: str
+    counts: dict[State, int]
+    steps: int  # planned, of the queued and the finished
+    saved_steps: int  # of those, the finished runs'
+    waits_for: str  # what the queued wait for, in a sentence
 
 
 class Statuses(Reply):
@@ -164,6 +176,7 @@ class Statuses(Reply):
     stale: bool = False  # the broker has no majority: all runs show as stalled, and the list may be old
     asker: str = ""  # the name that `submitted_by` has for the asker's own runs
     rest: list[str] = []  # the ids of later runs, for which this page had no room
+    unlisted: list[Unlisted] = []
 
 
 class GetRunIds(Request):
@@ -269,6 +282,7 @@ class BrokerList(Reply):
     suspended_retention_days: float | None = None  # the setting, if an override has put it out of force
     removed: list[str] = []
     survives: Survival | None = None  # if it was asked for, and the brokers can tell
+    shares: dict[str, float] = {}  # of the companies that were given one
 
 
 class GetJob(Request):
@@ -344,6 +358,15 @@ class Cancel(Change):
     """
 
     target: str
+    not_mine: bool = False  # even if a colleague submitted it
+
+
+class Pause(Change):
+    """Start no more of a batch's runs, or go on with it. Reply: Done."""
+
+    target: str
+    not_mine: bool = False
+    resumes: bool = False
 
 
 class Delete(Change):
@@ -401,6 +424,13 @@ class SetRetention(Change):
     """Delete batches this many days after their last run ended; None keeps them. Reply: Done."""
 
     days: float | None
+
+
+class SetShare(Change):
+    """Give a company a weight in admission, in place of 1. Reply: Done."""
+
+    company: str
+    share: float
 
 
 class Invite(Change):
@@ -473,11 +503,11 @@ class SetMetricsToken(Change):
 
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
-    | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete
+    | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete | Pause
 )  # fmt: skip
 OperatorRequest = (
     AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
-    | SetMetricsToken | SetSites | RetireSite
+    | SetMetricsToken | SetSites | RetireSite | SetShare
 )  # fmt: skip
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (

@@ -1,0 +1,172 @@
+"""Moves the runs of large batches through their stages: see `directory.backlog`.
+
+The directory's master does it in rounds. It asks all brokers how things stand, and proposes one entry.
+Nothing here need outlast a change of master, as the directory decides which moves count.
+"""
+
+from collections import Counter, defaultdict
+from contextlib import suppress
+from itertools import islice
+
+import msgspec
+from msgspec import Struct
+
+from convoy.broker.admission.shares import Claim, Shares
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.backlog import ENDS, Moves, Stage
+from convoy.broker.directory.batches import run_id, split
+from convoy.broker.directory.entries import Admitted
+from convoy.broker.runs import disk_budget
+from convoy.broker.runs.local_runs import Held
+from convoy.errors import Refused, Unavailable
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages.peers import Glance
+from convoy.wire.messages.status import State
+
+PERIOD_S = 0.1
+QUEUE_RUNS = 32  # for each broker: those of a batch that may be admitted, and have yet to get their places
+_ANSWER_S = 1.0
+_GLANCED_RUNS = 2000  # of a batch, in one round
+_ENDS_S = 2.0  # ends alone are worth an entry only so often
+_ASKING_S = 30.0  # a run that has waited longer may lack something that others do not need
+_LOOKS_A_SLICE = 250
+
+
+class Tally(Struct, array_like=True):
+    """Of those of a batch's runs that one broker leads."""
+
+    led: int = 0
+    started: int = 0
+    asking: dict[str, int] = {}  # as in `Claim`
+
+
+class Sight(Struct, array_like=True):
+    """A broker's answer to `Glance`."""
+
+    saved: list[str] = []  # of the unopened runs, those whose logs are not empty
+    ended: dict[str, State] = {}
+    tallies: dict[str, Tally] = {}  # by batch
+
+
+class _End(Struct):
+    """As much as is read of a RunStatus."""
+
+    state: State
+
+
+async def answer(cluster: Cluster, held: Held, question: Glance) -> Sight:
+    logs, sight, tasks = cluster.logs, Sight(), cluster.tasks
+    sight.saved = [run for run in question.unopened if logs.ended(run) or logs.last_index(run, Kind.JOB)]
+
+    def look(run: str) -> None:
+        if logs.ended(run) and (end := logs.read(run, Kind.END, -1, 1)):
+            sight.ended[run] = msgspec.msgpack.decode(end[0].data, type=_End).state
+
+    await tasks.sliced([run for run in question.opened if logs.ended(run)], _LOOKS_A_SLICE, look)
+    for run in held.room.waiting:
+        sight.tallies.setdefault(run.rpartition("-")[0], Tally()).led += 1
+    for run, since_s in held.led.items():
+        tally = sight.tallies.setdefault(run.rpartition("-")[0], Tally())
+        tally.led += 1
+        if (suppliers := cluster.masters.awaited_suppliers(run)) is None:
+            tally.started += 1
+        elif tasks.now_s - since_s < _ASKING_S:
+            for supplier in suppliers:
+                tally.asking[supplier] = tally.asking.get(supplier, 0) + 1
+    return sight
+
+
+class Admitter:
+    """Call `review` every PERIOD_S."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._directory = cluster.directory
+        self._shares = Shares()
+        self._reviewed_s = self._proposed_s = cluster.tasks.now_s
+        self._ended: dict[str, State] = {}  # that the directory has yet to hear of
+        self._overrides = 0
+
+    async def review(self) -> None:
+        cluster, directory, overrides = self._cluster, self._directory, self._cluster.logs.overrides
+        # Until an override is settled, a run that seems to wait may have a log somewhere.
+        if cluster.directory_log.epoch is None or directory.settled_overrides < overrides:
+            return
+        if not (batches := [batch for batch, each in directory.backlogs.items() if not each.is_over]):
+            return
+        known = self._ended if overrides == self._overrides else {}
+        self._overrides, self._ended = overrides, {r: known[r] for r in known if self._is_open(r)}
+        sights = await self._glance(batches)
+        moves: defaultdict[str, Moves] = defaultdict(Moves)
+        for batch, index in map(split, sorted({run for sight in sights for run in sight.saved})):
+            moves[batch].opened.append(index or 0)
+        for sight in sights:
+            self._ended |= sight.ended
+        claims, now_s = self._claims(sights), cluster.tasks.now_s
+        self._shares.note(claims, now_s - self._reviewed_s)
+        self._reviewed_s = now_s
+        with suppress(Refused, Unavailable):  # the rest wait for disks or brokers
+            self._admit(claims, moves)
+        if moves or (self._ended and now_s >= self._proposed_s + _ENDS_S):
+            for run, state in self._ended.items():
+                batch, index = split(run)
+                moves[batch].ended[index or 0] = ENDS[state]
+            self._proposed_s = now_s
+            await cluster.directory_log.propose(Admitted(dict(moves), overrides))
+
+    def _is_open(self, run: str) -> bool:
+        return self._directory.stage(run) is Stage.OPEN
+
+    async def _glance(self, batches: list[str]) -> list[Sight]:
+        cluster, question = self._cluster, Glance([], [])
+        for batch in batches:
+            backlog = self._directory.backlogs[batch]
+            question.unopened += (run_id(batch, index) for index in backlog.at(Stage.ADMITTED))
+            runs = (run_id(batch, index) for index in backlog.live if backlog.stages[index] == Stage.OPEN)
+            unended = (run for run in runs if run not in self._ended)
+            question.opened += islice(
+                unended, _GLANCED_RUNS + sum(b.masters for b in cluster.peers.beats.values())
+            )
+        asked = [
+            cluster.tasks.spawn(cluster.peers.ask(peer, question, Sight, _ANSWER_S))
+            for peer in sorted(cluster.peers.beats)
+        ]
+        return [sight for each in asked if (sight := await each)]
+
+    def _claims(self, sights: list[Sight]) -> list[Claim]:
+        """The oldest batch first. Small batches count too, though none of their runs waits here."""
+        directory = self._directory
+        led, started, asking = Counter[str](), Counter[str](), defaultdict[str, Counter[str]](Counter)
+        for sight in sights:
+            for batch_id, tally in sight.tallies.items():
+                led[batch_id] += tally.led
+                started[batch_id] += tally.started
+                asking[batch_id].update(tally.asking)
+        ended = Counter(run.rpartition("-")[0] for run in self._ended if self._is_open(run))
+        active = {*asking, *(batch for batch, each in directory.backlogs.items() if each.waiting)}
+        claims = []
+        for batch in sorted(
+            (directory.batches[each] for each in active if each in directory.batches),
+            key=lambda batch: (batch.submitted_at, batch.id),
+        ):
+            who = batch.customer, batch.submitted_by or ""
+            claim = Claim(batch.id, *who, batch.priority, started[batch.id], asking[batch.id])
+            if (backlog := directory.backlogs.get(batch.id)) and batch.id not in directory.pauses:
+                claim = claim._replace(
+                    unstarted=max(len(backlog.live) - ended[batch.id] - claim.started, 0),
+                    coming=max(len(backlog.live) - ended[batch.id] - led[batch.id], 0),
+                    waiting=backlog.waiting,
+                    suppliers=frozenset(supplier for supplier, _, _ in batch.details.later.builds),
+                )
+            claims.append(claim)
+        return claims
+
+    def _admit(self, claims: list[Claim], moves: defaultdict[str, Moves]) -> None:
+        cluster, directory, placer = self._cluster, self._directory, None
+        queue_runs = QUEUE_RUNS * len(cluster.peers.willing())
+        for batch_id, count in self._shares.deal(claims, directory.shares, queue_runs):
+            batch, placer = directory.batches[batch_id], placer or disk_budget.placer(cluster)
+            with suppress(Refused):  # smaller runs of another batch may still fit
+                for index in islice(directory.backlogs[batch_id].at(Stage.WAITING), count):
+                    members = placer.place(run_id(batch_id, index), batch.kind(index).size_bytes)
+                    moves[batch_id].admitted[index] = members

@@ -1,0 +1,220 @@
+"""The runs of a large batch wait without logs, and each is admitted once, in fair shares."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_of, ring
+from support.restores import back_up, cut, reboot, with_known_hosts
+
+from convoy.broker.admission.shares import Claim, Shares
+from convoy.log.model import DIRECTORY
+from convoy.scenario.model import limits
+from convoy.wire.formats.packed_batch import pack_scenarios
+from convoy.wire.messages import requests as rq
+from convoy.wire.trust.identity import Identity
+
+COLLEAGUE = Identity("customer", CUSTOMER.company, "cleo")
+
+
+@pytest.fixture(autouse=True)
+def small_limits(monkeypatch):
+    for name, value in {
+        "submit.submission._LEAST_AT_ONCE": 2,
+        "submit.submission._MOST_AT_ONCE": 2,
+        "submit.resolving._PART_RUNS": 7,
+        "admission.admitter.QUEUE_RUNS": 1,
+        "admission.shares.LEAST_RUNS": 1,
+    }.items():
+        monkeypatch.setattr(f"convoy.broker.{name}", value)
+
+
+def cases(count, steps=3):
+    return [replace(toys.ring(SUPPLIERS, steps, x0=number), name=f"case {number}") for number in range(count)]
+
+
+def held(cluster, runs):
+    return sorted(set(runs) & set().union(*(machine.runs() for machine in cluster.machines.values())))
+
+
+def states(cluster, runs, who=CUSTOMER):
+    return Counter(status.state for status in cluster.status(runs, who=who))
+
+
+def test_runs_get_their_logs_only_as_they_start_and_have_the_rows_of_lockstep():
+    cluster, scenarios = Cluster(), cases(30)
+    cut(cluster, ["birch-1"])
+    runs = cluster.submit(scenarios)
+    cluster.run(10)
+    assert len(held(cluster, runs)) == 3
+    last = cluster.status(runs[-1:])[0]
+    assert (last.name, last.state, last.saved_step) == ("case 29", "queued", -1)
+    assert "lack a host of birch" in last.notes[0]
+    assert cluster.demand(rq.GetJob(runs[-1])).job.plan.name == "case 29"
+    assert cluster.demand(rq.GetRows(runs[-1])) == rq.Rows([], 0, ended=False)
+    assert cluster.refusal(rq.GetJob(runs[-1]), who=RIVAL)
+    cut(cluster, ["birch-1"], False)
+    assert [(s.name, s.state) for s in cluster.finish(runs)] == [(s.name, "finished") for s in scenarios]
+    assert [cluster.rows(run) for run in runs] == [toys.lockstep(scenario) for scenario in scenarios]
+
+
+def test_a_summary_counts_what_it_does_not_list_and_a_deletion_frees_all():
+    cluster, scenarios = Cluster(), cases(40)
+    scenarios[3] = toys.ring(SUPPLIERS, 3, error_at=2)
+    batch = batch_of(runs := cluster.submit(scenarios))
+    cluster.until(lambda: len(held(cluster, runs)) > 10)
+    assert "have yet to start" in cluster.refusal(rq.Delete(batch))
+    cluster.demand(rq.Pause(batch))
+    cluster.run(10)
+    summary = cluster.demand(rq.GetStatus([batch], summary=True))
+    (unlisted,) = summary.unlisted
+    assert Counter(unlisted.counts) + Counter(s.state for s in summary.runs) == states(cluster, runs)
+    assert runs[3] in [s.id for s in summary.runs] and len(summary.runs) < 5
+    assert "ada has paused" in unlisted.waits_for
+    logs = held(cluster, runs)
+    assert {s.state for s in cluster.demand(rq.Cancel(batch)).runs} == {"finished", "failed", "cancelled"}
+    cluster.demand(rq.Pause(batch, resumes=True))
+    cluster.run(5)
+    assert held(cluster, runs) == logs and cluster.rows(runs[-1]) == []
+    assert cluster.demand(rq.Delete(batch)).text == "deleted 40 runs"
+    cluster.run(2)
+    assert not any(machine.runs() for machine in cluster.machines.values())
+
+
+def test_a_pause_holds_the_runs_that_have_logs_too_and_outlasts_a_restart():
+    cluster = Cluster()
+    cut(cluster, ["birch-1"])
+    batch = batch_of(runs := cluster.submit(cases(9)))
+    cluster.run(2)
+    for request in rq.Pause(batch), rq.Cancel(batch):
+        assert "--not-mine" in cluster.refusal(request, who=COLLEAGUE)
+    cluster.demand(rq.Pause(batch, not_mine=True), who=COLLEAGUE)
+    cluster.run(1)
+    cut(cluster, ["birch-1"], False)
+    cluster.run(5)
+    reboot(cluster, ["b1"])
+    cluster.run(10)
+    assert all(s.state == "queued" and "cleo has paused" in s.notes[0] for s in cluster.status(runs))
+    assert not any(host.agent.tenants for host in cluster.hosts.values())
+    assert cluster.demand(rq.Cancel(runs[0])).runs[0].state == "cancelled"
+    cluster.demand(rq.Pause(batch, resumes=True))
+    assert {status.state for status in cluster.finish(runs[1:])} == {"finished"}
+
+
+def test_waiting_runs_reserve_disk_and_pin_their_builds():
+    cluster = Cluster()
+    for machine in cluster.machines.values():
+        machine.free_bytes = 50_000_000
+    cluster.run(1)
+    assert "do not fit" in cluster.refusal(cluster.submission(cases(200, 10_000)))
+    small = toys.ring(["ash"], 2)
+    cut(cluster, ["birch-1"])
+    batch = batch_of(cluster.submit([small, small, *cases(100, 10_000)]))  # 32 MB
+    cluster.demand(rq.Pause(batch))
+    cluster.run(5)
+    assert "do not fit" in cluster.refusal(cluster.submission([ring(1_000_000)]))
+    assert all(machine.broker._pinning._by_supplier["birch"] for machine in cluster.machines.values())
+    cluster.demand(rq.Cancel(batch))
+    cluster.run(5)
+    assert not any(machine.broker._pinning._by_supplier for machine in cluster.machines.values())
+    assert cluster.submit([ring(1_000_000)])
+
+
+def test_a_fault_in_the_last_case_refuses_the_batch_and_too_many_cases_are_refused_at_once():
+    cluster, bad = Cluster(), replace(toys.ring(SUPPLIERS, 3, x0=0.5), origin="last.toml")
+    assert cluster.refusal(cluster.submission([*cases(30), bad])).startswith("last.toml: units.u1")
+    assert not any(machine.runs() for machine in cluster.machines.values())
+    with pytest.raises(Exception, match="1 to 100,000"):
+        pack_scenarios([bad] * (limits.SCENARIOS + 1))
+
+
+def test_waiting_runs_outlive_every_broker_that_accepted_them():
+    cluster, scenarios = Cluster(), cases(20)
+    batch = batch_of(runs := cluster.submit(scenarios))
+    cluster.demand(rq.Pause(batch))
+    for old, new in ("b1", "b4"), ("b2", "b5"), ("b3", "b6"):
+        cluster.demand(
+            rq.AddBroker(new, f"{new}:443", new),
+            new.replace("4", "3").replace("5", "4").replace("6", "5"),
+            OPERATOR,
+        )
+        cluster.start_machine(new)
+        cluster.demand(rq.RemoveBroker(old), old, OPERATOR)
+        cluster.until(lambda old=old, new=new: old in cluster[new].broker.cluster.directory.removed)
+        cluster[old].kill(empty_disk=True)
+    cluster.demand(rq.Pause(batch, resumes=True))
+    cluster.finish(runs)
+    assert cluster.rows(runs[-1]) == toys.lockstep(scenarios[-1])
+
+
+def test_an_opened_log_that_no_broker_has_is_a_loss_and_does_not_begin_again():
+    cluster = Cluster()
+    cluster.finish(runs := cluster.submit(cases(5)))
+    cut(cluster, cluster.hosts)
+    cluster.run(5)
+    images = back_up(cluster)
+    for image in images.values():
+        del image.heads[runs[-1]], image.records[runs[-1]]
+    for name, machine in cluster.machines.items():
+        machine.kill()
+        machine.disk.swap_with_memory(images[name])
+    for machine in cluster.machines.values():
+        machine.boot()
+    cluster.run(10)
+    assert any(runs[-1] in loss for loss in cluster["b1"].logs.losses)
+
+
+def test_logs_whose_admission_an_override_undid_are_taken_in_and_not_made_twice():
+    (cluster, _), scenarios = with_known_hosts(brokers=5), cases(12)
+    batch = batch_of(runs := cluster.submit(scenarios))
+    cluster.demand(rq.Pause(batch))
+    cluster.run(3)
+    before = back_up(cluster)
+    cluster.demand(rq.Pause(batch, resumes=True))
+    ends = cluster.finish(runs)
+    cluster.run(5)
+    images = back_up(cluster)
+    for name, image in images.items():  # as if the brokers with its newest entries were gone
+        image.heads[DIRECTORY] = before[name].heads[DIRECTORY]
+    reboot(cluster, list(images), images)
+    cluster.until(lambda: cluster["b1"].logs.losses)
+    cluster.run(5)
+    for accept in False, True:
+        cluster.demand(rq.Override([], accept), "b1", OPERATOR)
+    cluster.run(20)
+    assert cluster.status(runs) == ends
+
+
+@pytest.mark.parametrize(("share", "least", "most"), [(1, 0.7, 1.4), (3, 2, 4.5)])
+def test_companies_get_places_by_their_shares_whatever_their_priorities(share, least, most):
+    cluster = Cluster(hosts=0)
+    for supplier in SUPPLIERS:
+        cluster.start_host(f"{supplier}-1", toys.interface(supplier), seats=8)
+    cluster.run(6)
+    cluster.demand(rq.SetShare(RIVAL.company, share), who=OPERATOR)
+    own = [
+        run.id for run in cluster.demand(cluster.submission(cases(200, 20), priority=1000, scouts=False)).runs
+    ]
+    rivals = cluster.submit(cases(200, 20), who=RIVAL)
+    cluster.run(40)
+    assert least < states(cluster, rivals, RIVAL)["finished"] / states(cluster, own)["finished"] < most
+
+
+def test_the_least_use_goes_first_then_priority_in_a_company_then_the_person():
+    def order(*claims):
+        queued = [
+            each._replace(asking={"ash": 100}, waiting=500, suppliers=frozenset(["ash"])) for each in claims
+        ]
+        return dict(shares.deal(queued, {}, 100))
+
+    shares = Shares()
+    ada, cleo, bob = (
+        Claim(n, c, n, 0, 9, {}) for c, n in [("korvath", "ada"), ("korvath", "cleo"), ("rival", "bob")]
+    )
+    shares.note([ada], 10.0)
+    assert order(ada._replace(priority=1000), bob) == {"bob": 100}
+    assert order(ada, cleo) == {"cleo": 100}
+    assert order(ada._replace(priority=1), cleo._replace(started=0)) == {"ada": 100, "cleo": 1}
+    elsewhere = ada._replace(waiting=500, suppliers=frozenset(["birch"]))
+    assert dict(shares.deal([elsewhere, bob._replace(asking={"ash": 100})], {}, 100)) == {"ada": 100}
