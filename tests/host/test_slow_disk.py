@@ -18,6 +18,8 @@ from convoy.wire.trust.identity import Authority, Identity
 
 
 class Events:
+    has_images = False
+
     def __init__(self, service):
         self._service = service
 

@@ -56,7 +56,7 @@ from convoy.host.workers import worker
 print(os.nice({added}))
 thread = threading.Thread(target=threading.Event().wait, daemon=True)
 thread.start()
-worker._give_way(types.SimpleNamespace(pids=[]))
+worker._give_way(types.SimpleNamespace(stepping_pids=[os.getpid()]))
 print(os.nice(0), os.getpriority(os.PRIO_PROCESS, thread.native_id))
 """
     before, *after = map(int, subprocess.check_output([sys.executable, "-c", code]).split())

@@ -35,6 +35,8 @@ os.mkdir = mkdir
 
 
 class Events:
+    has_images = False
+
     def __init__(self):
         self.exit_code = asyncio.get_running_loop().create_future()
         self.ended = self.exit_code.set_result

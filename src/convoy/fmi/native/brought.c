@@ -60,10 +60,8 @@ static int compare_with_the_loaded(const char *path, const struct stat *about, i
     if (kind != FTW_F || !strstr(path + at->base, ".so")) return 0;
     const char *soname = strdupa(soname_of(path));
     EACH(each, &loaded) {
-        if (*each->path != '/' || path_is_a_models(each->path)) continue;
         name = strrchr(each->path, '/') + 1;
-        bool stands_for_it = is_a_build(path + at->base, name) || !strcmp(soname, name);
-        if (stands_for_it && fnmatch(RUNTIME, name, FNM_EXTMATCH)) nftw(fmu, refuse_if_it_names_it, 8, FTW_PHYS);
+        if (is_a_build(path + at->base, name) || !strcmp(soname, name)) nftw(fmu, refuse_if_it_names_it, 8, FTW_PHYS);
     }
     return 0;
 }
@@ -71,7 +69,11 @@ static int compare_with_the_loaded(const char *path, const struct stat *about, i
 void brought_check(const char *library) {
     char *path = strdupa(library);
     fmu = dirname(dirname(dirname(path)));
-    loaded = objects_loaded();
-    nftw(fmu, compare_with_the_loaded, 8, FTW_PHYS);
-    free(loaded.items);
+    Objects all = objects_loaded();
+    loaded = (Objects){0};
+    EACH(each, &all)
+        if (*each->path == '/' && !path_is_a_models(each->path) && fnmatch(RUNTIME, strrchr(each->path, '/') + 1, FNM_EXTMATCH))
+            objects_add(&loaded, *each);
+    if (loaded.count) nftw(fmu, compare_with_the_loaded, 8, FTW_PHYS); /* a new runner has none */
+    free(all.items), free(loaded.items);
 }

@@ -1,9 +1,13 @@
 /* Carries out the commands of run/loop.py, whose methods say what each does. */
 #define _GNU_SOURCE
 #include <string.h>
+#include <sys/param.h>
 
 #include "call.h"
 #include "scout.h"
+
+enum { MOST_UNTIMED_STEPS = 16 };
+static const double TIMED_S = 20e-6; /* cheap steps go on for about this long between two looks at the clock */
 
 static bool in_phase(Call *call, Phase phase) {
     return call->loop->phase == phase || refuse(call, ILLEGAL, "this call is not legal at this point of a group's life");
@@ -62,6 +66,13 @@ static bool start(Call *call) {
     return ready(call, INITIALISING) && loop_start(loop) && give(call, "y", loop->reading, loop->output_cells * sizeof(Cell));
 }
 
+double time_after_step(Watch *watch) {
+    if (--watch->left) return watch->now_s;
+    double now_s = monotonic_s();
+    watch->left = watch->steps = now_s - watch->now_s < TIMED_S ? MIN(2 * watch->steps, MOST_UNTIMED_STEPS) : MAX(watch->steps / 2, 1);
+    return watch->now_s = now_s;
+}
+
 static bool advance(Call *call) {
     Loop *loop = call->loop;
     int64_t input_bytes = loop->input_cells * sizeof(Cell), output_bytes = loop->output_cells * sizeof(Cell);
@@ -74,9 +85,10 @@ static bool advance(Call *call) {
     if (size < count * input_bytes) return invalid(call, "there are fewer input rows than steps");
     char *rows = give_room(call, count * output_bytes);
     if (!rows) return false;
-    double deadline_s = monotonic_s() + budget_s;
+    Watch watch = {monotonic_s(), 1, 1};
+    double deadline_s = watch.now_s + budget_s;
     warnings_begin_block(loop);
-    while (done < count && !loop->failure.kind && (done == 0 || monotonic_s() < deadline_s) &&
+    while (done < count && !loop->failure.kind && (done == 0 || time_after_step(&watch) < deadline_s) &&
            (!loop->first_warned_step || loop->step + 1 - loop->first_warned_step < MOST_WARNED_STEPS))
         done += loop_step(loop, inputs + done * input_bytes, rows + done * output_bytes);
     give_less(call, rows, done * output_bytes);

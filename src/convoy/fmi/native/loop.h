@@ -217,6 +217,14 @@ bool range_check(Loop *, Unit *); /* of the staged row */
 
 /* loop.c */
 double monotonic_s(void);
+
+/* The time at the last look, the steps from there to the next, and how many of those are left. It begins with 1 and 1. */
+typedef struct {
+    double now_s;
+    int steps, left;
+} Watch;
+double time_after_step(Watch *); /* in a runner, each look at the clock is a system call */
+
 bool loop_initialise(Loop *);
 bool loop_read(Loop *);
 bool loop_set(Loop *, const char *input_row);

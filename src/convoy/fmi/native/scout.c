@@ -18,9 +18,7 @@ enum {
     NICENESS = 19,
     SPANS = 16, /* checkpoints lie at least this share of a window apart... */
     THRIFT = 20, /* ...and the steps between two take this many times as long as one checkpoint does */
-    MOST_UNTIMED_STEPS = 16,
 };
-static const double TIMED_S = 20e-6; /* cheap steps go on for about this long between two looks at the clock */
 
 /* The step after which each slot's checkpoint was taken, or NONE. Slot 0 outlasts the others, so
  * it is never past the front. */
@@ -101,19 +99,6 @@ static void mark_if_due(Marks *marks, const Request *request, int64_t row, doubl
     int slot = spare_slot(marks, request);
     if (slot == NONE) marks->due_s = now_s + THRIFT * marks->cost_s;
     else mark(marks, slot, row);
-}
-
-/* The time at the last look, the steps from there to the next, and how many of those are left. */
-typedef struct {
-    double now_s;
-    int steps, left;
-} Watch;
-
-static double time_after_step(Watch *watch) {
-    if (--watch->left) return watch->now_s;
-    double now_s = monotonic_s();
-    watch->left = watch->steps = now_s - watch->now_s < TIMED_S ? MIN(2 * watch->steps, MOST_UNTIMED_STEPS) : MAX(watch->steps / 2, 1);
-    return watch->now_s = now_s;
 }
 
 /* False if a model failed in it. */

@@ -69,7 +69,7 @@ class Group:
         self._reading: bytes | None = None
         self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
-        other_threads, care = thread_ids(), care or Care()
+        other_threads, care = thread_ids() if isinstance(home, ThisProcess) else None, care or Care()
         try:
             with self._naming_failures():
                 self._loop, self._members = assemble(
@@ -178,6 +178,10 @@ class Group:
     def end_scout(self) -> None:
         """Frees the process that `scout` keeps between calls. A later call starts another."""
         self._scouts.drop()
+
+    def bury_scouts(self) -> None:
+        """The same, but it waits until they are gone."""
+        self._scouts.close()
 
     def save(self, path: Path) -> int:
         """Gives the file's size in bytes. It disturbs no unit, even if it raises state.Unsaved or OSError."""

@@ -3,6 +3,7 @@
 import errno
 import os
 import struct
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -12,6 +13,7 @@ from convoy.fmi.runner.process import memory_file
 
 _LAYOUT = struct.Struct("<qqq")
 _DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
+_WORKER_AT = _DISK_FULL_AT + 8
 
 
 class Progress(NamedTuple):
@@ -34,8 +36,14 @@ def read(fd: int) -> Progress:
 
 
 def sign(fd: int, pid: int = 0) -> None:
-    """Notes that process, or else the calling one, as the one that is at work."""
-    os.pwrite(fd, (pid or os.getpid()).to_bytes(8), _LAYOUT.size)
+    """Notes that process, or else the calling thread, as the one that is at work."""
+    os.pwrite(fd, (pid or threading.get_native_id()).to_bytes(8), _LAYOUT.size)
+
+
+def sign_as_worker(fd: int) -> None:
+    """Notes the calling thread as at work, and as the one for which any later signer works."""
+    sign(fd)
+    os.pwrite(fd, threading.get_native_id().to_bytes(8), _WORKER_AT)
 
 
 @contextmanager
@@ -55,10 +63,19 @@ def met_full_disk(fd: int) -> bool:
 def runnable_cpu_s(fd: int) -> float | None:
     """The CPU time of the worker that signed, if any of its threads has a core or waits for one."""
     with suppress(OSError):  # it may have ended, or not have signed yet
-        process = Path(f"/proc/{_signer(fd)}")
-        if any(_stat(thread)[0] == b"R" for thread in (process / "task").iterdir()):
+        process = Path(f"/proc/{(signer := _signer(fd))}")
+        if _is_a_lone_thread(signer):
+            threads = [process := process / f"task/{signer}"]
+        else:
+            threads = list((process / "task").iterdir())
+        if any(_stat(thread)[0] == b"R" for thread in threads):
             return sum(map(int, _stat(process)[11:13])) / os.sysconf("SC_CLK_TCK")
     return None
+
+
+def _is_a_lone_thread(signer: int) -> bool:
+    """A driver's is, as the others there work for other copies."""
+    return b"\nTgid:\t%d\n" % signer not in Path(f"/proc/{signer}/status").read_bytes()
 
 
 def is_held_up(fd: int) -> bool:
@@ -67,7 +84,7 @@ def is_held_up(fd: int) -> bool:
 
 
 def is_stopped(fd: int) -> bool:
-    return is_process_stopped(_signer(fd))
+    return is_process_stopped(_signer(fd)) or is_process_stopped(int.from_bytes(os.pread(fd, 8, _WORKER_AT)))
 
 
 def is_process_stopped(pid: int) -> bool:

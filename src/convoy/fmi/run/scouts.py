@@ -46,8 +46,8 @@ def thread_ids(pid: int | str = "self") -> set[str]:
 class Scouts:
     """One group's scouts, of which one lives at a time."""
 
-    def __init__(self, loop: Loop, input_cells: int, other_threads: set[str]) -> None:
-        """`other_threads` were there before the models were loaded."""
+    def __init__(self, loop: Loop, input_cells: int, other_threads: set[str] | None) -> None:
+        """`other_threads` were there before the models were loaded. A runner's models can start none."""
         self.off: str | None = None
         self.process: ScoutProcess | None = None
         self._loop = loop
@@ -150,7 +150,7 @@ class Scouts:
     def _keeps_threads(self) -> bool:
         """A thread that a model needed only to start up (PythonFMU has one) gets time to end."""
         deadline_s = time.monotonic() + THREAD_GRACE_S
-        while thread_ids() - self._other_threads:
+        while self._other_threads is not None and thread_ids() - self._other_threads:
             if time.monotonic() > deadline_s:
                 return True
             time.sleep(0.001)

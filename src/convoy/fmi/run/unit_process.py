@@ -38,7 +38,10 @@ _CPU_CLOCK = 2  # as clock_getcpuclockid makes it
 class Household:
     """This process, and its children that have one unit each."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_driven: bool = False) -> None:
+        """One that `is_driven` has only a thread of this process, and all its groups are contained."""
+        self._is_driven = is_driven
+        self.is_bare = False  # see ContainedGroup
         self._forked: dict[int, Remote] = {}
         self._contained: list[ContainedGroup] = []
         self._vacant: dict[tuple[str, str], list[Remote]] = {}
@@ -47,6 +50,11 @@ class Household:
     @property
     def pids(self) -> list[int]:
         return list(self._forked) + [group.pid for group in self._contained if group.pid]
+
+    @property
+    def stepping_pids(self) -> list[int]:
+        """A driver's threads keep their priority, as one that waits for a core can hold up the others."""
+        return self.pids if self._is_driven else [os.getpid(), *self.pids]
 
     def settle(self, folder: Path, models: Sequence[Model]) -> None:
         """Forks the children, which confine themselves. `models` has one for each unit.
@@ -69,7 +77,7 @@ class Household:
         index: int = 0,
     ) -> ContainedGroup:
         """A group in a runner. Its units show from `index` on."""
-        self._contained.append(ContainedGroup(spec, models, folder, progress_fd, care, index))
+        self._contained.append(ContainedGroup(spec, models, folder, progress_fd, care, index, self.is_bare))
         return self._contained[-1]
 
     def alone(
@@ -107,10 +115,19 @@ class Household:
 
     def cpu_s(self) -> float:
         """Of all its processes."""
-        total_s = time.process_time()
+        total_s = time.thread_time() if self._is_driven else time.process_time()
         for pid in self.pids:
             total_s += time.clock_gettime(~pid << 3 | _CPU_CLOCK)
         return total_s
+
+    def savers_cpu_s(self) -> float:
+        """Of the copies of this process that have been asked for states."""
+        return 0.0 if self._is_driven else sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+
+    def bury_scouts(self) -> None:
+        """Those of runners, which would otherwise last as long as this process."""
+        for group in self._contained:
+            group.bury_scouts()
 
 
 class Remote:

@@ -20,6 +20,8 @@ class Transferred(Protocol):
 class WorkerEvents(Protocol):
     """What the agent is told about a worker."""
 
+    has_images: bool  # all its models are to live in runners
+
     def answered(self, messages: list[FromWorker]) -> None: ...
 
     def ended(self, exit_code: int | None) -> None:

@@ -15,7 +15,6 @@ typedef uint32_t Length; /* before each message; see pipe.py */
 typedef enum { FAILED, GOES_ON, HANDS_BACK } Outcome;
 
 static PyObject *LineClass;
-static char input[READ_BYTES];
 
 typedef struct {
     Windows *windows;
@@ -24,6 +23,7 @@ typedef struct {
     double step_cost_s, hold_s;
     int agent_fd;
     PyObject *fork, *outbox, *decode, *encode, *begin, *answer;
+    char *input; /* of READ_BYTES */
 } Relay;
 
 static double now_s(void) {
@@ -71,6 +71,7 @@ static Outcome pass_answer(Relay *relay) {
 /* Takes the first message of the input, and sets `used`, if that is the next guess. */
 static Outcome pass_guess(Relay *relay, size_t size, size_t *used) {
     Length length;
+    const char *input = relay->input;
     memcpy(&length, input, sizeof length);
     if (relay->windows->guess || size < sizeof length || length > size - sizeof length) return HANDS_BACK;
     PyObject *guess = PyObject_CallFunction(relay->decode, "y#", input + sizeof length, (Py_ssize_t)length), *window;
@@ -107,15 +108,16 @@ static PyObject *run(Relay *relay) {
             outcome = pass_answer(relay);
         } else {
             size_t used = 0;
-            ssize_t size = recv(relay->agent_fd, input, sizeof input, MSG_DONTWAIT);
+            ssize_t size = recv(relay->agent_fd, relay->input, READ_BYTES, MSG_DONTWAIT);
             outcome = size > 0 ? pass_guess(relay, size, &used) : HANDS_BACK;
-            if (outcome != FAILED && size > (ssize_t)used) return PyBytes_FromStringAndSize(input + used, size - used);
+            if (outcome != FAILED && size > (ssize_t)used) return PyBytes_FromStringAndSize(relay->input + used, size - used);
         }
     }
 }
 
 static PyObject *relay(PyObject *module, PyObject *args) {
-    Relay r = {0};
+    char input[READ_BYTES];
+    Relay r = {.input = input};
     if (!PyArg_ParseTuple(args, "(O!O!OLLd)iYdOO", &WindowsType, &r.windows, LineClass, &r.line, &r.fork, &r.turn,
                           &r.next_step, &r.step_cost_s, &r.agent_fd, &r.outbox, &r.hold_s, &r.decode, &r.encode))
         return NULL;

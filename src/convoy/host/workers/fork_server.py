@@ -1,4 +1,4 @@
-"""The lean process that forks an agent's workers, so that each starts in a millisecond and shares its memory.
+"""The lean process that forks an agent's workers and drivers, so that they share its memory.
 
 It reads orders from the socket that is its standard input, and reports there how each worker ended. It
 ends with its agent, and its workers end with it. What a worker's models started ends with that worker.
@@ -13,98 +13,134 @@ import signal
 import socket
 import sys
 import traceback
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import NoReturn
 
 import msgspec
 
-from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, namespaces, network
-from convoy.host.base.worker_messages import OUTPUT
-from convoy.host.workers import worker
+from convoy.fmi.run.unit_process import end_with
+from convoy.fmi.sandbox import child_programs, isolate, namespaces
+from convoy.host.workers import driver, worker
+from convoy.host.workers.orders import Ending, Order, receive
 
 _PR_SET_PDEATHSIG = 1
 _NICENESS = 5  # heartbeats come before steps
 _prctl = ctypes.CDLL(None).prctl
 
 
-def _become_worker(folder: Path, socket_fd: int, progress_fd: int, parent: int, family: int) -> NoReturn:
-    status = 1
+def _fork(family: int, drivers: driver.Drivers, live: Callable[[], int]) -> int:
+    """The child ends with the exit code that `live` gives."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    exit_code = 1
     try:
         _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGINT, signal.SIG_DFL)  # or the programs that models start would ignore it too
+        for each in drivers.by_pid.values():
+            each.line.close()
         if os.getppid() == parent:
             child_programs.join(family)
-            progress.sign(progress_fd)
             os.nice(_NICENESS)
-            with progress.noting_full_disk(progress_fd):
-                folder.mkdir(parents=True)
-                os.chdir(folder)
-                output = os.open(OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
-            for target, source in enumerate((os.open(os.devnull, os.O_RDONLY), output, output)):
-                os.dup2(source, target)
-            worker.run(socket.socket(fileno=socket_fd), progress_fd, folder)
-            status = 0
+            os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+            exit_code = live()
     except BaseException:
         traceback.print_exc()
     finally:
-        os._exit(status)
+        end_with(exit_code)
 
 
-def _serve(family: int) -> None:
-    agent = socket.socket(fileno=sys.stdin.fileno())
-    woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
-    signal.signal(signal.SIGCHLD, lambda *_: None)
-    signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
-    numbers: dict[int, int] = {}  # by pid
-    endings: dict[tuple[int, int], set[int]] = {}  # by number and exit code: the processes killed with it
-    me = os.getpid()
-    namespaces.refusal()  # once for all workers
-    network.machine()  # likewise
-    child_programs.adopt_orphans()
-    gc.freeze()  # or a collection would copy every shared page into each worker
-    while True:
-        ready = select.select([agent.fileno(), woken], [], [])[0]
-        ended: dict[int, int] = {}
-        if woken in ready:
-            os.read(woken, 4096)
-            with suppress(ChildProcessError):
-                while (found := os.waitpid(-1, os.WNOHANG))[0]:
-                    if found[0] in numbers:  # and no orphan
-                        ended[found[0]] = os.waitstatus_to_exitcode(found[1])
+def _work(folder: Path, socket_fd: int, progress_fd: int) -> int:
+    output = worker.make_folder(folder, progress_fd)
+    os.chdir(folder)
+    os.dup2(output, 1)
+    os.dup2(output, 2)
+    isolate.dedicate_process()
+    return worker.run(socket.socket(fileno=socket_fd), progress_fd, folder, sys.stderr)
+
+
+class _Server:
+    """Its children are workers and drivers."""
+
+    def __init__(self, family: int) -> None:
+        self._family = family
+        self._agent = socket.socket(fileno=sys.stdin.fileno())
+        self._numbers: dict[int, int] = {}  # of workers, by pid
+        self._endings: dict[Ending, set[int]] = {}  # the processes killed with each
+        self._drivers = driver.Drivers(self._fork_driver)
+
+    def _fork_driver(self, line: socket.socket) -> int:
+        def live() -> int:
+            os.closerange(3, line.fileno())  # such as those of the order for which it is started
+            os.closerange(line.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+            driver.serve(line)
+            return 0
+
+        return _fork(self._family, self._drivers, live)
+
+    def serve(self) -> None:
+        woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the agent's to handle
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
+        namespaces.refusal()  # once for all workers
+        child_programs.adopt_orphans()
+        gc.freeze()  # or a collection would copy every shared page into each worker
+        while True:
+            drivers = self._drivers.living
+            ready = select.select([self._agent, woken, *drivers], [], [], driver.IDLE_S)[0]
+            self._endings |= {ending: set() for each in drivers if each in ready for ending in each.endings()}
+            if woken in ready:
+                os.read(woken, 4096)
+                self._reap()
+            # Only then may the agent hear of it, and start another that needs the same licence.
+            for ending, killed in list(self._endings.items()):
+                if child_programs.are_gone(self._family, killed):
+                    self._agent.send(msgspec.msgpack.encode(ending))
+                    del self._endings[ending]
+            self._drivers.end_spare()
+            if self._agent in ready:
+                if not (received := receive(self._agent)):
+                    return
+                self._obey(*received)
+
+    def _reap(self) -> None:
+        ended: dict[int, list[Ending]] = {}
+        with suppress(ChildProcessError):
+            while (found := os.waitpid(-1, os.WNOHANG))[0]:  # it may be an orphan
+                pid, exit_code = found[0], os.waitstatus_to_exitcode(found[1])
+                if pid in self._numbers:
+                    ended[pid] = [Ending(self._numbers.pop(pid), exit_code)]
+                elif gone := self._drivers.by_pid.pop(pid, None):
+                    ended[pid] = [*gone.endings(), *(Ending(number, None) for number in gone.numbers)]
+                    gone.line.close()
         if ended:
-            killed = child_programs.end(family, ended)
-            for pid, exit_code in ended.items():
-                endings[numbers.pop(pid), exit_code] = killed
-        # Only then may the agent hear of it, and start another that needs the same licence.
-        for ending in [each for each, killed in endings.items() if child_programs.are_gone(family, killed)]:
-            agent.send(msgspec.msgpack.encode(ending))
-            del endings[ending]
-        if agent.fileno() not in ready:
-            continue
-        data, fds, _, _ = socket.recv_fds(agent, 8192, 2)
-        if not data:
-            return
-        number, folder = msgspec.msgpack.decode(data, type=tuple[int, str | None])
-        if folder is None:
-            for pid in [pid for pid, known in numbers.items() if known == number]:
+            killed = child_programs.end(self._family, ended)
+            self._endings |= {each: killed for endings in ended.values() for each in endings}
+
+    def _obey(self, order: Order, fds: list[int]) -> None:
+        if not order.folder:
+            for pid in [pid for pid, known in self._numbers.items() if known == order.number]:
                 os.kill(pid, signal.SIGKILL)
-            continue
+            for each in self._drivers.living:
+                if order.number in each.numbers:
+                    each.kill_copy(order.number)
+            return
         try:
             if len(fds) < 2:
                 raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
-            pid = os.fork()
+            if order.is_contained:
+                self._drivers.choose().send(order, fds)
+            else:
+                work = partial(_work, Path(order.folder), *fds)
+                self._numbers[_fork(self._family, self._drivers, work)] = order.number
         except OSError as error:  # a limit on processes, files or memory must not cost the other workers
             print(f"cannot start a worker: {error}", file=sys.stderr)
-            agent.send(msgspec.msgpack.encode((number, None)))
-        else:
-            if not pid:
-                _become_worker(Path(folder), fds[0], fds[1], me, family)
-            numbers[pid] = number
+            self._agent.send(msgspec.msgpack.encode(Ending(order.number, None)))
         for fd in fds:
             os.close(fd)
 
@@ -112,7 +148,7 @@ def _serve(family: int) -> None:
 def main() -> None:
     family = int(sys.argv[1])
     try:
-        _serve(family)
+        _Server(family).serve()
     finally:
         child_programs.end(family)
 

@@ -19,6 +19,7 @@ from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, environment
 from convoy.host.base.io_interface import DISK_FULL, WorkerEvents
 from convoy.host.base.worker_messages import OUTPUT, FromWorker, Reader, ToWorker, frame
+from convoy.host.workers.orders import Ending, Order
 from convoy.vault.access import discard, remove
 from convoy.wire.link.background import Background
 
@@ -48,6 +49,7 @@ class Process(asyncio.Protocol):
         self._has_folder = False  # known once it has spoken or ended
         self._has_ended = False
         self._gone: Callable[[], None] = lambda: None
+        self.order = Order(number, str(folder))
         self.progress_fd: int | None = None  # until the agent has one to spare
 
     @property
@@ -186,7 +188,7 @@ class Nursery:
         deadline_s = self._loop.time() + _SHORTAGE_S
         while cleared and process.wanted:
             try:
-                if await self._connect(number, process):
+                if await self._connect(process):
                     return
             except OSError as error:
                 if self._loop.time() >= deadline_s:
@@ -195,7 +197,7 @@ class Nursery:
                 await asyncio.sleep(_SHORTAGE_POLL_S)
         self._end(number, None)
 
-    async def _connect(self, number: int, process: Process) -> bool:
+    async def _connect(self, process: Process) -> bool:
         """Opens all that a worker needs, and orders it unless it is no longer wanted by then."""
         if not self._is_open:
             self._open()
@@ -208,7 +210,7 @@ class Nursery:
         if not process.wanted:
             theirs.close()
             return False
-        self._order((number, str(process.folder)), theirs, process.progress_fd)
+        self._order(process.order, theirs, process.progress_fd)
         return True
 
     def _end(self, number: int, exit_code: int | None) -> None:
@@ -224,11 +226,9 @@ class Nursery:
     def kill(self, number: int) -> None:
         if number in self.processes and self._is_open:
             self._dying.add(number)
-            self._order((number, None))
+            self._order(Order(number))
 
-    def _order(
-        self, order: tuple[int, str | None], theirs: socket.socket | None = None, fd: int = -1
-    ) -> None:
+    def _order(self, order: Order, theirs: socket.socket | None = None, fd: int = -1) -> None:
         self._orders.append((msgspec.msgpack.encode(order), theirs, fd))
         if len(self._orders) == 1:
             self._loop.add_writer(self._socket, self._write)
@@ -253,8 +253,8 @@ class Nursery:
         except ConnectionError:
             data = b""
         if data:
-            number, exit_code = msgspec.msgpack.decode(data, type=tuple[int, int | None])
-            self._end(number, exit_code)
+            ending = msgspec.msgpack.decode(data, type=Ending)
+            self._end(ending.number, ending.exit_code)
             return
         self.close()  # the next worker that is wanted opens another
         for number in list(self.processes):

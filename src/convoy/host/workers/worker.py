@@ -1,15 +1,17 @@
-"""A worker process: one Stepper, and a socket to its agent. It ends when the agent closes that."""
+"""A worker, which is a process or a driver's thread: one Stepper, and a socket to its agent.
+
+It ends when the agent closes that.
+"""
 
 import os
-import resource
 import select
 import signal
 import socket
-import sys
 import time
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import TextIO
 
 import msgspec
 
@@ -19,12 +21,12 @@ from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
 from convoy.fmi.run.split_group import Ensemble
-from convoy.fmi.run.unit_process import Household, end_with
+from convoy.fmi.run.unit_process import Household
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.process import Died
-from convoy.fmi.sandbox import confinement, host_libraries, isolate
+from convoy.fmi.sandbox import confinement, host_libraries
 from convoy.host._native import relay
-from convoy.host.base.worker_messages import TRANSIT, Create, Opened, Reader, ToWorker, encode, frame
+from convoy.host.base.worker_messages import OUTPUT, TRANSIT, Create, Opened, Reader, ToWorker, encode, frame
 from convoy.host.workers.stepper import Stepper
 from convoy.scenario.semantics.initialisation import Care
 from convoy.text import printable
@@ -38,27 +40,37 @@ _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and s
 
 def _give_way(household: Household) -> None:
     """A niceness can only be raised, so every worker starts as if it had to catch up."""
-    threads = (each for pid in (os.getpid(), *household.pids) for each in thread_ids(pid))
+    threads = (each for pid in household.stepping_pids for each in thread_ids(pid))
     for thread in map(int, threads):  # on Linux, each has its own
         with suppress(ProcessLookupError):
             if os.getpriority(os.PRIO_PROCESS, thread) < _LIVE_NICENESS:  # the agent may be nice already
                 os.setpriority(os.PRIO_PROCESS, thread, _LIVE_NICENESS)
 
 
-@cache
 def _stop_interrupting() -> None:
     """Or each guess would take the core from the agent in mid-pass, and each answer from the scout."""
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
-def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
-    """Trouble with its files is no fault of a model's, so the worker then ends as if it had been killed."""
-    isolate.dedicate_process()
+def make_folder(folder: Path, progress_fd: int) -> int:
+    """Gives the file for all that its models print. Raises OSError."""
+    progress.sign_as_worker(progress_fd)
+    with progress.noting_full_disk(progress_fd):
+        folder.mkdir(parents=True)
+        return os.open(folder / OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+
+
+def run(agent: socket.socket, progress_fd: int, folder: Path, output: TextIO, is_driven: bool = False) -> int:
+    """Gives an exit code. Trouble with its files is no fault of a model's, and counts as being killed."""
+    household = Household(is_driven)
     try:
-        _serve(agent, progress_fd, folder)
+        try:
+            _serve(agent, progress_fd, folder, household)
+        finally:
+            household.bury_scouts()
     except Died as died:
-        end_with(died.exit_code)
+        return died.exit_code
     except Uncontained as reason:
         with suppress(ConnectionError):
             agent.sendall(frame(Opened(printable(str(reason)))))
@@ -66,9 +78,10 @@ def run(agent: socket.socket, progress_fd: int, folder: Path) -> None:
                 pass
     except (checksums.Damaged, OSError) as error:
         with suppress(OSError):
-            print(error, file=sys.stderr, flush=True)
+            print(error, file=output, flush=True)
         time.sleep(_TROUBLE_PAUSE_S)
-        signal.raise_signal(signal.SIGKILL)
+        return -signal.SIGKILL
+    return 0
 
 
 def _read(agent: socket.socket, wait: bool) -> bytes | None:
@@ -94,7 +107,8 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     # Such a copy computes rows again, and must not draw the seed that the first one drew.
     distinct = {model.folder: model for model in models}.values()
-    if message.start.moving and any(map(clock_seeds.are_possible, distinct)):
+    household.is_bare = message.is_bare
+    if message.start.moving and not message.is_bare and any(map(clock_seeds.are_possible, distinct)):
         clock_seeds.await_next_second()
     host_libraries.Watch(models).check_before_confinement()
     with progress.noting_full_disk(progress_fd):
@@ -108,20 +122,20 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
     return Group(message.spec, models, work_dir, progress_fd, care)
 
 
-def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
+def _serve(agent: socket.socket, progress_fd: int, folder: Path, household: Household) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
     outbox = bytearray()
     stepper: Stepper | None = None
+    stop_interrupting = cache(_stop_interrupting)
 
     def create(message: Create) -> Stepper:
-        household = Household()
         return Stepper(
             message,
             lambda: _group(message, folder, progress_fd, household),
             lambda reply: outbox.extend(frame(reply)),
             household.cpu_s,
             lambda: _give_way(household),
-            lambda: sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]),
+            household.savers_cpu_s,
             household.missed_server,
         )
 
@@ -133,7 +147,7 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path) -> None:
     with suppress(ConnectionError):
         while True:
             if stepper and reader.is_empty and (routine := stepper.routine):
-                _stop_interrupting()
+                stop_interrupting()
                 if not routine.windows.guess:
                     send()
                 data = relay(routine, agent.fileno(), outbox, _HOLD_S, _DECODER.decode, encode)
