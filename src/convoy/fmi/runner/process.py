@@ -12,7 +12,7 @@ from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
 from convoy.errors import ConvoyError
-from convoy.fmi.runner import calls, guard, script
+from convoy.fmi.runner import calls, guard, owner, script
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import OWN_FOLDERS
 
@@ -71,7 +71,8 @@ class Runner:
         """`planned` is a finished script. Raises OSError if the kernel refuses a line of it."""
         self.folder = folder.resolve()
         self.pid = 0
-        self.inherited = {fd: os.fstat(fd) for fd in (1, 2)}  # what it prints goes where its worker's does
+        self._owner = owner.CURRENT.get()
+        self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
         self._guard: guard.Guard | None = None
         self._events = select.poll()
         self._socket, theirs = socket.socketpair()
@@ -79,6 +80,7 @@ class Runner:
         with self.ending_on_error():
             with theirs:
                 self._spawn(planned, theirs)
+            self._owner.add(self)
             identity = identity or guard.identity_here(self.pid)
             first, listeners, _, _ = socket.recv_fds(self._socket, 1, 1)
             for listener in listeners:
@@ -96,8 +98,10 @@ class Runner:
             file.flush()
             stack.enter_context(_fixed_addresses())
             files = [
+                *((os.POSIX_SPAWN_DUP2, fd, to) for to, fd in enumerate(self._owner.output_fds, 1)),
+                (os.POSIX_SPAWN_DUP2, file.fileno(), 0),  # in a driver, it may have the number of the next
                 (os.POSIX_SPAWN_DUP2, control.fileno(), script.CONTROL_FD),
-                (os.POSIX_SPAWN_DUP2, file.fileno(), script.SCRIPT_FD),
+                (os.POSIX_SPAWN_DUP2, 0, script.SCRIPT_FD),
                 (os.POSIX_SPAWN_OPEN, script.FOLDER_FD, self.folder, os.O_PATH, 0),
                 (os.POSIX_SPAWN_OPEN, script.PROGRAM_FD, PROGRAM, os.O_PATH, 0),
                 (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
@@ -173,6 +177,7 @@ class Runner:
             raise
 
     def close(self) -> None:
+        self._owner.remove(self)
         if self.pid:
             os.kill(self.pid, signal.SIGKILL)
             os.waitpid(self.pid, 0)

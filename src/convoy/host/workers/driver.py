@@ -88,9 +88,6 @@ class Driver:
     idle_since_s: float = 0.0
     is_ending: bool = False
 
-    def fileno(self) -> int:
-        return self.line.fileno()
-
     def send(self, order: Order, fds: list[int]) -> None:
         """Raises OSError."""
         socket.send_fds(self.line, [msgspec.msgpack.encode(order)], fds)

@@ -91,9 +91,10 @@ class _Server:
         child_programs.adopt_orphans()
         gc.freeze()  # or a collection would copy every shared page into each worker
         while True:
-            drivers = self._drivers.living
-            ready = select.select([self._agent, woken, *drivers], [], [], driver.IDLE_S)[0]
-            self._endings |= {ending: set() for each in drivers if each in ready for ending in each.endings()}
+            drivers = {each.line.fileno(): each for each in self._drivers.living}
+            ready = select.select([self._agent.fileno(), woken, *drivers], [], [], driver.IDLE_S)[0]
+            for fd in drivers.keys() & ready:
+                self._endings |= {ending: set() for ending in drivers[fd].endings()}
             if woken in ready:
                 os.read(woken, 4096)
                 self._reap()
@@ -103,7 +104,7 @@ class _Server:
                     self._agent.send(msgspec.msgpack.encode(ending))
                     del self._endings[ending]
             self._drivers.end_spare()
-            if self._agent in ready:
+            if self._agent.fileno() in ready:
                 if not (received := receive(self._agent)):
                     return
                 self._obey(*received)

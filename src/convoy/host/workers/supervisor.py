@@ -49,7 +49,7 @@ class Process(asyncio.Protocol):
         self._has_folder = False  # known once it has spoken or ended
         self._has_ended = False
         self._gone: Callable[[], None] = lambda: None
-        self.order = Order(number, str(folder))
+        self.order = Order(number, str(folder), is_contained=events.has_images)
         self.progress_fd: int | None = None  # until the agent has one to spare
 
     @property
