@@ -136,7 +136,7 @@ def test_a_sweep_file_names_its_vehicle_and_each_path_is_beside_its_own_file(fol
             "night.toml: case soc0=2: units.pack: parameter soc0: 2 is above",
         ),
         ("[sweep.grid]\nstop = [true]", "", "sweep.grid: stop: must be a number, not true"),
-        ("[sweep.grid]\n" + "".join(f"pack.p{n} = [1, 2, 3]\n" for n in range(30)), "", "limit of 10,000"),
+        ("[sweep.grid]\n" + "".join(f"pack.p{n} = [1, 2, 3]\n" for n in range(30)), "", "limit of 100,000"),
         (
             CASES,
             "pack.soc0\n0.5\nhigh",
