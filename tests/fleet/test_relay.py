@@ -216,3 +216,13 @@ def test_connections_that_end_in_any_way_leave_no_socket_behind(network):
     while process.num_fds() > before:  # a leak ends in the test's time limit
         time.sleep(0.02)
     assert process.is_running()
+
+
+def test_a_partition_parts_only_its_groups(network):
+    parted, beside = network.connect("far-1"), [network.connect(name) for name in ("far-2", "client")]
+    network.fleet.partition(["far-1"], ["broker-1", "far-2"])
+    for near, _ in parted, *beside:
+        near.sendall(b"x")
+    assert [far.recv(1) for _, far in beside] == [b"x", b"x"] and is_quiet(parted[1])
+    network.fleet.heal("far-1")
+    assert parted[1].recv(1) == b"x"

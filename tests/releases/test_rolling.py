@@ -25,6 +25,7 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
     step = f'R[2] = R[3] + R[1] / 3 + t; if (R[3] > 1 && !access("{gate}", F_OK)) usleep(20000);'
     for supplier in "st":
         lab.fmu("m", [U, Y, GAIN], supplier=supplier, step=step)
+    lab.fmu("novel", [Y])
     lab.up(brokers=3)
     fleet = Fleet(lab.dir)
     (host_of_s, host_of_t) = sorted(node.name for node in fleet.status() if node.role == "host")
@@ -68,6 +69,8 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
             refused = lab.convoy("submit", "doubled.toml", "--profile", only_new, env=new)
             assert "must upgrade broker-2, broker-3" in refused.stderr
             only_old = {"CONVOY_PROFILE": str(lab.write(lab.dir / "old.toml", only(lab, "broker-2")))}
+            novel = lab.convoy("check", lab.scenario("novel", {"a": "novel"}), env=only_old)
+            assert "needs the capability doubling" in novel.stderr  # by which its newer host describes it
             asked = subprocess.run(
                 [sys.executable, "-c", ASK_THE_UNKNOWN], env=os.environ | new | only_old, capture_output=True
             )

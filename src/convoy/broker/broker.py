@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 from random import Random
 from typing import Protocol
 
@@ -33,7 +34,7 @@ from convoy.broker.runs.salvage import OldStore, Salvage
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
-from convoy.broker.upkeep import pins
+from convoy.broker.upkeep import leaving_hosts, pins, slowness
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
@@ -46,6 +47,7 @@ from convoy.log.model import DIRECTORY, Origin
 from convoy.master.masters import Masters
 from convoy.wire.messages import peers as peer_wire
 from convoy.wire.messages.hosting import Load, Offer, OfferPart
+from convoy.wire.messages.leaving import Leave
 from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
 from convoy.wire.messages.receipts import Receipts
 from convoy.wire.messages.stepping import FromHost
@@ -135,6 +137,7 @@ class Broker:
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
+        self.slowness = slowness.Slowness(cluster, Random(seed))
         self.addresses = Addresses(directory, directory_log)
         self._departures = Departures(cluster)
         self.verdicts = Verdicts(cluster)
@@ -143,6 +146,7 @@ class Broker:
         self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
         self.operators.set_aside = self._salvage.directory_positions
         self.membership = desk.operators.membership
+        self._leaving = leaving_hosts.LeavingHosts(cluster, probation, self.membership.record)
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
         masters.on_pulse = self.receipts.send  # so that the two share a frame
@@ -168,6 +172,8 @@ class Broker:
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(adoption.PERIOD_S, self._when_sure(lambda: adoption.review(self.cluster)))
+        self._tasks.repeat(leaving_hosts.PERIOD_S, self._when_sure(self._leaving.review))
+        self._tasks.repeat(slowness.PERIOD_S, self.slowness.review)
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
         self._tasks.repeat(PROVE_S, self._host_lists.prove)
 
@@ -187,7 +193,7 @@ class Broker:
 
         async def hand_over() -> None:
             deadline_s = self._tasks.now_s + _STOPPING_S
-            while self._balancer.hand_over_all() and self._tasks.now_s < deadline_s:
+            while self._balancer.hand_over_all(self._peers.willing()) and self._tasks.now_s < deadline_s:
                 await self._tasks.sleep(TICK_S)
             await self._tasks.sleep(4 * TICK_S)  # the heirs may need this broker's votes
 
@@ -196,6 +202,10 @@ class Broker:
     @property
     def state(self) -> State:
         return self._peers.beats[self.name].state
+
+    @property
+    def health(self) -> str:
+        return "in doubt" if self.state == "up" and self._probation.has_lasting_doubt else self.state
 
     # Time
 
@@ -212,7 +222,7 @@ class Broker:
         self.work(now_s)
         self._tell_closings()
         self._watch_hosts()
-        self._masters.hosts.enrolled = self.cluster.directory.statements
+        self._masters.hosts.enrolled = self.cluster.directory.lasting_hosts
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
 
     def _watch_hosts(self) -> None:
@@ -257,7 +267,7 @@ class Broker:
             moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
-            brokers_rank=self.addresses.rank(),
+            brokers_rank=self.addresses.rank(), slow=self.slowness.is_slow,
             origin=self.origin(), has_undone_stores=self._salvage.has_stores,
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
@@ -325,7 +335,7 @@ class Broker:
             elif isinstance(entry, entries.LossesSettled):
                 self._logs.close_generation(entry.generation)
         kinds = {type(entry) for entry in applied}
-        if revoked := kinds & {entries.Revoked, entries.RevokedAgain}:
+        if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:
             self.membership.discard_what_was_sent(self._hosts)
         if self.addresses.have_changed() or revoked or entries.SignedOut in kinds:
             self._brokers_changed()
@@ -423,6 +433,8 @@ class Broker:
                 return self._probation.answer(question)
             case peer_wire.ReadStopwatch():
                 return self._clock.stopwatch()
+            case peer_wire.GetDelays():
+                return self.slowness.delays(question.watch)
             case peer_wire.GetHistory():
                 return self.operators.holding()
             case peer_wire.AtRisk():
@@ -452,6 +464,9 @@ class Broker:
         if type(message) is Receipts:
             self.receipts.check(message, host.name)
             self._probation.host_dialled(host.name, message)
+            return
+        if type(message) is Leave:
+            self._tasks.spawn(self._leaving.leave(host)).then(partial(self._shell.to_host, host.name))
             return
         if type(message) is OfferPart:
             self.cluster.catalogue.gather(host.company, host.name, message.models)

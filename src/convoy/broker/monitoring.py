@@ -44,7 +44,7 @@ class Monitor(Collector):
         ProcessCollector(registry=self._registry)
 
     def health(self) -> Response:
-        state = self._broker.state
+        state = self._broker.health
         return Response(200 if state == "up" else 503, f"{state}\n".encode())
 
     async def metrics(self, request: Request) -> Response:
@@ -98,6 +98,8 @@ class Monitor(Collector):
         scrubs, damaged = cluster.logs.scrub_counts()
         up = {name: name in cluster.peers.beats for name in cluster.directory.brokers}
         yield _labelled("broker_up", "1 if this broker hears that one", "peer", up)
+        slow = {name: each.slow for name, each in cluster.peers.beats.items()}
+        yield _labelled("broker_slow", "1 if that one gives way, as hosts wait long for it", "peer", slow)
         for name, text, value in (
             ("caught_up", "1 if it holds all that it should", beat.state == "up"),
             ("disk_failed", "1 if its disk takes no writes", beat.state == "disk failed"),

@@ -119,6 +119,7 @@ class Service:
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
         broker.membership.expect(read_issued(self._credentials))
+        broker.slowness.cpu_s = time.thread_time
         self._publish_code()
         self._monitor = Monitor(broker)
         self._judge = JudgeDriver(config.name, config.data, self._ask)

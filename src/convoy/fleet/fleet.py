@@ -9,6 +9,7 @@ A Fleet holds no state: all of it is in its folder, so any process may command t
 
 import fcntl
 import os
+import random
 import shutil
 import signal
 import time
@@ -39,6 +40,7 @@ from convoy.fleet.layout import (
 from convoy.fleet.switchboard import Switchboard
 from convoy.text import quoted, suggestion
 
+_SLOW_CYCLE_S = 0.05, 0.25
 _NEWS_S = 1.0  # by then a host has heard what the brokers have saved
 
 
@@ -221,6 +223,46 @@ class Fleet:
 
     def heal(self, *names: str) -> None:
         self._set_cut(names, False)
+        self._set_side(names, 0)
+
+    def partition(self, *sides: Sequence[str]) -> None:
+        """Cuts the traffic between these groups only, until their nodes are healed."""
+        self._require_up()
+        nodes = [node.name for names in sides for node in self._named(names)]
+        if len(sides) < 2 or len(set(nodes)) < len(nodes):
+            raise Refused("a partition takes two groups or more, with no node in two")
+        for number, names in enumerate(sides, 1):
+            self._set_side(names, number)
+
+    def slow(self, names: Sequence[str], seconds: float, share: float = 0.9, network: bool = False) -> None:
+        """Meanwhile their processes, or else their traffic, are held for that share of the time.
+
+        The holds are of random length, and too short for anyone to give a node up.
+        """
+        if not (0 < share < 1 and seconds >= 0):
+            raise Refused("the share must lie between 0 and 1, and the seconds cannot be negative")
+        self._require_up()
+        nodes, slots, switchboard = self._named(names), self.layout.slots(), self._switchboard()
+        groups = {each.group for found in processes.find(self._homes(nodes)) for each in found}
+
+        def hold(is_held: bool) -> None:
+            for node in nodes if network else ():
+                switchboard.set_cut(slots[node.name], is_held)
+            for group in () if network else list(groups):
+                try:
+                    os.killpg(group, signal.SIGSTOP if is_held else signal.SIGCONT)
+                except ProcessLookupError:
+                    groups.remove(group)
+
+        until_s = time.monotonic() + seconds
+        try:
+            while time.monotonic() < until_s:
+                cycle_s = random.uniform(*_SLOW_CYCLE_S)
+                for is_held, part in (True, share), (False, 1 - share):
+                    hold(is_held)
+                    time.sleep(part * cycle_s)
+        finally:
+            hold(False)
 
     def link(self, supplier: str, round_trip_ms: float) -> None:
         """Changes the supplier's delay while its connections stay up. It holds until `down`."""
@@ -292,6 +334,11 @@ class Fleet:
         self._require_up()
         for node in nodes:
             switchboard.set_cut(slots[node.name], cut)
+
+    def _set_side(self, names: Sequence[str], side: int) -> None:
+        slots, switchboard = self.layout.slots(), self._switchboard()
+        for node in self._named(names):
+            switchboard.set_side(slots[node.name], side)
 
     def _require_up(self) -> None:
         if self.is_up():

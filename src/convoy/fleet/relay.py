@@ -88,7 +88,7 @@ class Relay:
         delay_slot = CLIENT_SLOT if is_local else source
 
         await asyncio.sleep(self._switchboard.round_trip_ms(delay_slot) / 1000)  # TCP's own handshake
-        while self._switchboard.is_cut(source) or self._switchboard.is_cut(target):
+        while self._switchboard.parts(source, target):
             with contextlib.suppress(BlockingIOError):
                 if not dialler.recv(1, socket.MSG_PEEK):
                     return  # it gave up

@@ -98,7 +98,7 @@ def _is_ready(folder: Path, node: Node, tls: ssl.SSLContext) -> bool:
     connection = HTTPSConnection(node.address, timeout=2.0, context=tls)
     try:
         connection.request("GET", "/health")
-        return connection.getresponse().status == 200
+        return connection.getresponse().read() in (b"up\n", b"in doubt\n")  # only hosts can end that
     except (OSError, HTTPException):
         return False
     finally:

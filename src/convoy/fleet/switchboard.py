@@ -9,7 +9,7 @@ from pathlib import Path
 
 SLOTS = 8192
 _WORDS = 8  # a slot is the struct Slot of native/line.c
-_CUT, _SENT, _RECEIVED, _ROUND_TRIP_NS = range(4)
+_CUT, _SENT, _RECEIVED, _ROUND_TRIP_NS, _SIDE = range(5)
 
 
 class Switchboard:
@@ -29,6 +29,14 @@ class Switchboard:
 
     def set_cut(self, slot: int, cut: bool) -> None:
         self._words[slot * _WORDS + _CUT] = cut
+
+    def set_side(self, slot: int, side: int) -> None:
+        """Nodes on different sides do not reach each other. One on side 0 reaches all."""
+        self._words[slot * _WORDS + _SIDE] = side
+
+    def parts(self, one: int, other: int) -> bool:
+        sides = {self._words[slot * _WORDS + _SIDE] for slot in (one, other)} - {0}
+        return self.is_cut(one) or self.is_cut(other) or len(sides) > 1
 
     def round_trip_ms(self, slot: int) -> float:
         """Of the connections that this node dials; for a broker, of those to other sites."""

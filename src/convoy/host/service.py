@@ -5,7 +5,6 @@ worker may hold while the disk is slow, and a host that sends no heartbeat for 4
 """
 
 import asyncio
-import fcntl
 import gc
 import logging
 import os
@@ -20,7 +19,6 @@ from pathlib import Path
 
 import uvloop
 
-from convoy.errors import Refused
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.base.io_interface import Transferred, WorkerEvents
 from convoy.host.base.worker_messages import TRANSIT
@@ -389,7 +387,6 @@ def _forbid_core_dumps() -> None:
 
 def serve(config: HostConfig, path: Path) -> None:
     """Runs until SIGTERM or SIGINT."""
-    config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
     if not config.core_dumps:
         _forbid_core_dumps()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -402,10 +399,6 @@ def serve(config: HostConfig, path: Path) -> None:
         with suppress(asyncio.CancelledError):
             await task
 
-    with (config.data / "lock").open("w") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise Refused(f"{config.data}: another agent is using this folder; give each its own") from None
+    with status_file.locked(config, f"{config.data}: another agent is using this folder; give each its own"):
         (config.data / "ready").unlink(missing_ok=True)
         uvloop.run(main())

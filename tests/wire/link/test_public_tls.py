@@ -1,6 +1,9 @@
 """A broker that serves a certificate from an authority in the machine's store."""
 
+import asyncio
+import socket
 import ssl
+import subprocess
 
 import pytest
 from support.net import Keys, Note, Recorder, broker, on_uvloop, until
@@ -10,7 +13,7 @@ from convoy.errors import Refused
 from convoy.fleet import deploy
 from convoy.wire.link import dialer, server
 from convoy.wire.link.dialer import dial
-from convoy.wire.link.route import Route
+from convoy.wire.link.route import Route, split_address
 from convoy.wire.link.server import PublicTls
 from convoy.wire.trust.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Denied, Identity
 
@@ -84,10 +87,38 @@ async def test_renewed_files_are_picked_up_and_half_renewed_ones_are_not(keys, w
         while "must be a certificate chain and its unencrypted key" not in caplog.text:
             assert await reach(keys, listening) == old
         assert await reach(keys, listening) == old
-        known = dict(listening.public_sha256s)
+        known = listening.public_sha256s[-1]
         web("127.0.0.1")
-        await until(lambda: listening.public_sha256s != known)
+        await until(lambda: listening.public_sha256s[-1] != known)
         assert await reach(keys, listening) == der(public) != old
+
+
+@on_uvloop
+async def test_a_certificate_that_is_renewed_with_another_kind_of_key_is_served(keys, web, monkeypatch):
+    monkeypatch.setattr(server, "_RENEWAL_PERIOD_S", 0.02)
+    async with broker(keys, public=(public := web("127.0.0.1"))) as listening:
+        known = listening.public_sha256s[-1]
+        files = "-keyout", public.key, "-out", public.certificate
+        subprocess.run(
+            ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=b", *files], check=True
+        )
+        await until(lambda: listening.public_sha256s[-1] != known)
+        served = await asyncio.to_thread(ssl.get_server_certificate, split_address(listening.address))
+        assert ssl.PEM_cert_to_DER_cert(served) == der(public)
+
+
+@on_uvloop
+async def test_the_second_address_of_a_name_is_tried_while_the_first_drops_everything(keys):
+    async def vet(host, proxied):
+        return ["127.0.0.2", host]
+
+    async with broker(keys) as listening:
+        first = "127.0.0.2", split_address(listening.address)[1]
+        with socket.create_server(first, backlog=0), socket.create_connection(first):  # its queue is full
+            credentials, way = keys.issue("host", "other"), Route("", None, vet)
+            link = await dial("broker-1", listening.address, credentials, Recorder(), Note, way)
+            assert link.peer.name == "broker-1"
+            link.close()
 
 
 @on_uvloop

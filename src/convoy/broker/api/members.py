@@ -76,19 +76,28 @@ class Membership:
         return tuple((*who, each) for who, each in self._versions.items() if who not in self._recorded_s)
 
     def discard_what_was_sent(self, linked: Mapping[str, str]) -> None:
-        """By revoked hosts, to this broker. `linked` has the supplier of each host that has a link."""
+        """By hosts that are revoked or have left. `linked` has the supplier of each host that has a link."""
         register, catalogue = self._directory.register, self._cluster.catalogue
 
         def is_revoked(supplier: str, host: str) -> bool:
             holder = self._dialled.get((supplier, host))
+            if register.has_left(supplier, host):
+                return not (holder and self._returns(holder))
             return register.is_revoked(holder) if holder else register.has_revoked("host", supplier, host)
 
         catalogue.statements.forget(is_revoked)
         for host, supplier in linked.items():
             if is_revoked(supplier, host):
                 catalogue.offer(host, [])
-        for supplier in {each.company for each in register.revocations}:
+        hostless = {supplier for supplier, hosts in self._directory.statements.items() if not hosts}
+        for supplier in {each.company for each in register.revocations} | hostless:
             catalogue.forget_unoffered(supplier)
+
+    def _returns(self, holder: Holder) -> bool:
+        """Of a host that has lapsed. It may have dialled in that very moment."""
+        is_here = any(each.name == holder.name and each.connected for each in self._cluster.masters.hosts)
+        self.expect([holder] * is_here)
+        return is_here
 
     def _traces(self) -> set[tuple[InvitedRole, str, str]]:
         """The role, company and name of those that have acted, and whose keys the register does not have."""
@@ -105,6 +114,7 @@ class Membership:
             if name
             and not register.holders_of(company, name)
             and not register.has_revoked(role, company, name)
+            and not register.has_left(company, name)
         }
 
     def listing(self) -> rq.Members:
@@ -121,6 +131,7 @@ class Membership:
             )
         versions = self._directory.versions | self._versions
         for member in members.values():
+            member.short_lived = register.is_short_lived(member.company, member.name)
             member.version = versions.get((member.company, member.name))
         invitations = [
             rq.OpenInvitation(rq.invitation_id(token), each.role, each.company, left, each.expires_unix_s)
@@ -146,9 +157,11 @@ class Membership:
             raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
         if not self._cluster.unix_s() < request.expires_unix_s < math.inf:
             raise Refused("an invitation must expire, and in the future; check the clocks")
+        if request.lapse_s is not None and not (request.role == "host" and 0 < request.lapse_s < math.inf):
+            raise Refused("only hosts can lapse, and after more than 0 minutes")
         token, waivers = token_digest(request.token_sha256), self._cluster.logs.waivers
         terms = request.role, company, request.expires_unix_s, request.uses
-        return Proposal(entries.Invited(token, *terms, operator, waivers))
+        return Proposal(entries.Invited(token, *terms, operator, waivers, request.lapse_s))
 
     def revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
         company, name = check_name(request.company, "company"), request.name

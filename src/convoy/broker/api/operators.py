@@ -71,7 +71,7 @@ class OperatorRequests:
                 row.version = software.version
             if beat := self._cluster.peers.beats.get(name):
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
-                row.free_bytes = beat.free_bytes
+                row.free_bytes, row.slow = beat.free_bytes, beat.slow
             rows.append(row)
         delays = (beat.removal_delay for beat in self._cluster.peers.beats.values())
         delay = next(filter(None, delays), None)

@@ -60,8 +60,12 @@ class Peers:
         return {name: beat for name, beat in self.beats.items() if beat.state in ("up", "starting")}
 
     def fit_to_lead(self) -> dict[str, Beat]:
-        """Those of the willing that as many suppliers, and nearly as many hosts, reach as reach any."""
+        """Those of the willing that as many suppliers, and nearly as many hosts, reach as reach any.
+
+        A slow one is fit only if all are slow.
+        """
         willing = self.willing()
+        willing = {name: beat for name, beat in willing.items() if not beat.slow} or willing
         suppliers, hosts = max((beat.reach for beat in willing.values()), default=(0, 0))
         return {
             name: b for name, b in willing.items() if b.reach[0] == suppliers and b.reach[1] >= 0.9 * hosts

@@ -41,10 +41,16 @@ class Closings:
 
     def __init__(self) -> None:
         self.statements: dict[str, Statement] = {}  # by host
+        self.short_lived: set[str] = set()  # of those hosts
         self.by_subject: dict[str, dict[Closing, _Made]] = {}
         self.position: Position = (0, 0)  # of the entry that is being applied, or last was
         self.holders: Counter[str] = Counter()  # by subject: how many statements name it
         self._unheld: dict[str, int] = {}  # the other subjects, oldest first, with their sizes in bytes
+
+    @property
+    def lasting(self) -> list[str]:
+        """The hosts that may be waited for."""
+        return sorted(self.statements.keys() - self.short_lived)
 
     def terms_of(self, subject: str) -> list[Terms]:
         return list(dict.fromkeys(each.terms for each in self.by_subject.get(subject, ())))
@@ -81,9 +87,10 @@ class Closings:
         self.forget_oldest()
 
     def retire(self, host: str) -> None:
-        """Of a revoked host. All that it had closed stays closed."""
+        """Of a host that is revoked or has left. All that it had closed stays closed."""
         files = self.statements[host].files or ()
         self.set_statement(host, None)
+        self.short_lived.discard(host)
         for label in files:
             if label not in self.holders:
                 self._pass_on(label, host)

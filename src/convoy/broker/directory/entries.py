@@ -176,6 +176,7 @@ class Invited(Entry, frozen=True):
     uses: int
     by: Identity | None = None  # whose revocation withdraws it
     waivers: int = 0  # how many overrides had given up data; one more voids it
+    lapse_s: float | None = None  # of short-lived hosts
 
 
 class Withdrawn(Entry, frozen=True):
@@ -200,6 +201,13 @@ class Met(Entry, frozen=True):
 
     holders: tuple[Holder, ...]
     versions: tuple[tuple[str, str, str], ...] = ()  # a company, a name, and the release that it now runs
+
+
+class HostLeft(Entry, frozen=True):
+    """Nobody waits for this host any more, and its name is free. What it has closed stays closed."""
+
+    supplier: str
+    host: str
 
 
 class Adopted(Entry, frozen=True):
@@ -241,7 +249,7 @@ class SignedOut(Entry, frozen=True):
 Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
-    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | GenerationBegun
+    | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet
 )  # fmt: skip
 

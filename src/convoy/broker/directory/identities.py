@@ -21,6 +21,9 @@ class Register:
         self.revocations: list[Revocation] = []
         self.revocation_ids: set[str] = set()
         self._named: dict[str, list[Holder]] = {}  # those that are not revoked, oldest first
+        self._left: dict[
+            tuple[str, str], Holder
+        ] = {}  # hosts, by supplier and name, until those are held again
         self._early_keys: set[str] = set()  # enrolled before 0.5.0, when nothing showed a name to be free
         self.ever: set[tuple[str, str]] = set()  # each company and name of which a key has been known
 
@@ -57,8 +60,28 @@ class Register:
     def _add(self, holder: Holder) -> None:
         self._named.setdefault(holder.name, []).append(holder)
         self.ever.add((holder.company, holder.name))
-        if holder.token_sha256:
+        before = self._left.pop((holder.company, holder.name), None)
+        if holder.token_sha256 and not (before and before.key_sha256 == holder.key_sha256):
             self._uses.setdefault(holder.token_sha256, []).append(holder)
+
+    # Hosts that come and go
+
+    def leave(self, supplier: str, host: str) -> None:
+        for holder in self.holders_of(supplier, host):
+            if holder.role == "host":
+                self._left[supplier, host] = holder
+                self._named[host].remove(holder)
+
+    def has_left(self, supplier: str, host: str) -> bool:
+        return (supplier, host) in self._left
+
+    def lapse_s(self, holder: Holder) -> float | None:
+        """None unless it is a short-lived host."""
+        invitation = self.invitations.get(holder.token_sha256 or "")
+        return invitation.lapse_s if invitation else None
+
+    def is_short_lived(self, supplier: str, host: str) -> bool:
+        return any(map(self.lapse_s, self.holders_of(supplier, host)))
 
     # Invitations
 
@@ -143,7 +166,8 @@ class Register:
         """With the party's keys, and the invitations that it used or made, or it could simply enrol again."""
         bare = Revocation(entry.company, entry.name, entry.unix_s, entry.nonce)
         holders = [each for each in self.holders() if bare.names(each.role, each.company, each.name)]
-        tokens = {each.token_sha256 for each in holders if each.token_sha256}
+        left = (each for each in self._left.values() if bare.names(each.role, each.company, each.name))
+        tokens = {each.token_sha256 for each in (*holders, *left) if each.token_sha256}
         for token, each in self.invitations.items():
             is_theirs = entry.name is None and bare.names(each.role, each.company, "")
             if is_theirs or (each.by and bare.names(each.by.role, each.by.company, each.by.name)):

@@ -30,6 +30,7 @@ from convoy.broker.directory.entries import (
     Effect,
     Enrolled,
     GenerationBegun,
+    HostLeft,
     Invited,
     Location,
     LogsFound,
@@ -92,6 +93,7 @@ class Directory:
         self.lost_closings: dict[str, LostClosings] = {}  # likewise
         self.generation = FIRST_GENERATION
         self.statements: dict[str, dict[str, Statement]] = {}  # of those, by supplier and host
+        self.lasting_hosts: dict[str, list[str]] = {}  # likewise, those that are not short-lived
         self.statements_version = 0
         self.early_hosts: set[str] = set()  # whose terms were last saved before 0.5.0
         self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
@@ -186,6 +188,8 @@ class Directory:
                 for holder in entry.holders:
                     self.register.meet(holder)
                 self.versions.update({(company, name): each for company, name, each in entry.versions})
+            case HostLeft():
+                self._leave(entry.supplier, entry.host)
             case Adopted():
                 self.adopted.update(entry.capabilities)
             case Revoked():
@@ -383,6 +387,8 @@ class Directory:
         supplier, host, revision = entry.supplier, entry.host, entry.statement.revision
         if any(each.names("host", supplier, host) for each in self._revoked_since(entry)):
             return
+        if self.register.has_left(supplier, host):
+            return
         lifted = self._lifted.get((supplier, host))
         if entry.revocations is None and lifted is not None and revision <= lifted + _REVOKED_REVISIONS:
             return  # before 0.5.0, only this told a late entry from one of the name's next holder
@@ -394,8 +400,23 @@ class Directory:
             if entry.statement.generation == self.generation:
                 self.lost_closings[supplier].take(host, entry.statement)
             take(closings, host, entry.statement)
+            if self.register.is_short_lived(supplier, host):
+                closings.short_lived.add(host)
+            self.lasting_hosts[supplier] = closings.lasting
         if entry.revocations is None:
             self._bring_back(supplier, entry.statement)
+
+    def _leave(self, supplier: str, host: str) -> None:
+        self.register.leave(supplier, host)
+        self.versions.pop((supplier, host), None)
+        if host in self.statements.get(supplier, {}):
+            closings = self._closings_to_change(supplier)
+            self.lost_closings[supplier].retire(host)
+            closings.retire(host)
+            self.lasting_hosts[supplier] = closings.lasting
+        if not self.statements.get(supplier):  # then no statement tells which of them are still held
+            for model in self._remembered.of(supplier):
+                self._remembered.discard(model)
 
     def _bring_back(self, supplier: str, statement: Statement) -> None:
         for name in sorted(statement.held):
@@ -417,6 +438,7 @@ class Directory:
                 self._lifted[supplier, host] = hosts[host].revision
                 self.lost_closings[supplier].retire(host)
                 (Closings.retire if keeps_closings else early_closings.retire)(closings, host)
+            self.lasting_hosts[supplier] = closings.lasting
         if gone or revocation.name is None or any(each.role == "host" for each in ended):
             kept = {model for statement in hosts.values() for model in statement.terms} - theirs
             for model in self._remembered.of(supplier):

@@ -92,6 +92,10 @@ class Probation:
     def _hosts_on_call(self) -> Iterator[Host]:
         return (host for host in self._cluster.masters.hosts if host.connected and not host.rests)
 
+    @property
+    def has_lasting_doubt(self) -> bool:
+        return self._reported and self.doubt() is not None
+
     def _is_in_doubt(self) -> bool:
         return self.footing != "sure"
 
@@ -170,9 +174,9 @@ class Probation:
         return now_s > self._quorum_s + _DIALLING_S
 
     def _known_hosts(self) -> set[str]:
-        """Those that have offered a model, and have not been revoked."""
-        suppliers = self._cluster.directory.statements.values()
-        return {host for hosts in suppliers for host, statement in hosts.items() if statement.terms}
+        """Those that have offered a model, and are neither short-lived, nor gone by revocation or leave."""
+        suppliers = self._cluster.directory.closings.values()
+        return {host for each in suppliers for host in each.lasting if each.statements[host].terms}
 
     def doubt(self) -> str | None:
         """Why this broker serves nobody. One that has no majority says that instead, where it can."""

@@ -174,7 +174,9 @@ class _Resolver:
         offered = [version for model in wanted if model in models for version in self._versions(model)]
         if not wanted <= models.keys():  # an unknown model is refused with the name of the nearest
             offered += [_named(model) for model in models if model not in wanted]
-        return _with_needs(resolve_all([scenario], offered, self._order.costs_s)[0], scenario), offered
+        return _with_needs(
+            resolve_all([scenario], offered, self._order.costs_s)[0], scenario, offered
+        ), offered
 
 
 def _groups(runs: Iterator[_Run], count: int, limit_bytes: int) -> Iterator[list[_Run]]:
@@ -240,14 +242,20 @@ def _pieces(order: Order) -> Iterator[Piece]:
     yield Finished(shown, sorted(resolver.used))
 
 
-def _with_needs(plan: Plan, scenario: Scenario) -> Plan:
+def _with_needs(plan: Plan, scenario: Scenario, offered: list[Interface]) -> Plan:
     def marked(group: Group) -> Group:
-        needs = capabilities.needs(group.spec)
+        builds = {(group.supplier, unit.model, unit.sha256) for unit in group.spec.units}
+        models = (each for each in offered if (each.supplier, each.name, each.sha256) in builds)
+        needs = tuple(sorted(set(capabilities.needs(group.spec)).union(*(each.needs for each in models))))
         units = tuple(structs.replace(unit, needs=needs) for unit in group.spec.units)
         return structs.replace(group, spec=structs.replace(group.spec, units=units))
 
-    needs = capabilities.needs((plan, scenario))
-    return structs.replace(plan, needs=needs, groups=tuple(map(marked, plan.groups))) if needs else plan
+    own = capabilities.needs((plan, scenario))
+    if not (own or any(each.needs for each in offered)):
+        return plan
+    groups = tuple(map(marked, plan.groups))
+    needs = set(own).union(*(group.spec.units[0].needs for group in groups))
+    return structs.replace(plan, needs=tuple(sorted(needs)), groups=groups)
 
 
 def _named(model: str) -> Interface:

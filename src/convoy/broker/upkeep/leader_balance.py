@@ -2,13 +2,14 @@
 
 import logging
 from collections import deque
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 
 from convoy.broker.base.replica_placement import ranked
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.upkeep.rereplication import Rehoming
 from convoy.log.model import DIRECTORY
+from convoy.wire.messages.peers import Beat
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +54,8 @@ class Balancer:
         self._note_changes(fit.keys())
         self._continue_moves()
         self._give_up_unheard()
+        if cluster.peers.beats[cluster.name].slow and cluster.name not in fit:
+            self.hand_over_all(fit)
         spare_bytes = {name: beat.spare_memory_bytes for name, beat in fit.items() if name != cluster.name}
         self._give_up_crowded_out(spare_bytes)
         loads = {
@@ -192,10 +195,9 @@ class Balancer:
                 if given_up:
                     self.rehoming.audit_soon()  # it may have been left with a member too many
 
-    def hand_over_all(self) -> int:
-        """Before stopping. Returns how many logs this broker still leads that another could."""
+    def hand_over_all(self, beats: Mapping[str, Beat]) -> int:
+        """To those brokers. Returns how many logs this one still leads that one of them could."""
         cluster = self._cluster
-        beats = cluster.peers.willing()
         loads = {name: beat.masters for name, beat in beats.items() if name != cluster.name}
         left = 0
         for name in [*self._held.epochs, *([DIRECTORY] if cluster.directory_log.epoch is not None else [])]:

@@ -101,7 +101,7 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
         ["broker", "state", "address", "machine", *["site"] * sited, ">leads", ">holds", ">free", "version"],
         [
             [
-                *(b.name, b.state + ", leaving" * b.leaving, b.address, b.machine),
+                *(b.name, b.state + ", slow" * b.slow + ", leaving" * b.leaving, b.address, b.machine),
                 *[b.site] * sited,
                 *(b.masters, b.logs),
                 None if b.free_bytes is None else f"{b.free_bytes / 1e9:,.1f} GB",

@@ -179,6 +179,18 @@ def undrain(context: typer.Context, path: ConfigFile = None) -> None:
 
 
 @app.command()
+def leave(context: typer.Context, path: ConfigFile = None) -> None:
+    """Have the brokers forget this host for good, and delete its key. Drain and stop its agent first."""
+    from convoy.host.commands import leaving
+
+    settings = _load(context, path)
+    closed = asyncio.run(leaving.leave(settings))
+    say(f"{settings.name} has left. Only an invitation lets it join again")
+    if closed:
+        say(f"Its policy still holds for {listed(closed)}. `convoy host reopen` on another host lifts it")
+
+
+@app.command()
 def reopen(
     context: typer.Context,
     models: Annotated[list[str] | None, typer.Argument(metavar="[MODEL]...")] = None,

@@ -37,6 +37,12 @@ def invite(
     company: Annotated[str, typer.Argument(help="The supplier or customer that it is for.")],
     uses: Annotated[int, typer.Option(min=1, max=10_000, help="How many may join with it.")] = 1,
     hours: Annotated[float, typer.Option(help="How long it can be used.")] = 72,
+    lapse: Annotated[
+        float | None,
+        typer.Option(
+            metavar="MINUTES", help="For short-lived hosts: forget each once it is gone for so long."
+        ),
+    ] = None,
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
@@ -48,12 +54,13 @@ def invite(
     token, expires_unix_s = enrolment.new_token(), time.time() + hours * 3600
     with Client(profile) as client:
         listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
-        client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses))
+        lapse_s = None if lapse is None else 60 * lapse
+        client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses, lapse_s))
     staying = [broker for broker in listing.brokers if not broker.leaving]
     # An address at which nothing has answered may be a service in the supplier's network.
     answering = [broker for broker in staying if broker.state != "down"] if role == "host" else []
     brokers = {broker.name: broker.address for broker in answering or staying}
-    text = enrolment.Invitation(role, company, token, expires_unix_s, brokers, ca_der).text()
+    text = enrolment.Invitation(role, company, token, expires_unix_s, brokers, ca_der, bool(lapse)).text()
     id = requests.invitation_id(token_sha256(token))
     if as_json:
         print_json({"invitation": text, "id": id, "expires_unix_s": expires_unix_s, "uses": uses})
@@ -126,7 +133,14 @@ def members(
         print_json({"members": joined, "invitations": invited})
         return
     rows = (
-        [m.company, m.name, m.role, m.version, moment(m.joined_at) if m.joined_at else None] for m in joined
+        [
+            m.company,
+            m.name,
+            "short-lived host" if m.short_lived else m.role,
+            m.version,
+            moment(m.joined_at) if m.joined_at else None,
+        ]
+        for m in joined
     )
     if joined:
         table(["company", "name", "role", "version", "joined"], rows)

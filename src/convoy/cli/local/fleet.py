@@ -116,6 +116,28 @@ def heal(names: Names, folder: Folder) -> None:
 
 
 @app.command()
+def partition(
+    groups: Annotated[list[str], typer.Argument(metavar="NAME,NAME...", help="Two groups or more.")],
+    folder: Folder,
+) -> None:
+    """Silently drop the traffic between these groups only, until `heal`."""
+    Fleet(folder).partition(*(group.split(",") for group in groups))
+
+
+@app.command()
+def slow(
+    names: Names,
+    folder: Folder,
+    seconds: Annotated[float, typer.Option(help="For how long. It returns after that.")] = 60,
+    share: Annotated[float, typer.Option(help="Of the time, for which they are held.")] = 0.9,
+    network: Annotated[bool, typer.Option("--network", help="Hold only their traffic, as jitter.")] = False,
+) -> None:
+    """Stop their processes again and again, each time for less than 0.25 s."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that it leaves none stopped
+    Fleet(folder).slow(names, seconds, share, network)
+
+
+@app.command()
 def link(
     supplier: Annotated[str, typer.Argument(metavar="SUPPLIER")],
     round_trip_ms: Annotated[float, typer.Option(metavar="MS", help="Between its hosts and the brokers.")],

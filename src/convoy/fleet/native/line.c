@@ -33,8 +33,8 @@ enum {
 
 /* An entry of the switchboard, which other processes map too. See switchboard.py. */
 typedef struct {
-    _Atomic uint64_t cut, sent_bytes, received_bytes, round_trip_ns;
-    uint64_t padding[4];
+    _Atomic uint64_t cut, sent_bytes, received_bytes, round_trip_ns, side;
+    uint64_t padding[3];
 } Slot;
 
 typedef struct {
@@ -115,7 +115,8 @@ static void *allocate(size_t size) {
 
 /* Whether the pair is cut. If so, it is looked at again until it is healed. */
 static bool park_if_cut(Line *line, Pair *pair) {
-    if (!pair->slot[0]->cut && !pair->slot[1]->cut) return false;
+    const Slot *one = pair->slot[0], *other = pair->slot[1];
+    if (!one->cut && !other->cut && (!one->side || !other->side || one->side == other->side)) return false;
     if (!pair->parked) {
         pair->parked = true;
         pair->next_parked = line->parked;

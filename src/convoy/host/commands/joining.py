@@ -1,6 +1,7 @@
 """From an invitation and a folder of FMUs to a host.toml with credentials beside it."""
 
 import logging
+import secrets
 from pathlib import Path
 
 import tomli_w
@@ -113,8 +114,10 @@ def _document(invitation: enrolment.Invitation, answers: Answers) -> dict[str, o
         unanswered.append(f"Say --scouts or --no-scouts. {SCOUTS_COST}")
     if unanswered:
         raise Refused("\n".join(unanswered))
+    name = f"{invitation.company}-{enrolment.machine_name()}"
     return {
-        "name": f"{invitation.company}-{enrolment.machine_name()}"[:63],
+        # A machine's next job may begin before its last has lapsed.
+        "name": f"{name[:54]}-{secrets.token_hex(4)}" if invitation.short_lived else name[:63],
         "supplier": invitation.company,
         "data": "data",
         "audit": "audit",  # apart from `data`, which may be emptied

@@ -1,7 +1,10 @@
 """How the commands on a host and its running agent talk: through files, as the agent listens on nothing."""
 
+import fcntl
 import os
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -61,6 +64,18 @@ def require_the_agents_user(config: HostConfig) -> None:
     sign = next(filter(os.path.exists, (status_file(config), config.credentials)), None)
     if sign and (user := sign.stat().st_uid) not in (0, os.geteuid()):
         raise Refused(f"run this as the agent's user, who owns {sign}: begin it with sudo -u '#{user}'")
+
+
+@contextmanager
+def locked(config: HostConfig, refusal: str) -> Iterator[None]:
+    """Keeps any agent from starting on its `data`. Raises Refused if one runs."""
+    config.data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with (config.data / "lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Refused(refusal) from None
+        yield
 
 
 def set_draining(config: HostConfig, draining: bool) -> None:

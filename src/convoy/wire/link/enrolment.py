@@ -61,6 +61,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     expires_unix_s: float
     brokers: dict[str, str]  # name: "host:port"
     ca_der: bytes  # the whole certificate, so that even the first connection is verified
+    short_lived: bool = False
 
     def text(self) -> str:
         packed = zlib.compress(msgspec.msgpack.encode(self))  # zlib's checksum catches a bad paste

@@ -7,6 +7,7 @@ import re
 import ssl
 import time
 import weakref
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from http import HTTPStatus
@@ -84,11 +85,10 @@ class PublicTls(Struct, frozen=True):
     key: Path
 
     def load_into(self, context: ssl.SSLContext) -> x509.Certificate:
-        """Leaves the context as it was if the files are not a pair, as in the middle of a renewal."""
+        """Raises Refused if the files are not a pair, as in the middle of a renewal."""
         try:
             leaf = x509.load_pem_x509_certificates(self.certificate.read_bytes())[0]
-            for each in ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), context:
-                each.load_cert_chain(self.certificate, self.key, password="")
+            context.load_cert_chain(self.certificate, self.key, password="")
         except (OSError, ValueError) as error:
             raise Refused(
                 f"{self.certificate} and {self.key} must be a certificate chain and its unencrypted key, "
@@ -109,7 +109,7 @@ class Server:
         public: PublicTls | None,
         meet: Meet,
     ) -> None:
-        self.public_sha256s: dict[x509.ObjectIdentifier, bytes] = {}  # OpenSSL keeps one for each kind of key
+        self.public_sha256s: deque[bytes] = deque(maxlen=2)  # the one before may be in a handshake still
         self._public = public
         self.credentials = credentials
         self.address = ""  # with the real port, if 0 was asked for
@@ -123,14 +123,12 @@ class Server:
         self._revocations: list[Revocation] = []
         self.enforced: frozenset[str] = frozenset()  # their ids
         self._written_off: dict[str, WriteOff] = {}  # as the links have been told
-        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        self._tls.num_tickets = 0
         self._enrolments = Attempts(FAILED_ENROLMENTS, 1.0)
 
     async def open(self, address: str, http: Http | None) -> None:
         host, port = split_address(address)
         self._load_certificate()
-        self._lobby = Lobby(self._tls, partial(self._gate, http))
+        self._lobby = Lobby(lambda: self._tls, partial(self._gate, http))
         try:
             await self._lobby.open(host, port)
         except OSError as error:
@@ -248,12 +246,14 @@ class Server:
             log.error("cannot renew the certificate of %s: %s", self.credentials.identity, error)
 
     def _load_certificate(self) -> None:
+        """Into a new context, as an old one would go on serving a certificate with another kind of key."""
+        tls, folder = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.credentials.folder
+        tls.num_tickets = 0
         if self._public:
-            leaf = self._public.load_into(self._tls)
-            self.public_sha256s[leaf.public_key_algorithm_oid] = leaf.fingerprint(SHA256())
-            return
-        folder = self.credentials.folder
-        self._tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
+            self.public_sha256s.append(self._public.load_into(tls).fingerprint(SHA256()))
+        else:
+            tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
+        self._tls = tls
 
     def _websocket(self, visitor: Visitor) -> asyncio.BufferedProtocol:
         return cast(asyncio.BufferedProtocol, websocket.protocol(partial(self._upgrade, visitor)))
@@ -294,7 +294,7 @@ class _Doorman:
 
     def connected(self, link: Link) -> None:
         self._server.watch(link)
-        public_tls = b"".join(self._server.public_sha256s.values())
+        public_tls = b"".join(self._server.public_sha256s)
         signature = self._credentials.sign(handshake.statement("broker", *self._context) + public_tls)
         link.send(Challenge(self._credentials.certificate.der, self._nonce, signature, public_tls))
 

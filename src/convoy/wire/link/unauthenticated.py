@@ -49,7 +49,9 @@ class Lobby:
     A limit for each source would lock out hosts that share a proxy or a load balancer.
     """
 
-    def __init__(self, tls: ssl.SSLContext, protocol: Callable[[Visitor], asyncio.Protocol]) -> None:
+    def __init__(
+        self, tls: Callable[[], ssl.SSLContext], protocol: Callable[[Visitor], asyncio.Protocol]
+    ) -> None:
         self._tls = tls
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
@@ -153,7 +155,7 @@ class Lobby:
                 self._loop,
                 lambda: self._protocol(visitor),
                 visitor.connection,
-                ssl=self._tls,
+                ssl=self._tls(),
                 ssl_handshake_timeout=HANDSHAKE_LIMIT_S,
             )
         except OSError:

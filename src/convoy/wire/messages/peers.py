@@ -46,6 +46,7 @@ class Beat(Part):
     brokers_rank: tuple[int, int, int] = (0, 0, 0)  # that directory's settled overrides; the list's position
     missed_suppliers: frozenset[str] = frozenset()  # those of its runs that it has not heard just now
     wants_hosts: bool = True  # False: `heard_hosts` are of no use to it, and may be left out
+    slow: bool = False  # see `upkeep.slowness`
 
 
 class BriefBeat(Part):
@@ -203,6 +204,19 @@ class Stopwatch(Struct, array_like=True):
     running_s: float
 
 
+class GetDelays(Part):
+    """Answer: a Delay for each supplier that the broker hears."""
+
+    watch: bool = False  # the asker seems slow, and will ask again
+
+
+class Delay(Struct, array_like=True):
+    """The round trips of late between a broker and a supplier's hosts, with all that either end adds."""
+
+    least_s: float
+    usual_s: float
+
+
 class ReadUndone(Part):
     """Answer: a `salvage.Page` of this log, from the stores that the broker has set aside."""
 
@@ -234,6 +248,7 @@ Question = (
     | Census
     | FindExposure
     | GetHistory
+    | GetDelays
 )
 
 

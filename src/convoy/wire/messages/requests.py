@@ -270,6 +270,7 @@ class BrokerStatus(Struct):
     waits_because: str | None = None  # why it is still leaving
     site: str | None = None
     version: str | None = None  # of Convoy; None while it is down
+    slow: bool = False  # so it leads no runs
 
 
 class BrokerList(Reply):
@@ -441,6 +442,7 @@ class Invite(Change):
     company: str
     expires_unix_s: float
     uses: int = 1
+    lapse_s: float | None = None  # for short-lived hosts: one that no broker hears for so long has left
 
 
 def invitation_id(token_sha256: str) -> str:
@@ -466,6 +468,7 @@ class Member(Struct):
     name: str
     joined_at: float | None  # None: its credentials were issued directly
     version: str | None = None  # of Convoy, when it last connected
+    short_lived: bool = False
 
 
 class OpenInvitation(Struct):

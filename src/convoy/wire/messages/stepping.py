@@ -29,6 +29,7 @@ from convoy.wire.messages.hosting import (
     Pulse,
     Remark,
 )
+from convoy.wire.messages.leaving import Farewell, Leave
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.seating import Ledger, Tally
 
@@ -325,6 +326,7 @@ ToHost = (
     | Receipt
     | Elsewhere
     | Tally
+    | Farewell
     | Reserve
     | Start
     | StartPart
@@ -337,4 +339,4 @@ ToHost = (
     | Release
 )
 FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | FromCopy
+FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | Leave | FromCopy

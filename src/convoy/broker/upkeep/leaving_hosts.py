@@ -1,0 +1,57 @@
+"""Forgets hosts that say so, and short-lived ones that no broker hears. See journal/hosts-can-leave.md.
+
+That bans nobody: a host that dials again with its key is a member again. So a wrong lapse costs nothing.
+"""
+
+import logging
+from collections.abc import Awaitable, Callable
+
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory.entries import HostLeft
+from convoy.broker.restore.probation import Probation
+from convoy.errors import ConvoyError, Refused
+from convoy.wire.messages.leaving import Farewell
+from convoy.wire.trust.identity import Identity
+
+log = logging.getLogger(__name__)
+
+PERIOD_S = 1.0
+
+
+class LeavingHosts:
+    """Call `review` every PERIOD_S, while the broker is in no doubt."""
+
+    def __init__(self, cluster: Cluster, probation: Probation, record: Callable[[], Awaitable[None]]) -> None:
+        """`record` tells the directory of the parties that have dialled."""
+        self._cluster = cluster
+        self._record = record
+        self._probation = probation
+        self._unheard_s: dict[tuple[str, str], float] = {}  # by supplier and host, counted in reviews
+
+    async def leave(self, host: Identity) -> Farewell:
+        cluster = self._cluster
+        try:
+            await self._probation.require_no_doubt()
+            await cluster.directory_log.catch_up()
+            lost = cluster.directory.lost_closings.get(host.company)
+            if lost and host.name in lost.awaited:
+                raise Refused("the brokers have lost data, and need what it remembers; run its agent first")
+            await self._record()  # or that would bring it back
+            await cluster.directory_log.propose(HostLeft(host.company, host.name))
+        except ConvoyError as error:
+            return Farewell(str(error))
+        return Farewell()
+
+    async def review(self) -> None:
+        cluster, before = self._cluster, self._unheard_s
+        hosts, register = cluster.masters.hosts, cluster.directory.register
+        cluster.masters.forget_hosts([each for each in hosts if register.has_left(each.supplier, each.name)])
+        self._unheard_s = {}
+        for holder in list(register.holders()) if cluster.directory_log.epoch is not None else ():
+            who, lapse_s = (holder.company, holder.name), register.lapse_s(holder)
+            if lapse_s is None or holder.name in hosts.heard or holder.name in hosts.heard_elsewhere:
+                continue
+            self._unheard_s[who] = before.get(who, -PERIOD_S) + PERIOD_S
+            if self._unheard_s[who] >= lapse_s:
+                await cluster.directory_log.propose(HostLeft(*who))
+                log.info("host lapsed", extra={"host": holder.name, "supplier": holder.company})

@@ -1,0 +1,64 @@
+"""A broker for which hosts wait longer than for the others gives its runs up, and no other does."""
+
+from collections import Counter
+
+import pytest
+from support import front
+from support.front import OPERATOR, Cluster, ring
+
+from convoy.wire.messages import requests as rq
+
+
+@pytest.fixture
+def delays(monkeypatch):
+    """By broker: a function that gives what it adds to each message from or to a host."""
+    by_broker, carry, last_s = {}, front.Host._carry, Counter()
+
+    def carry_late(host, broker, message, deliver):
+        way, now_s = (host, broker, deliver.__name__), host.world.now_s
+        last_s[way] = max(last_s[way] + 1e-9, now_s + by_broker.get(broker, float)())
+        host.world.after(last_s[way] - now_s, carry, host, broker, message, deliver)
+
+    monkeypatch.setattr(front.Host, "_carry", carry_late)
+    return by_broker
+
+
+def slow(cluster):
+    return [each.name for each in cluster.demand(rq.GetBrokers(), who=OPERATOR).brokers if each.slow]
+
+
+def masters(cluster, runs):
+    return [each.master for each in cluster.status(runs)]
+
+
+@pytest.mark.parametrize("sites", [(), "abc"])
+def test_a_slow_broker_hands_over_its_runs_takes_no_new_ones_and_returns_once_it_is_sound(delays, sites):
+    cluster = Cluster(sites=sites)
+    runs = cluster.submit([ring(10_000)] * 6)
+    cluster.run(5)
+    assert "b1" in masters(cluster, runs) and not slow(cluster)
+    delays["b1"] = lambda: 0.15
+    cluster.run(12)
+    runs += cluster.submit([ring(10_000)] * 3)
+    assert slow(cluster) == ["b1"] and "b1" not in masters(cluster, runs)
+    del delays["b1"]
+    cluster.run(35)
+    assert not slow(cluster) and "b1" in masters(cluster, runs)
+
+
+@pytest.mark.parametrize("case", ["all are busy", "one pauses", "one site is further", "its own work"])
+def test_no_broker_gives_way_if(delays, case):
+    cluster = Cluster(sites="abc" * (case == "one site is further"))
+    cluster.run(6)
+    if case == "all are busy":
+        for name, most_s in ("b1", 0.1), ("b2", 0.06), ("b3", 0.05):
+            delays[name] = lambda most_s=most_s: cluster.random.uniform(0, most_s)
+    elif case == "one pauses":
+        delays["b1"] = lambda until_s=cluster.now_s + 2: max(until_s - cluster.now_s, 0)
+    else:
+        delays["b1"] = lambda: 0.04
+    if case == "its own work":
+        cluster["b1"].broker.slowness.cpu_s = lambda: 0.9 * cluster.now_s
+    for _ in range(12):
+        cluster.run(10)
+        assert not slow(cluster)
