@@ -81,7 +81,8 @@ static int divert_earlier(struct dl_phdr_info *info, size_t size, void *unused) 
     return 0;
 }
 
-static void divert_libc(void) {
+void loader_prepare(void) {
+    if (plain_dlopen) return;
     divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
     divert(plain_dlopen, discerning_dlopen);
@@ -135,7 +136,7 @@ void *loader_load(const char *library) {
     snprintf(folder, sizeof folder, "%s", library);
     int before = open(".", O_PATH | O_DIRECTORY | O_CLOEXEC);
     bool moved = before >= 0 && !chdir(dirname(folder));
-    if (!plain_dlopen) divert_libc();
+    loader_prepare();
     void *loaded = plain_dlopen(library, RTLD_NOW | RTLD_DEEPBIND);
     if (loaded) own_names_check_start_up(), rebind_from(loaded), restore_from(loaded);
     if (moved && fchdir(before)) abort();

@@ -4,6 +4,7 @@
 
 #include <stdbool.h>
 
+void loader_prepare(void); /* the first load does it, unless it has been done */
 void *loader_load(const char *library); /* dlerror says why it failed */
 
 #endif

@@ -12,7 +12,7 @@ from convoy.fmi.package import checksums
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.loop import Process
-from convoy.fmi.runner import image, process, script
+from convoy.fmi.runner import image, ready, script
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.sandbox import confinement, isolate, namespaces, python_models
@@ -61,7 +61,7 @@ class InRunner:
         self._progress_fd = progress_fd
         self._checksums = Checksums()
         self._models: list[Model] = []
-        self.runner = process.start(self._new_folder())
+        self.runner = ready.start(self._new_folder())
 
     @property
     def pid(self) -> int:
@@ -71,13 +71,9 @@ class InRunner:
         return Path(tempfile.mkdtemp(prefix="runner-", dir=self._work_dir))
 
     def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes:
-        """The agent watches whichever of the two processes is at work."""
-        if self._progress_fd < 0:
-            return self.runner.ask(command, *fds)
-        progress.sign(self._progress_fd, self.runner.pid)
-        reply = self.runner.ask(command, *fds)
-        progress.sign(self._progress_fd)
-        return reply
+        if self._progress_fd >= 0:  # the agent watches the runner that was asked last, and its worker
+            progress.sign(self._progress_fd, self.runner.pid)
+        return self.runner.ask(command, *fds)
 
     def quarters(self, model: Model) -> Quarters:
         self._models.append(model)

@@ -61,30 +61,31 @@ def met_full_disk(fd: int) -> bool:
 
 
 def runnable_cpu_s(fd: int) -> float | None:
-    """The CPU time of the worker that signed, if any of its threads has a core or waits for one."""
+    """The CPU time of the signer and its worker, if any of their threads has a core or waits for one."""
     with suppress(OSError):  # it may have ended, or not have signed yet
-        process = Path(f"/proc/{(signer := _signer(fd))}")
-        if _is_a_lone_thread(signer):
-            threads = [process := process / f"task/{signer}"]
-        else:
-            threads = list((process / "task").iterdir())
-        if any(_stat(thread)[0] == b"R" for thread in threads):
-            return sum(map(int, _stat(process)[11:13])) / os.sysconf("SC_CLK_TCK")
+        tasks = [_task(each) for each in _at_work(fd)]
+        if any(_stat(thread)[0] == b"R" for _, threads in tasks for thread in threads):
+            return sum(int(ticks) for task, _ in tasks for ticks in _stat(task)[11:13]) / os.sysconf(
+                "SC_CLK_TCK"
+            )
     return None
 
 
-def _is_a_lone_thread(signer: int) -> bool:
-    """A driver's is, as the others there work for other copies."""
-    return b"\nTgid:\t%d\n" % signer not in Path(f"/proc/{signer}/status").read_bytes()
+def _task(signer: int) -> tuple[Path, list[Path]]:
+    """A process and its threads. A driver's thread stands alone, as the others work for other copies."""
+    process = Path(f"/proc/{signer}")
+    if b"\nTgid:\t%d\n" % signer in (process / "status").read_bytes():
+        return process, list((process / "task").iterdir())
+    return process / f"task/{signer}", [process / f"task/{signer}"]
 
 
 def is_held_up(fd: int) -> bool:
-    """Whether that worker waits for one of the kernel's locks, or for a disk."""
-    return _state(_signer(fd)) == b"D"
+    """Whether either waits for one of the kernel's locks, or for a disk."""
+    return b"D" in map(_state, _at_work(fd))
 
 
 def is_stopped(fd: int) -> bool:
-    return is_process_stopped(_signer(fd)) or is_process_stopped(int.from_bytes(os.pread(fd, 8, _WORKER_AT)))
+    return any(map(is_process_stopped, _at_work(fd)))
 
 
 def is_process_stopped(pid: int) -> bool:
@@ -98,8 +99,9 @@ def _state(pid: int) -> bytes:
     return b""
 
 
-def _signer(fd: int) -> int:
-    return int.from_bytes(os.pread(fd, 8, _LAYOUT.size))
+def _at_work(fd: int) -> set[int]:
+    signed = (int.from_bytes(os.pread(fd, 8, at)) for at in (_LAYOUT.size, _WORKER_AT))
+    return {each for each in signed if each and os.path.exists(f"/proc/{each}")}
 
 
 def _stat(task: Path) -> list[bytes]:

@@ -23,6 +23,7 @@ _WORD = struct.Struct("q")
 _READ_BYTES = 64 << 10
 _FIXED_ADDRESSES, _QUERY = 0x40000, 0xFFFFFFFF  # for personality(2)
 _MFD_CLOEXEC = 1
+_SIGNALS = signal.valid_signals()
 
 
 class Died(ConvoyError):
@@ -111,7 +112,7 @@ class Runner:
                 ["convoy-runner"],
                 {},
                 file_actions=files,
-                setsigdef=signal.valid_signals(),
+                setsigdef=_SIGNALS,
                 setsigmask=(),
             )
 
@@ -133,17 +134,22 @@ class Runner:
 
     def shown(self, path: Path) -> Path:
         """The name by which the runner knows something in its folder."""
-        return script.FOLDER / path.relative_to(self.folder)
+        return Path(script.FOLDER + str(path).removeprefix(str(self.folder)))
 
     def ask(self, command: bytes, *fds: int) -> bytes:
         assert self._guard, "it has ended"
         self._guard.shares_memory = bool(fds)
-        with self.ending_on_error():
-            message = _WORD.pack(len(command)) + command
-            with suppress(ConnectionError):
+        message = _WORD.pack(len(command)) + command
+        try:  # as this is each step's path, it has no context managers
+            try:
                 sent = socket.send_fds(self._socket, [message], fds) if fds else 0
                 self._socket.sendall(message[sent:])
+            except ConnectionError:
+                pass
             return self._reply()
+        except BaseException:
+            self.close()
+            raise
 
     def _reply(self, first: bytes = b"") -> bytes:
         data, size = bytearray(first), 0

@@ -16,6 +16,7 @@
 #include <unistd.h>
 
 #include "../native/call.h"
+#include "../native/loader.h"
 #include "../native/own_call.h"
 #include "../native/own_names.h"
 #include "../native/scout.h"
@@ -115,6 +116,7 @@ static void resume(void) {
 int main(int count, char **arguments) {
     setlocale(LC_CTYPE, ""); /* as Python has, where the same model runs without images */
     own_names_except(arguments[1], arguments[2]);
+    loader_prepare();
     scouts_are_siblings = true;
     places_follow();
     models_stack = (char *)((uintptr_t)__builtin_frame_address(0) & -4096L) - 4096;

@@ -1,0 +1,66 @@
+"""Starts runners from an image of one that had only just started, which spares each the loading of libc."""
+
+import os
+import resource
+from contextlib import suppress
+from pathlib import Path
+
+from convoy.errors import Refused
+from convoy.fmi.runner import guard, image, process, script
+from convoy.fmi.runner.own_folder import Checksums
+from convoy.fmi.runner.process import Runner
+
+
+def _setting() -> object:
+    """What a start depends on, besides files."""
+    return os.getpid(), resource.getrlimit(resource.RLIMIT_STACK), os.environb.copy()
+
+
+class _Blank:
+    """Such an image. Unlike a restored runner, one that is made from it has an identity of its own."""
+
+    def __init__(self, runner: Runner) -> None:
+        """Raises NoImage and OSError."""
+        self._setting = _setting()
+        self._file = os.fdopen(process.memory_file(b"convoy-blank"), "rb")
+        path, checksums = Path(f"/proc/{os.getpid()}/fd/{self._file.fileno()}"), Checksums()
+        image.write(runner, checksums, b"", path)
+        contents = image.read(path, checksums)
+        self._libraries = [process.PROGRAM if each == script.PROGRAM else each for each in contents.checksums]
+        self._states = self._present_states()
+        if b" (deleted)\n" in Path(f"/proc/{runner.pid}/maps").read_bytes():
+            raise image.NoImage("a library has just been replaced")
+        plan = script.Script(guard.FILTER)
+        image._plan_memory(plan, contents.regions, path)
+        image._plan_kernel(plan, contents.kernel)
+        plan.call("chdir", script.FOLDER)
+        self._planned = plan.finish(contents.entry)
+
+    def _present_states(self) -> list[tuple[int, int]]:
+        return [(each.st_ino, each.st_ctime_ns) for each in map(os.stat, self._libraries)]
+
+    def start(self, folder: Path) -> Runner | None:
+        """None if a runner that began afresh would now be another, as after an update of libc."""
+        with suppress(OSError, process.Died):
+            if self._setting == _setting() and self._states == self._present_states():
+                runner = Runner(folder, self._planned)
+                with runner.ending_on_error():
+                    if self._states == self._present_states():
+                        return runner
+                runner.close()
+        return None
+
+
+_newest: _Blank | None = None
+
+
+def start(folder: Path) -> Runner:
+    """As `process.start` does. Any thread may call it."""
+    global _newest
+    blank = _newest  # which keeps its file open, should another thread replace it
+    if blank and (runner := blank.start(folder)):
+        return runner
+    runner = process.start(folder)
+    with runner.ending_on_error(), suppress(image.NoImage, Refused, OSError):
+        _newest = _Blank(runner)
+    return runner

@@ -1,0 +1,51 @@
+"""A runner that starts from the image of a blank one is like one that loads libc itself."""
+
+import os
+import shutil
+
+import pytest
+from support.fmi import take
+
+from convoy.fmi.package import symbols
+from convoy.fmi.runner import process, ready
+
+
+@pytest.fixture
+def fresh_starts(monkeypatch):
+    starts, start = [], process.start
+    monkeypatch.setattr(ready, "_newest", None)
+    monkeypatch.setattr(process, "start", lambda *given: starts.append(given) or start(*given))
+    return starts
+
+
+def test_only_the_first_loads_libc_and_all_give_the_same_rows(model, contained, fresh_starts):
+    step = "volatile long unset[999]; y = (long)malloc(u) + (long)&unset + unset[(int)u] % 999 + rand();"
+    built = model(step=step)
+    first, *later = (take(contained(built), [1, 500, 900]) for _ in range(3))
+    assert later == [first, first] and len(fresh_starts) == 1
+
+
+def test_each_has_a_pid_and_a_folder_of_its_own(model, contained, fresh_starts):
+    built = model(step='y = open("new", O_CREAT | O_EXCL | O_WRONLY, 0600) < 0 ? -1 : getpid();')
+    groups = [contained(built) for _ in range(3)]
+    assert [take(group, [0]) for group in groups] == [[group.pid] for group in groups]
+
+
+def test_a_changed_environment_is_seen(model, contained, fresh_starts, monkeypatch):
+    built = model(step='y = atoi(getenv("CONVOY_TEST"));')
+    for value in 1, 2:
+        monkeypatch.setenv("CONVOY_TEST", str(value))
+        assert take(contained(built), [0]) == [value]
+
+
+def test_so_is_an_updated_library(model, contained, fresh_starts, monkeypatch, tmp_path):
+    (folder := tmp_path / "lib").mkdir()
+    shutil.copy(
+        next(each for each in symbols.mapped() if "/libm." in each or "/libm-" in each),
+        libm := folder / "libm.so.6",
+    )
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(folder))
+    built = model(step="y = cbrt(u);")
+    for starts in 1, 2:
+        assert [take(contained(built), [8]) for _ in "12"] == [[2], [2]] and len(fresh_starts) == starts
+        os.replace(shutil.copy(libm, folder / "draft"), libm)
