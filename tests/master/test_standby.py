@@ -2,8 +2,9 @@
 
 import pytest
 from support import toys
-from support.stepping import World
+from support.stepping import Host, World
 
+from convoy.host.owner.config import Policy
 from convoy.master.placement.host import DEAD_S
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
@@ -83,3 +84,28 @@ def test_a_host_that_declines_the_standby_is_asked_again_at_the_death(running):
     world.until(lambda: world.traffic["Declined"])
     heir.seats = None
     world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
+
+
+@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("lost", ["host", "worker"])
+def test_the_audit_of_a_models_own_state_begins_as_soon_as_a_replay_would(monkeypatch, lost, seats):
+    def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+        return advance(group, inputs, min(count, 4), *more)
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    monkeypatch.setattr(Host, "slice_s", 0.04)
+
+    def pause_s(exact_state):
+        world = World()
+        for name in SUPPLIERS:
+            world.supplier(name, hosts=3, exact_state=exact_state, defaults=Policy(seats=seats))
+        log = world.submit(toys.ring(SUPPLIERS, STEPS), scouts=False)
+        world.until(lambda: log.status().saved_step >= STEPS // 2)
+        assert bool(world.vault) == exact_state
+        home = world.hosts[log.status().units["u1"].host]
+        home.kill() if lost == "host" else home.workers[-1].events.ended(None)
+        step = log.status().computed_step + 1
+        return world.until(lambda: log.status().saved_step > step)
+
+    # An audit that serves as the second computation too keeps a second behind, once.
+    assert pause_s(exact_state=True) <= pause_s(exact_state=False) + (0.1 if seats else 1.6)

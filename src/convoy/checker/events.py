@@ -61,6 +61,7 @@ class Rebuild(Struct):
     from_step: int
     to_step: int
     number: int = 0
+    from_image: bool = False
 
 
 class Loop(Struct, omit_defaults=True):
@@ -96,9 +97,10 @@ class Run(Struct, omit_defaults=True):
 
     @property
     def restored_units(self) -> set[str]:
-        """Those whose latest rebuild was from a snapshot, so that no replay from step 0 has caught up yet."""
+        """Those whose latest rebuild was from a model's own state, so that their audit has not caught up."""
         rebuilds = sorted([*self.recoveries, *self.moves], key=lambda each: each.number)
-        return {unit for unit, step in {each.unit: each.from_step for each in rebuilds}.items() if step}
+        latest = {each.unit: each for each in rebuilds}
+        return {unit for unit, each in latest.items() if each.from_step and not each.from_image}
 
     @property
     def is_under_way(self) -> bool:

@@ -114,6 +114,9 @@ def _seen(record: Record) -> dict[str, int]:
         "rows": sum(fetch.count for fetch in record.all(Rows)),
         "recoveries": len(recoveries),
         "recoveries from snapshots": sum(recovery.from_step > 0 for recovery in recoveries),
+        "recoveries and moves from images": sum(
+            each.from_image for run in runs for each in (*run.recoveries, *run.moves)
+        ),
         "statuses during an audit": sum(run.is_under_way and bool(run.restored_units) for run in shown),
         "moves": sum(len(run.moves) for run in runs),
         **{

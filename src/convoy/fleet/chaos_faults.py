@@ -169,14 +169,35 @@ class Faults:
         self.outage(dice, seconds, [self._busy_host(dice)])
 
     def costly_host(self, dice: Random, seconds: float) -> None:
-        """The host of the unit that is dearest to replay, for long enough that a snapshot is restored."""
+        """For long enough that a snapshot is restored."""
+        if host := self._costly_host():
+            self.outage(dice, seconds + _DEAD_S, [host])
+
+    def costly_drain(self, dice: Random, seconds: float) -> None:
+        """So that an image is moved."""
+        self.drain(dice, seconds + _DEAD_S, self._costly_host())
+
+    def second_copy(self, dice: Random, seconds: float) -> None:
+        """The other hosts of a run's dearest unit, as soon as that is being computed a second time."""
+        deadline_s = time.monotonic() + _AMBUSH_S
+        while time.monotonic() < deadline_s and not self.stopping.wait(0.1):
+            if runs := [run for run in self.customers.running() if run.repeated_step]:
+                first = max(dice.choice(runs).units.values(), key=lambda unit: unit.step_cost_s or 0.0).host
+                company = self._nodes[first].company if first in self._nodes else None
+                others = [
+                    name for name in self.hosts if self._nodes[name].company == company and name != first
+                ]
+                self.outage(dice, seconds + _DEAD_S, others)
+                return
+
+    def _costly_host(self) -> str | None:
+        """That of the unit that is dearest to replay."""
         costs: dict[str, float] = {}
         for run in self.customers.running():
             for unit in run.units.values():
                 if unit.host and unit.step_cost_s and run.saved_step and run.saved_step < run.steps:
                     costs[unit.host] = max(costs.get(unit.host, 0.0), unit.step_cost_s * run.saved_step)
-        if costs:
-            self.outage(dice, seconds + _DEAD_S, [max(costs, key=costs.__getitem__)])
+        return max(costs, key=costs.__getitem__, default=None)
 
     def during_audit(self, dice: Random, seconds: float) -> None:
         """The master or a restored unit's host, as soon as a run has rows that are not confirmed."""
@@ -219,14 +240,14 @@ class Faults:
     def scout(self, dice: Random, seconds: float) -> None:
         self._hit_process(dice, seconds, "harmless", scout=True)
 
-    def drain(self, dice: Random, seconds: float) -> None:
+    def drain(self, dice: Random, seconds: float, host: str | None = None) -> None:
         def command(*words: str) -> None:
             config = self._nodes[names[0]].config
             subprocess.run(
                 [sys.executable, "-m", "convoy", "host", *words, "--config", config], capture_output=True
             )
 
-        with self._take([self._busy_host(dice)]) as names:
+        with self._take([host or self._busy_host(dice)]) as names:
             if names:
                 with self._recorded("drain", "drain", names) as hold:
                     hold(0.0)
@@ -407,6 +428,8 @@ KINDS: Kinds = {
     Faults.power_cut: 1,
     Faults.host: 4,
     Faults.costly_host: 5,
+    Faults.costly_drain: 2,
+    Faults.second_copy: 2,
     Faults.during_audit: 3,
     Faults.host_disk: 2,
     Faults.master_and_host: 2,

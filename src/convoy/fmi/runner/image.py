@@ -30,6 +30,7 @@ _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kern
 _ACTION_BYTES = 32
 _PR_SET_TSC, _PR_TSC_SIGSEGV = 26, 2
 _MOST_RUN_PAGES = 4096
+_READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
 _DELETED = " (deleted)"
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_PATH
 # By the top byte of a page's entry in `pagemap`: it is present or swapped, and is not its file's own page.
@@ -151,6 +152,12 @@ def _on_this_host(name: str) -> str:
     return _real_program() if name == script.PROGRAM else name
 
 
+def _read(memory_fd: int, size: int, address: int) -> bytes:
+    if len(data := os.pread(memory_fd, size, address)) != size:
+        raise NoImage("some of its memory cannot be read")
+    return data
+
+
 def _regions(runner: Runner, process: Path, out: Writer) -> Iterator[Region]:
     with open(process / "mem", "rb", 0) as memory, open(process / "pagemap", "rb", 0) as page_map:
         for line in os.fsdecode((process / "maps").read_bytes()).split("\n")[:-1]:
@@ -164,9 +171,11 @@ def _regions(runner: Runner, process: Path, out: Writer) -> Iterator[Region]:
             pages = []
             for run in re.finditer(b"\1{1,%d}" % _MOST_RUN_PAGES, entries[7::8].translate(_IS_PRIVATE)):
                 at, size = start + run.start() * PAGE_BYTES, len(run[0]) * PAGE_BYTES
-                if len(data := os.pread(memory.fileno(), size, at)) != size:
-                    raise NoImage("some of its memory cannot be read")
-                pages.append((at, out.add(data)))
+                offsets = [
+                    out.add(_read(memory.fileno(), min(_READ_BYTES, at + size - first), first))[0]
+                    for first in range(at, at + size, _READ_BYTES)
+                ]
+                pages.append((at, (offsets[0], size)))
             protection = sum(1 << bit for bit in range(3) if rights[bit] != "-")
             file = None if inode == "0" else _name(runner, path[0])
             yield Region(start, end, protection, file, int(offset, 16), pages)

@@ -47,6 +47,7 @@ class Copy:
     from_image: bool = False
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
     has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
+    is_awaited: bool = False  # of a second copy: it was started to audit a restore
     is_queued: bool = False  # of a second copy: its host has not granted its place yet
     moved: Group | None = None  # of a second copy on other platforms than its run's: its group on those
 

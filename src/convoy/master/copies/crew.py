@@ -27,6 +27,7 @@ from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Outlook, Start
 _SUSPECT_S = 1.2  # of silence: two heartbeats are missing
 _HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
 _STANDBY_FROM_S = 2.0  # a group that is rebuilt sooner than this gets no standby
+_START_CPU_S = 0.02  # for each unit that a dead host leaves
 _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the ticks that it waits for
 _MOVE_S = 60.0  # a move or a standby that has not caught up by then never will...
 _MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
@@ -42,8 +43,21 @@ def _patience_s(successor: Copy) -> float:
     return _MOVE_S
 
 
+def _is_audited(outlook: Outlook | None) -> bool:
+    """Whether the group would restore a model's own state. Only then is a replay from step 0 the longer."""
+    return bool(outlook and outlook.move_s > outlook.recovery_s and not outlook.has_images)
+
+
+def _rebuild_s(copy: Copy) -> float:
+    """Until its rows can be saved again, if no second copy has come as far."""
+    if (outlook := copy.outlook) is None:
+        return 0.0
+    starts_s = _START_CPU_S * copy.host.load.units / copy.host.offer.cores
+    return (outlook.move_s if _is_audited(outlook) else outlook.recovery_s) + outlook.crowded_s + starts_s
+
+
 def _merits_standby(copy: Copy) -> bool:
-    return (copy.outlook.recovery_s + copy.outlook.crowded_s if copy.outlook else 0.0) >= _STANDBY_FROM_S
+    return _rebuild_s(copy) >= _STANDBY_FROM_S
 
 
 def _is_back(copy: Copy) -> bool:
@@ -60,12 +74,7 @@ def expected_recovery_s(copy: Copy) -> float | None:
     if copy.outlook is None:
         return None
     begun_s = _SUSPECT_S if _merits_standby(copy) else DEAD_S
-    rebuilt_s = max(begun_s + copy.outlook.recovery_s + copy.outlook.crowded_s, DEAD_S)
-    # The replay from step 0 is the longer only if a snapshot would be restored. An audit then follows.
-    audit_s = copy.outlook.move_s * (
-        copy.outlook.move_s > copy.outlook.recovery_s and not copy.outlook.has_images
-    )
-    return round(rebuilt_s + audit_s + _RESUME_S, 2)
+    return round(max(begun_s + _rebuild_s(copy), DEAD_S) + _RESUME_S, 2)
 
 
 class Crew:
@@ -231,6 +240,8 @@ class Crew:
         crowded_out = not candidates or history.lost_on.total() >= _AUDIT_TRIES
         if second := self._repeats.stand_in(slot):
             self._roster.enlist(second)
+        elif self._repeats.will_stand_in(slot):
+            return
         elif spent or (copy.from_snapshot and crowded_out):  # it is of no more use, and may hold the seat
             self._roster.release(copy)
             self._record.drained_groups.append(slot.marks.index)
@@ -271,6 +282,10 @@ class Crew:
         host = self._hosts.choose(
             slot.marks.group, candidates, slot.history.lost_on, self._clock.now_s, orphan
         )
+        awaits_audit = role in (Role.WORKING, Role.STANDBY) and self._would_restore(slot)
+        awaits_audit &= _is_audited(slot.outlook) and not (slot.second or slot.successor)
+        if awaits_audit and not self._repeats.hurry(slot, host, candidates):
+            slot.history.replays = True  # or its audit would wait for its seat
         return self._launch(self._roster.reserve(slot, host, role, urgent=True))
 
     def _launch(self, copy: Copy) -> Copy:
@@ -405,7 +420,8 @@ class Crew:
         steps, record = (copy.restored_step or 0, copy.stream.done), self._record
         number = 1 + max((each.number for each in record.recoveries[-1:] + record.moves[-1:]), default=0)
         entries += [
-            Recovery(unit, *steps, round(max(seconds, 0), 3), number) for unit in copy.slot.marks.units
+            Recovery(unit, *steps, round(max(seconds, 0), 3), number, copy.from_image)
+            for unit in copy.slot.marks.units
         ]
         del entries[:-_LISTED]
         history = copy.slot.history

@@ -139,6 +139,13 @@ class Repeats:
         fit = copy and not copy.moved and copy.stream.attached and copy.is_connected and copy.host.reachable
         return copy if copy and fit and not copy.from_snapshot and not copy.host.load.draining else None
 
+    def will_stand_in(self, slot: Slot) -> bool:
+        """Whether the second copy only has to begin its turn first."""
+        copy = slot.second
+        if not copy or copy.is_queued or copy.moved or copy.from_snapshot:
+            return False
+        return copy.host.reachable and not copy.host.load.draining
+
     def would_keep(self, slot: Slot) -> bool:
         """Whether the group merits a second copy before its last row, and that would be in nobody's way.
 
@@ -195,6 +202,19 @@ class Repeats:
         if self._step != (step := self.step):
             self._step, self.moved_s = step, self._clock.now_s
 
+    def hurry(self, slot: Slot, restorer: Host, candidates: list[Host]) -> bool:
+        """Starts the second copy that is to audit a restore, lest that take longer than a replay.
+
+        False if the two would lack seats.
+        """
+        group = slot.marks.group
+        if restorer.claims_seats(group) and self._seating.taken_share(restorer, group, True) >= 1:
+            return False
+        others = [host for host in candidates if host is not restorer]
+        if others or not restorer.rations(group):
+            self._reserve(slot, others or candidates, urgent=True, is_awaited=True)
+        return True
+
     def _try_other_platforms(self, slot: Slot) -> None:
         found = repinning.alternatives(self._job, slot.marks.group, self._hosts)
         groups = {host: group for host, group in found if group not in slot.repeating.unlike}
@@ -224,7 +244,12 @@ class Repeats:
                 yield host
 
     def _reserve(
-        self, slot: Slot, candidates: list[Host], urgent: bool = False, moved: dict[Host, Group] | None = None
+        self,
+        slot: Slot,
+        candidates: list[Host],
+        urgent: bool = False,
+        moved: dict[Host, Group] | None = None,
+        is_awaited: bool = False,
     ) -> None:
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
@@ -235,6 +260,7 @@ class Repeats:
             copy.moved = group
             copy.is_queued, slot.repeating.queued_s = True, slot.repeating.queued_s or self._clock.now_s
             if urgent:
+                copy.is_awaited = is_awaited
                 self.note_granted(copy)
 
     def note_granted(self, copy: Copy) -> None:
@@ -245,7 +271,8 @@ class Repeats:
             self._make_room(slot)
             beginning = self._exchange.beginnings[slot.marks.index]
             snapshots = self.may_restore(slot)
-            start = Start(copy.name, copy.stream.turn, snapshots, beginning, moving=True)
+            start = Start(copy.name, copy.stream.turn, snapshots, beginning, moving=not copy.is_awaited)
+            start.held_step = slot.marks.real * copy.is_awaited
             if snapshots and not copy.moved:
                 start.line, start.image_step = slot.repeating.line, self._roster.image_step(slot)
                 copy.may_restore = start.image_step > 0

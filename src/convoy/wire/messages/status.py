@@ -35,6 +35,7 @@ class Recovery(Struct):
     to_step: int
     seconds: float
     number: int = 0  # counts up through a run's recoveries and moves together
+    from_image: bool = False  # so no audit from step 0 followed
 
 
 StopCause = Literal["noise", "integer", "last bits", "resolution"]
