@@ -240,8 +240,10 @@ class Crew:
         crowded_out = not candidates or history.lost_on.total() >= _AUDIT_TRIES
         if second := self._repeats.stand_in(slot):
             self._roster.enlist(second)
-        elif self._repeats.will_stand_in(slot):
-            return
+        elif second := self._repeats.starting(slot):
+            if not second.is_connected or second.host.rations(slot.marks.group):
+                return  # its host may not know it yet
+            self._roster.enlist(second)
         elif spent or (copy.from_snapshot and crowded_out):  # it is of no more use, and may hold the seat
             self._roster.release(copy)
             self._record.drained_groups.append(slot.marks.index)

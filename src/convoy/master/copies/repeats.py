@@ -139,12 +139,12 @@ class Repeats:
         fit = copy and not copy.moved and copy.stream.attached and copy.is_connected and copy.host.reachable
         return copy if copy and fit and not copy.from_snapshot and not copy.host.load.draining else None
 
-    def will_stand_in(self, slot: Slot) -> bool:
-        """Whether the second copy only has to begin its turn first."""
+    def starting(self, slot: Slot) -> Copy | None:
+        """The second copy, if it only has to begin its turn before it can stand in."""
         copy = slot.second
         if not copy or copy.is_queued or copy.moved or copy.from_snapshot:
-            return False
-        return copy.host.reachable and not copy.host.load.draining
+            return None
+        return copy if copy.host.reachable and not copy.host.load.draining else None
 
     def would_keep(self, slot: Slot) -> bool:
         """Whether the group merits a second copy before its last row, and that would be in nobody's way.
