@@ -8,6 +8,7 @@ from master.test_restores import Story
 from support import toys
 from support.stepping import Host
 
+from convoy.errors import Refused
 from convoy.host.owner.config import Policy
 from convoy.scenario.model.definition import Scenario, Unit
 from convoy.wire.formats.records import Kind
@@ -156,3 +157,27 @@ def test_an_early_second_copy_gives_its_seat_to_a_run_that_waits(monkeypatch):
     other = world.submit(Scenario("other", "other.toml", 1.0, 10.0, units, ()))
     assert world.until(lambda: other.status().saved_step > 0) < 3 and log.status().saved_step < 1400
     finish(world, log)
+
+
+@pytest.mark.parametrize("how", ["refuses it", "is killed by it"])
+def test_an_image_that_no_host_can_use_costs_a_replay_and_later_ones_serve(story, monkeypatch, how):
+    world, log = story.world, story.log
+
+    def restore(group, path):
+        if how == "refuses it":
+            raise Refused("the image is from a CPU that differs")
+        (worker,) = (
+            w for host in story.birch for w in host.workers if w.stepper and w.stepper.group is group
+        )
+        worker.events.ended(-9)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(toys.ToyGroup, "restore", restore)
+        for host in story.birch:
+            host.successor_delay_s = 0.0
+        world.hosts[log.status().units["u1"].host].kill()
+        world.until(lambda: log.status().recoveries, 60)
+    world.until(lambda: log.status().saved_step > 600)
+    world.hosts[log.status().units["u1"].host].kill()
+    status = story.finish()
+    assert [each.from_image for each in status.recoveries] == [False, True] and not status.notes

@@ -91,6 +91,9 @@ class Blame:
                     slot.history.suspicion.excused = True
                 self._repeats.give_way(slot)
                 crew.shun(copy)
+            case Action.REPLAY if mishap.kind == "load" and self._roster.image_step(slot):
+                slot.history.replays = True  # that host could not use it, which says nothing of later images
+                crew.drop(copy)
             case Action.REPLAY if copy.from_image and mishap.step > slot.history.image_failed_step:
                 slot.history.image_failed_step = mishap.step  # it may only have been paused, or killed
                 crew.drop(copy)

@@ -32,6 +32,7 @@ _RESUME_S = 0.6  # from a group's catching up until new rows are saved, with the
 _MOVE_S = 60.0  # a move or a standby that has not caught up by then never will...
 _MOVE_REPLAYS = 4  # ...but a long replay is given so many times its CPU
 _AUDIT_TRIES = 3  # after so many are lost or declined, the restored copy gives up its place to the replay
+_IMAGE_TRIES = 3  # if so many copies from one are lost before they catch up, the next replays
 _LISTED = 1000  # the newest recoveries and moves
 
 
@@ -139,7 +140,10 @@ class Crew:
 
     def _would_restore(self, slot: Slot) -> bool:
         """Whether a copy that the run waits for would now begin at a snapshot."""
-        return self.may_restore(slot) and slot.marks.real < self._exact.end_step and not slot.history.replays
+        replays = slot.history.replays or (
+            slot.history.losses > _IMAGE_TRIES and self._roster.image_step(slot)
+        )
+        return self.may_restore(slot) and slot.marks.real < self._exact.end_step and not replays
 
     def _has_work(self, slot: Slot) -> bool:
         marks = slot.marks

@@ -333,7 +333,8 @@ class Repeats:
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Only other rows count against the model, since it has taken all these steps before."""
         slot, state = copy.slot, copy.slot.repeating
-        state.line += mishap.event is Event.SUSPECT and copy.stream.done <= state.lost_at_step
+        is_suspect = mishap.event is Event.SUSPECT or (copy.from_snapshot and state.losses >= _EARLY_TRIES)
+        state.line += is_suspect and copy.stream.done <= state.lost_at_step
         state.lost_at_step = max(state.lost_at_step, copy.stream.done)
         self._replace(copy)
         self._make_room(slot)
