@@ -20,6 +20,7 @@ BENCHMARKS = {
     "balance": "how evenly hosts share uneven units, and how runs leave a slow host",
     "standstill": "how long runs save nothing on overloaded hosts",
     "recovery": "how long runs pause when a host or a link fails, and what snapshots cost",
+    "images": "how long a run pauses when a host dies late, and its units are restored from images",
     "heir": "how long runs pause when one busy host must take over another's units",
     "takeover": "how long runs pause when a broker is killed, cut off or paused",
     "sites": "how long runs and submissions pause when a whole site of brokers is lost",

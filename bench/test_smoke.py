@@ -22,6 +22,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "takeover": ("--runs 3 --steps 120 --faults 1 --no-scouts", "kill     1 runs"),
     "sites": ("1 1 1 --runs 2 --steps 50 --faults 1", "every saved row equals"),
     "recovery": ("host --runs 2 --steps 40000 --hosts 2 --no-scouts", "saving again: median"),
+    "images": ("late --at 20000 --steps 60000 --work 100000", "every row is right"),
     "balance": ("--runs 3 --span-s 0.6", "all 3 runs equal the reference"),
     "brokers": ("--runs 2 --hosts 1 --spans 1 --span-s 1", "2 runs drawn at random equal"),
     "vehicles": ("--runs 1 --steps 50 --bits 32", "every result equals"),

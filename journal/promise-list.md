@@ -137,6 +137,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | **broken**: 525, 651 | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
 | S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed |
+| S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ |
+| S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system` |
+| S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held by its author's tests | `tests/vault/test_deltas.py` |
 
 ## Who sees and may do what
 

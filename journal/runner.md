@@ -39,7 +39,7 @@ A scout that reads a larger file which has changed, lists a folder or opens one 
 
 ## Measured
 
-On five cores of a busy machine, with `journal/experiments/runner_figures.py`. Every row was checked. The deaths were timed once each.
+On five cores of a busy machine, with `journal/experiments/runner_figures.py`. [Later work](recovery-from-images.md) timed the deaths again. Every row was checked. The deaths were timed once each.
 
 | | With images | Without | Aim |
 | --- | --- | --- | --- |
@@ -69,7 +69,7 @@ Sending changed pages would not help either, as all 12,800 change within seconds
 ## Why it is off by default, and what is left
 
 - Each exchange has one more hop, and each real step a system call for the clock. One driver for many runners, forked from a ready one, is not built.
-- Moves and second computations start at step 0, and a restore first initialises the model again. Pure models are still computed twice.
+- Pure models are still computed twice.
 - Open models still live in Python. Units that need a process each still exchange their signals through it at every step.
 - Bug 887. A model that orders its objects by address also differs between Python's process, a runner and a scout.
 - The C has grown by an eighth, where the aim was a tenth. `logs.c` and `saver.c` can go only with Python's process.

@@ -211,7 +211,7 @@ class Repeats:
         if restorer.claims_seats(group) and self._seating.taken_share(restorer, group, True) >= 1:
             return False
         others = [host for host in candidates if host is not restorer]
-        if others or not restorer.rations(group):
+        if others or restorer.claims_seats(group) or not restorer.rations(group):
             self._reserve(slot, others or candidates, urgent=True, is_awaited=True)
         return True
 
