@@ -7,7 +7,7 @@ python -m bench images open      # a model that has `exact_state` and no images;
 
 The supplier is 60 ms and 200 Mbit/s from the brokers, and from S3. Its second host starts just before the
 first is killed, so no second copy can stand in. A pause lasts until status shows a saved step that the lost
-copy had not taken. Every row is checked. `large` needs seaweedfs, as `recovery` does.
+copy had not taken. Every saved row is checked. `large` needs seaweedfs, as `recovery` does.
 """
 
 import argparse
@@ -79,11 +79,14 @@ def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) 
         pause_s, first_step = time.monotonic() - began_s, rebuilt["a"].from_step
         print(f"saving again after {pause_s:.1f} s, from step {first_step}; {from_0} units began at step 0")
         print(f"{len(status.recoveries)} units were rebuilt, and {len(status.moves)} moved")
-        client.wait(run)
-        table = client.result(run).table()
+        if not options.finish:
+            time.sleep(SETTLE_S)
+            client.cancel(run)
+        (status,) = client.wait(run)
+        table, rows = client.result(run, partial=True).table(), range((status.saved_step or 0) + 1)
         for name in units:
-            assert table[f"{name}.y"].to_pylist() == [max(k - (name != "a"), 0) for k in range(steps + 1)]
-        print(f"every row is right, {time.monotonic() - began_s:.0f} s after the death")
+            assert table[f"{name}.y"].to_pylist() == [max(k - (name != "a"), 0) for k in rows]
+        print(f"{status.state} {time.monotonic() - began_s:.0f} s after the death; every row is right")
 
 
 def main() -> None:
@@ -92,6 +95,7 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=180_000)
     parser.add_argument("--at", type=int, default=150_000, help="about the step of the death")
     parser.add_argument("--work", type=int, default=400_000, help="multiplications in a step")
+    parser.add_argument("--finish", action="store_true", help="wait for the second computation too")
     parser.add_argument("--replay", action="store_true", help="take no snapshots of either kind")
     options = parser.parse_args()
     print(machine())

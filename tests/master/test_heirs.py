@@ -84,7 +84,7 @@ def test_a_snapshot_that_is_listed_but_damaged_costs_one_more_start(slow_replays
     starts = world.traffic["Start"]
     home.kill()
     world.until(lambda: log.status().recoveries)
-    assert (world.traffic["Start"] - starts, log.status().recoveries[0].from_step) == (2, 0)
+    assert (world.traffic["Start"] - starts, log.status().recoveries[0].from_step) == (3, 0)  # and its audit
     check(world, log)
 
 
@@ -97,7 +97,7 @@ def test_a_short_replay_does_not_start_again():
     world.run(0.5)
     world.vault_is_down = False
     world.until(lambda: log.status().recoveries)
-    assert world.traffic["Start"] - starts == 1
+    assert world.traffic["Start"] - starts == 2  # it, and its audit
 
 
 @pytest.mark.parametrize(("hosts", "runs"), [(2, 8), (3, 12), (5, 20)])

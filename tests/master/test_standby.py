@@ -86,7 +86,7 @@ def test_a_host_that_declines_the_standby_is_asked_again_at_the_death(running):
     world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
 
 
-@pytest.mark.parametrize("seats", [None, 1])
+@pytest.mark.parametrize("seats", [None, 1, 9])
 @pytest.mark.parametrize("lost", ["host", "worker"])
 def test_the_audit_of_a_models_own_state_begins_as_soon_as_a_replay_would(monkeypatch, lost, seats):
     def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
@@ -98,7 +98,7 @@ def test_the_audit_of_a_models_own_state_begins_as_soon_as_a_replay_would(monkey
     def pause_s(exact_state):
         world = World()
         for name in SUPPLIERS:
-            world.supplier(name, hosts=3, exact_state=exact_state, defaults=Policy(seats=seats))
+            world.supplier(name, exact_state=exact_state, defaults=Policy(seats=seats))
         log = world.submit(toys.ring(SUPPLIERS, STEPS), scouts=False)
         world.until(lambda: log.status().saved_step >= STEPS // 2)
         assert bool(world.vault) == exact_state
@@ -108,4 +108,4 @@ def test_the_audit_of_a_models_own_state_begins_as_soon_as_a_replay_would(monkey
         return world.until(lambda: log.status().saved_step > step)
 
     # An audit that serves as the second computation too keeps a second behind, once.
-    assert pause_s(exact_state=True) <= pause_s(exact_state=False) + (0.1 if seats else 1.6)
+    assert pause_s(exact_state=True) <= pause_s(exact_state=False) + (0.1 if seats == 1 else 1.6)
