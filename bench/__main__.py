@@ -23,6 +23,7 @@ BENCHMARKS = {
     "images": "how long a run pauses when a host dies late, and its units are restored from images",
     "heir": "how long runs pause when one busy host must take over another's units",
     "takeover": "how long runs pause when a broker is killed, cut off or paused",
+    "slow": "how soon the runs of a slow broker regain their pace",
     "sites": "how long runs and submissions pause when a whole site of brokers is lost",
     "upgrade": "a rolling upgrade from an earlier release, with runs under way",
 }

@@ -233,6 +233,25 @@ class Faults:
                     hold(seconds)
                     self.fleet.link(company, self.fleet.layout.lines[company].round_trip_ms)
 
+    def slow_node(self, dice: Random, seconds: float) -> None:
+        """A broker or a host crawls, or its traffic jitters. It still answers, so no outage is sure."""
+        share, network = dice.choice([0.3, 0.9]), dice.random() < 0.5
+        what = f"{'traffic' if network else 'processes'} held for {share:.0%} of the time"
+        victim = dice.choice([self._busy_broker, self._busy_host])(dice)
+        with self._take([victim]) as names, self._recorded("outage", what, names):
+            if names:
+                self.fleet.slow(names, 2 * seconds, share, network)
+
+    def partition(self, dice: Random, seconds: float) -> None:
+        """A broker loses some of the others and some hosts. All still reach the rest, so nothing is sure."""
+        broker = self._busy_broker(dice)
+        others = [name for name in self.brokers + self.hosts if name != broker and dice.random() < 0.5]
+        with self._take([broker, *others]) as names, self._recorded("outage", "partition", names):
+            if len(names) > 1:
+                self.fleet.partition(names[:1], names[1:])
+                self.stopping.wait(seconds)
+                self.fleet.heal(*names)
+
     def worker(self, dice: Random, seconds: float) -> None:
         """Any of a host's processes but the agent and the scouts."""
         self._hit_process(dice, seconds, "worker", scout=False)
@@ -439,6 +458,8 @@ KINDS: Kinds = {
     Faults.scout: 1,
     Faults.drain: 2,
     Faults.vault: 2,
+    Faults.slow_node: 3,
+    Faults.partition: 2,
 }
 
 
