@@ -244,6 +244,10 @@ class Agent:
             tenant = self.tenants.get(message.copy)
             if tenant is not None and tenant.master == broker:
                 tenant.receive(message)
+                if message.copy in self.places.starts.under_way and type(message) is not Exchange:
+                    self.places.starts.drop(message.copy)
+                    self._review_due = True
+                    self.on_room()
             return
         match message:
             case Pulse():
@@ -392,6 +396,7 @@ class Agent:
         tenant = self.tenants[place.copy] = Tenant(self, place, models, start, broker)
         self._by_run.setdefault(place.run, []).append(tenant)
         self.places.started.add(place)
+        self.places.starts.note_started(place)
         tenant.record("started")
 
     def _attach(self, broker: str, attach: Attach | Resume) -> None:
@@ -427,6 +432,7 @@ class Agent:
             del self._by_run[place.run]
         self.places.started.add(place, -1)
         self.places.idle.pop(place.copy, None)
+        self.places.starts.note_ended(place)
         self.places.leaving.add(place)
         self._review_due = True
         tenant.close(partial(self._bequeath if bequeaths else self.free_seats, place))
@@ -486,6 +492,7 @@ class Agent:
         for model in [model for model, until_s in self._fresh.items() if until_s <= now_s]:
             del self._fresh[model]
             self._review_due = True
+        self._review_due |= self.places.tick(elapsed_s, self.meter.is_short(self.config.cores))
         self._review_due |= self.places.note_idle(
             [t.place for t in self.tenants.values() if t.is_idle(now_s)]
         )

@@ -1,6 +1,10 @@
 """A host's queue of reservations."""
 
+from collections import Counter
 from random import Random
+
+import pytest
+from msgspec.structs import replace
 
 from convoy.host.admission.reservations import Places
 from convoy.scenario.model.plan import GroupSpec
@@ -32,3 +36,141 @@ def test_a_place_that_is_refused_outright_holds_up_none_of_its_customers_others(
     for name in "closed", "open":
         places.enqueue(place(name, 0.1))
     assert [(each.copy, each.granted) for each in places.review(lambda place: True)] == [("open", True)]
+
+
+class Host:
+    """One core and 1,000 bytes, with masters that start what is granted when told to."""
+
+    def __init__(self, **weights):
+        self.places, self.weights = Places(1.0, 1000, lambda *_: None), weights
+        self.asked, self.granted = {}, {}
+
+    def ask(self, customer, count, cores=0.002, memory_bytes=0, person=0, priority=0, groups=1):
+        for _ in range(count):
+            run = f"{customer}{person or ''}-{len(self.asked):05}"
+            for group in range(groups):
+                each = replace(place(f"{run}.{group}", cores), run=run, customer=customer)
+                each.rank, each.memory_bytes = (-priority, 0.0, run.partition("-")[2]), memory_bytes
+                self.asked[each.copy] = each
+                self.places.enqueue(each)
+
+    def review(self):
+        """How many grants each now has."""
+        for state in self.places.review(lambda place: True, self.weights):
+            self.granted.pop(state.copy, None)
+            if state.granted:
+                self.granted[state.copy] = self.asked[state.copy]
+        return owners(self.granted.values())
+
+    def start(self, steps=True):
+        for each in self.granted.values():
+            self.places.dequeue(each)
+            self.places.started.add(each)
+            if not steps:
+                self.places.starts.note_started(each)
+        self.granted = {}
+
+    def fill(self):
+        while self.review():
+            self.start()
+        return owners(self.places.started.places.values())
+
+    def end_oldest(self):
+        self.places.started.add(oldest := next(iter(self.places.started.places.values())), -1)
+        self.places.starts.note_ended(oldest)
+
+
+def owners(places):
+    return Counter(each.run.partition("-")[0] for each in places)
+
+
+def test_only_a_few_starts_are_under_way_and_each_that_steps_lets_in_the_next():
+    (host := Host()).ask("a", 400)
+    assert host.review() == {"a": 8}
+    first = next(iter(host.granted))
+    host.start(steps=False)
+    host.places.tick(4.0, False)
+    assert not host.review()
+    host.places.starts.drop(first)
+    assert host.review() == {"a": 1}
+
+
+def test_neither_a_slow_start_nor_a_run_that_waits_elsewhere_holds_others_up_for_long():
+    (host := Host()).ask("a", 400)
+    host.review()
+    host.start(steps=False)
+    host.places.tick(5.0, False)
+    assert host.review() == {"a": 8}
+    host.places.tick(1.0, False)
+    assert host.review() == {"a": 16}
+
+
+def test_a_run_with_more_groups_than_may_start_gets_them_all():
+    (host := Host()).ask("a", 2, groups=20)
+    assert host.review() == {"a": 20}
+
+
+def test_a_host_that_lacks_cpu_takes_no_more_while_runs_keep_ending_but_for_a_newcomer():
+    (host := Host()).ask("a", 100)
+    host.places.tick(0.5, True)
+    assert host.fill() == {"a": 100}  # long runs all get in
+    host.end_oldest()
+    host.ask("a", 100)
+    host.ask("b", 1)
+    assert host.review() == {"b": 1}
+    host.places.tick(0.5, False)
+    assert host.review()["a"] == 7
+
+
+@pytest.mark.parametrize("newcomer", [{"customer": "b"}])
+def test_another_company_or_a_colleague_passes_a_batch_that_fills_the_host(newcomer):
+    (host := Host()).ask("a", 100, cores=1 / 8, priority=1000 * (newcomer["customer"] == "b"))
+    assert host.fill() == {"a": 8}
+    host.ask(count=100, cores=1 / 8, **newcomer)
+    assert sorted(host.fill().values()) == [4, 8]
+
+
+def test_priority_counts_before_a_colleagues_share():
+    (host := Host()).ask("a", 100, cores=1 / 8, priority=5)
+    host.fill()
+    host.ask("a", 1, cores=1 / 8, person=1)
+    assert not host.review()
+
+
+@pytest.mark.parametrize("needs", [{"cores": 1 / 8}, {"memory_bytes": 125}])
+def test_a_full_host_comes_to_be_divided_by_its_owners_shares(needs):
+    host = Host(b=3.0)
+    host.ask("a", 100, **needs)
+    host.fill()
+    host.ask("b", 100, **needs)
+    seen = Counter()
+    for turn in range(48):
+        host.end_oldest()
+        running = host.fill()
+        assert host.places.started.memory_bytes <= 1000
+        seen += running if turn >= 16 else Counter()
+    assert 0.62 <= seen["b"] / seen.total() <= 0.76
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_hosts_that_each_hold_a_part_of_every_run_never_deadlock(seed):
+    dice, hosts = Random(seed), [Host(a=1.0, b=5.0), Host(a=5.0, b=1.0), Host()]
+    for _ in range(40):
+        who = {"customer": dice.choice("abc"), "person": dice.randrange(2), "priority": dice.randrange(2)}
+        for host in hosts:
+            host.ask(count=1, cores=dice.uniform(0, 1.5), memory_bytes=dice.randrange(1001), **who)
+    begun = 0
+    for _ in range(400):
+        for host in hosts:
+            host.places.tick(0.5, dice.random() < 0.5)
+            host.review()
+        ready = set.intersection(*(set(host.granted) for host in hosts))
+        begun, ends = begun + len(ready), dice.random() < 0.5
+        for host in hosts:
+            if ends and host.places.started.groups:
+                host.end_oldest()
+            waiting = {copy: each for copy, each in host.granted.items() if copy not in ready}
+            host.granted = {copy: host.granted[copy] for copy in sorted(ready)}
+            host.start()
+            host.granted = waiting
+    assert begun == 40

@@ -1,17 +1,32 @@
 """Which reservations a host grants.
 
-Every host serves its queue strictly by rank, and takes a granted place back for a run that ranks earlier
-until the run has started. So the first run in the order always gets all its places in the end.
+Every host serves its queue by rank, and takes a granted place back for a run that ranks earlier
+until the run has started. Shares change that order only among those who have copies here, and otherwise only
+add grants. So the first run in the order always gets all its places in the end.
 """
 
 from bisect import insort
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple
 
+from convoy.host.admission.shares import Account, account_of, fractions
+from convoy.host.admission.starts import Starts
 from convoy.wire.messages.stepping import Reserve, Reserved
 
 Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 """Why the owner's quotas forbid a group, given the instances in all and the customer's."""
+
+
+class _Taken(NamedTuple):
+    """By one account."""
+
+    groups: int
+    cores: float
+    memory_bytes: int
+
+
+_NOTHING = _Taken(0, 0.0, 0)
 
 
 class Usage:
@@ -24,6 +39,7 @@ class Usage:
         self.places: dict[str, Reserve] = {}  # by copy
         self.instances: Counter[str] = Counter()
         self.by_customer: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self.by_account: dict[Account, _Taken] = {}
 
     def add(self, place: Reserve, times: int = 1) -> None:
         self.groups += times
@@ -33,6 +49,12 @@ class Usage:
             self.places.pop(place.copy, None)
         self.cores = max(self.cores + times * place.cores, 0.0) if self.groups else 0.0
         self.memory_bytes += times * place.memory_bytes
+        groups, cores, memory_bytes = self.by_account.pop(account := account_of(place), _NOTHING)
+        if groups + times:
+            taken = _Taken(
+                groups + times, cores + times * place.cores, memory_bytes + times * place.memory_bytes
+            )
+            self.by_account[account] = taken
         for unit in place.spec.units:
             self.instances[unit.model] += times
             self.by_customer[place.customer][unit.model] += times
@@ -47,8 +69,11 @@ class Places:
         self._refusal = refusal
         self.started = Usage()
         self.leaving = Usage()  # evicted, but their instances have yet to end
-        self.idle: dict[str, float] = {}  # the started copies that leave their cores to others, with those
+        self.idle: dict[str, Reserve] = {}  # the started copies that leave their cores to others
+        self.starts = Starts(cores)
         self._queue: list[Reserve] = []
+        self._waiting: dict[str, Reserve] = {}  # the same, by copy
+        self._queued: Counter[Account] = Counter()
         self._told: dict[str, Reserved] = {}  # by copy, unless it just waits its turn
         self.queued_cores = 0.0
 
@@ -68,33 +93,92 @@ class Places:
 
     def note_idle(self, places: list[Reserve]) -> bool:
         """True if they have changed."""
-        before, self.idle = self.idle, {place.copy: place.cores for place in places}
-        return before != self.idle
+        before, self.idle = self.idle, {place.copy: place for place in places}
+        return before.keys() != self.idle.keys()
+
+    def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> bool:
+        """True if a `review` is due."""
+        self.starts.tick(elapsed_s, is_short_of_cpu)
+        return bool(self._queue)
 
     def enqueue(self, place: Reserve) -> None:
         insort(self._queue, place, key=lambda queued: queued.rank)
+        self._waiting[place.copy] = place
         self.queued_cores += place.cores
+        self._queued[account_of(place)] += 1
 
     def dequeue(self, place: Reserve) -> None:
-        for index, queued in enumerate(self._queue):
-            if queued is place:
-                del self._queue[index]
-                self._told.pop(place.copy, None)
-                self.queued_cores = max(self.queued_cores - place.cores, 0.0) if self._queue else 0.0
-                return
+        if self._waiting.pop(place.copy, None):
+            self._queue.remove(place)
+            self._told.pop(place.copy, None)
+            self._queued -= Counter([account_of(place)])
+            self.starts.drop(place.copy)
+            self.queued_cores = max(self.queued_cores - place.cores, 0.0) if self._queue else 0.0
 
-    def review(self, has_seats: Callable[[Reserve], bool]) -> Iterator[Reserved]:
-        """The places whose state has changed. One that waits for seats keeps others only from those."""
-        usage, granted = self.started, []
-        queue = filter(has_seats, self._queue)
-        is_empty, cores = not usage.groups, self._cores + sum(self.idle.values())
-        first = None if usage.groups > len(self.idle) else next(filter(has_seats, self._queue), None)
+    def review(
+        self, has_seats: Callable[[Reserve], bool], weights: Mapping[str, float] | None = None
+    ) -> Iterator[Reserved]:
+        """The places whose state has changed. `weights` are the owner's shares for its customers."""
+        before, self._told = self._told, self._grants(has_seats, weights or {})
+        for copy in before:
+            if copy not in self._told or not self._told[copy].granted:
+                self.starts.drop(copy)
+        yield from (Reserved(copy, False) for copy in before if copy not in self._told)
+        yield from (state for copy, state in self._told.items() if state != before.get(copy))
+
+    def _in_turn(self, parts: Mapping[Account, float]) -> list[Reserve]:
+        """By rank, but those who use more than their share come last, as memory cannot be overcommitted."""
+        if len(parts) < 2:
+            return self._queue
+        over = {
+            account
+            for account, (_, cores, memory_bytes) in self.started.by_account.items()
+            if max(cores / self._cores, memory_bytes / self._memory_bytes) > parts[account]
+        }
+        first: dict[str, int] = {}  # by customer: its highest priority, negated
+
+        def is_late(place: Reserve) -> bool:
+            if place.second:
+                return False
+            return (
+                first.setdefault(place.customer, place.rank[0]) < place.rank[0] or account_of(place) in over
+            )
+
+        return sorted(self._queue, key=is_late)
+
+    def _grants(
+        self, has_seats: Callable[[Reserve], bool], weights: Mapping[str, float]
+    ) -> dict[str, Reserved]:
+        """One that waits for seats keeps others only from those."""
+        usage, counted, told = self.started, [], dict[str, Reserved]()
+        parts = fractions(self._queued.keys() | usage.by_account.keys(), weights)
+        is_empty, cores = not usage.groups, self._cores + sum(each.cores for each in self.idle.values())
+        copies = Counter({account: own.groups for account, own in usage.by_account.items()})
+        idle = Counter(map(account_of, self.idle.values()))
+        answered = [self._waiting[copy] for copy in self._told]
+        held, let_in = Counter(map(account_of, answered)), {p.run for p in answered if self._is_granted(p)}
+        first_runs: dict[Account | None, str] = {}  # by account, and of all
+        waiting: dict[Account, int] = {}  # those whose later places must wait, with that one's priority
+        paced: set[Account] = set()
         at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
-        seatless: list[Reserve] = []  # they count in `awaited`, so that no later place gets their seats
-        awaited: Counter[str] = Counter()
-        for place in queue:
-            if place.customer in at_quota:
+        awaited: Counter[str] = Counter()  # the seats that earlier places lack, which no later one may get
+        for place in self._in_turn(parts):
+            account = account_of(place)
+            if account in paced and not held[account]:
+                waiting.setdefault(account, place.rank[0])
+            held[account] -= place.copy in self._told
+            if len(waiting) == len(self._queued):
+                break
+            if account in waiting or place.customer in at_quota:
                 continue
+            if any(
+                place.customer == customer and rank < place.rank[0] for (customer, _), rank in waiting.items()
+            ):
+                continue  # priority counts within a company
+            if not has_seats(place):
+                continue
+            is_first = place.run == first_runs.setdefault(None, place.run)
+            is_own_first = place.run == first_runs.setdefault(account, place.run)
             forbidden = self.forbids(place, awaited)
             if forbidden and self._refusal(place, Counter(), Counter()):
                 continue  # no run's end would let it in
@@ -102,18 +186,32 @@ class Places:
                 at_quota.add(place.customer)
                 continue
             if forbidden:
-                seatless.append(place)
+                told[place.copy] = Reserved(place.copy, False, seatless=True)
                 awaited.update(unit.model for unit in place.spec.units)
                 continue
-            roomy = (place.second or usage.cores + place.cores <= cores) and self.has_memory(place)
-            # An idle host takes the first run even if that asks for more CPU than there is.
-            if not (roomy or (first and place.run == first.run and (is_empty or self.has_memory(place)))):
+            if not (self.has_memory(place) or (is_empty and is_first)):
                 break
+            # Cores are overcommitted for an account's share, and for its first run whatever that asks for.
+            has_share = (
+                usage.by_account.get(account, _NOTHING).cores + place.cores <= parts[account] * self._cores
+            )
+            is_due = place.second or has_share or (is_own_first and copies[account] <= idle[account])
+            if not (is_due or usage.cores + place.cores <= cores):
+                waiting[account] = place.rank[0]
+                continue
             usage.add(place)
-            granted.append(place)
-        for place in granted:
+            counted.append(place)
+            if not (place.second or place.run in let_in):
+                if account in paced or not self.starts.allow(account, parts[account], copies[account]):
+                    paced.add(account)  # it keeps its room, and its turn
+                    continue
+                let_in.add(place.run)
+            if not (place.second or self._is_granted(place)):
+                self.starts.note_granted(place)
+            told[place.copy] = Reserved(place.copy, True)
+        for place in counted:
             usage.add(place, -1)
-        before, self._told = self._told, {place.copy: Reserved(place.copy, True) for place in granted}
-        self._told |= {place.copy: Reserved(place.copy, False, seatless=True) for place in seatless}
-        yield from (Reserved(copy, False) for copy in before if copy not in self._told)
-        yield from (state for copy, state in self._told.items() if state != before.get(copy))
+        return told
+
+    def _is_granted(self, place: Reserve) -> bool:
+        return place.copy in self._told and self._told[place.copy].granted

@@ -1,6 +1,7 @@
 """How hard a host works, and how much of each window its scouts may afford."""
 
 ANSWER_CPU_S = 0.0002  # about what the agent and a worker spend on one exchange, apart from its steps
+_SHORT_LAG_S = 0.02  # a wait for a core that is no longer small beside a round trip
 
 
 class Meter:
@@ -24,6 +25,10 @@ class Meter:
     def limit_scouts(self, cores: float | None) -> None:
         if cores != self._scout_cores:
             self._scout_cores, self.scout_share = cores, 0.0 if cores == 0 else 1.0
+
+    def is_short(self, cores: float) -> bool:
+        """Whether more work would only queue for the CPU."""
+        return self.lag_s > _SHORT_LAG_S or self.wanted_cores > 2 * cores
 
     def note_answer(self, taken_s: float, cpu_s: float) -> None:
         self._answers += 1

@@ -1,0 +1,3 @@
+# Starts and shares on a host
+
+Its figures follow.

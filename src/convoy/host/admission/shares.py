@@ -1,0 +1,19 @@
+"""How a host is divided among those who use it or wait for it. See journal/starts-and-shares.md."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from convoy.wire.messages.stepping import Reserve
+
+Account = tuple[str, int]  # a customer, and one of its people
+
+
+def account_of(place: Reserve) -> Account:
+    return place.customer, 0
+
+
+def fractions(accounts: Collection[Account], weights: Mapping[str, float]) -> dict[Account, float]:
+    """Customers divide the host by their weights, and each one's people divide its part equally."""
+    people = Counter(customer for customer, _ in accounts)
+    total = sum(weights.get(customer, 1.0) for customer in people)
+    return {each: weights.get(each[0], 1.0) / total / people[each[0]] for each in accounts}
