@@ -459,7 +459,7 @@ class Agent:
         self._review_seats()
         if self._review_due:
             self._review_due = False
-            for state in self.places.review(self._has_seats):
+            for state in self.places.review(self._has_seats, self.config.shares):
                 if state.copy not in self._masterless:
                     self.shell.send(self._reservations[state.copy][1], state)
 

@@ -34,7 +34,7 @@ from convoy.wire.messages.hosting import Elsewhere
 
 logger = logging.getLogger(__name__)
 
-LIVE_KEYS = ("defaults", "policy", "scouts", "scout_cores", "exact_state")
+LIVE_KEYS = ("defaults", "policy", "scouts", "scout_cores", "exact_state", "shares")
 _POLL_S = 0.5
 _TOO_LONG = (
     f"it is closed, as the policies of all models take over {offers.MAX_STATEMENT_BYTES >> 20} MiB; "

@@ -49,7 +49,7 @@ class Host:
         for _ in range(count):
             run = f"{customer}{person or ''}-{len(self.asked):05}"
             for group in range(groups):
-                each = replace(place(f"{run}.{group}", cores), run=run, customer=customer)
+                each = replace(place(f"{run}.{group}", cores), run=run, customer=customer, person=person)
                 each.rank, each.memory_bytes = (-priority, 0.0, run.partition("-")[2]), memory_bytes
                 self.asked[each.copy] = each
                 self.places.enqueue(each)
@@ -122,7 +122,7 @@ def test_a_host_that_lacks_cpu_takes_no_more_while_runs_keep_ending_but_for_a_ne
     assert host.review()["a"] == 7
 
 
-@pytest.mark.parametrize("newcomer", [{"customer": "b"}])
+@pytest.mark.parametrize("newcomer", [{"customer": "b"}, {"customer": "a", "person": 1}])
 def test_another_company_or_a_colleague_passes_a_batch_that_fills_the_host(newcomer):
     (host := Host()).ask("a", 100, cores=1 / 8, priority=1000 * (newcomer["customer"] == "b"))
     assert host.fill() == {"a": 8}

@@ -9,7 +9,7 @@ Account = tuple[str, int]  # a customer, and one of its people
 
 
 def account_of(place: Reserve) -> Account:
-    return place.customer, 0
+    return place.customer, place.person
 
 
 def fractions(accounts: Collection[Account], weights: Mapping[str, float]) -> dict[Account, float]:

@@ -171,6 +171,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
     memory_bytes: Annotated[int, Meta(gt=0)] = field(
         default_factory=lambda: psutil.virtual_memory().total * 4 // 5
     )
+    shares: dict[str, Annotated[float, Meta(ge=0.001, le=1000)]] = {}  # by customer; any other has 1
     # Lets unlike CPUs count as one platform, and so take over each other's runs; its cost in speed was not
     # measured. Off, as masking FMA and AVX2 changed the bits of 7 of 31 real FMUs. Set it on the newer
     # machines of a mixed pool. See journal/restoring-real-fmus.md.

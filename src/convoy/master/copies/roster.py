@@ -1,5 +1,6 @@
 """Makes, attaches and releases the copies of one run's groups, and gives them their roles."""
 
+import zlib
 from collections.abc import Callable, Iterator
 
 from convoy.master.copies.copy import Copy, Slot, Stream
@@ -117,7 +118,8 @@ class Roster:
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
         rank = _AHEAD.get(role, self.rank[0]), *self.rank[1:]
         flags = urgent, role in _AHEAD, urgent and host.load.draining
-        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags))
+        person = zlib.crc32(job.submitted_by.encode())
+        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person))
         return copy
 
     def keep_seats(self, slot: Slot, host: Host) -> Copy:

@@ -86,6 +86,7 @@ class Reserve(ForCopy):
     urgent: bool
     second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
     last_resort: bool = False  # its master knows that the host drains, and has no other for it
+    person: int = 0  # tells its submitter from the customer's other people, for their shares
 
 
 class Start(ForCopy):
