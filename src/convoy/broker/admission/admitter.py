@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from convoy.broker.admission.shares import Claim, Shares
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory.backlog import ENDS, Moves, Stage
+from convoy.broker.directory.backlog import Moves, Stage
 from convoy.broker.directory.batches import run_id, split
 from convoy.broker.directory.entries import Admitted
 from convoy.broker.runs import disk_budget
@@ -44,7 +44,7 @@ class Sight(Struct, array_like=True):
     """A broker's answer to `Glance`."""
 
     saved: list[str] = []  # of the unopened runs, those whose logs are not empty
-    ended: dict[str, State] = {}
+    ended: dict[str, Stage] = {}
     tallies: dict[str, Tally] = {}  # by batch
 
 
@@ -52,6 +52,11 @@ class _End(Struct):
     """As much as is read of a RunStatus."""
 
     state: State
+    warnings: dict[str, msgspec.Raw] = {}
+
+    @property
+    def stage(self) -> Stage:
+        return Stage.WARNED if self.state == "finished" and self.warnings else Stage[self.state.upper()]
 
 
 async def answer(cluster: Cluster, held: Held, question: Glance) -> Sight:
@@ -60,7 +65,7 @@ async def answer(cluster: Cluster, held: Held, question: Glance) -> Sight:
 
     def look(run: str) -> None:
         if logs.ended(run) and (end := logs.read(run, Kind.END, -1, 1)):
-            sight.ended[run] = msgspec.msgpack.decode(end[0].data, type=_End).state
+            sight.ended[run] = msgspec.msgpack.decode(end[0].data, type=_End).stage
 
     await tasks.sliced([run for run in question.opened if logs.ended(run)], _LOOKS_A_SLICE, look)
     for run in held.room.waiting:
@@ -84,7 +89,7 @@ class Admitter:
         self._directory = cluster.directory
         self._shares = Shares()
         self._reviewed_s = self._proposed_s = cluster.tasks.now_s
-        self._ended: dict[str, State] = {}  # that the directory has yet to hear of
+        self._ended: dict[str, Stage] = {}  # that the directory has yet to hear of
         self._overrides = 0
 
     async def review(self) -> None:
@@ -108,9 +113,9 @@ class Admitter:
         with suppress(Refused, Unavailable):  # the rest wait for disks or brokers
             self._admit(claims, moves)
         if moves or (self._ended and now_s >= self._proposed_s + _ENDS_S):
-            for run, state in self._ended.items():
+            for run, stage in self._ended.items():
                 batch, index = split(run)
-                moves[batch].ended[index or 0] = ENDS[state]
+                moves[batch].ended[index or 0] = stage
             self._proposed_s = now_s
             await cluster.directory_log.propose(Admitted(dict(moves), overrides))
 

@@ -7,8 +7,9 @@ current, except where a method is told otherwise.
 
 import statistics
 import time
+from collections import Counter
 from collections.abc import Iterable
-from itertools import groupby, islice
+from itertools import chain, groupby, islice
 from typing import Any, cast
 
 import msgspec
@@ -16,7 +17,7 @@ import msgspec
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
 from convoy.broker.directory import batches
-from convoy.broker.directory.backlog import Stage
+from convoy.broker.directory.backlog import STATES, Stage
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue_limit import supplier_of
 from convoy.broker.directory.entries import Cancelled, Deleted, Paused
@@ -36,7 +37,7 @@ from convoy.wire.trust.identity import Identity
 
 LISTED_RUNS = 5000  # by a status without targets, unless the newest batch alone has more
 _MAX_STATUS_RUNS = 5 * limits.SCENARIOS
-_LISTED_FAILURES = 100  # of a batch, in a summary
+_LISTED_TROUBLES = 50  # of a batch's runs that failed, and of those with warnings, in a summary
 _RETRY_S = 0.1
 
 
@@ -139,23 +140,18 @@ class CustomerRequests:
             if backlog is None or len(own) < directory.count_runs(batch):
                 kept += own
                 continue
-            failed = list(islice(backlog.at(Stage.FAILED), _LISTED_FAILURES))
-            kept += (batches.run_id(batch_id, index) for index in sorted([*backlog.live, *failed]))
-            count = backlog.stages.count
-            counts: dict[State, int] = {
-                "queued": backlog.waiting,
-                "finished": count(Stage.FINISHED),
-                "failed": count(Stage.FAILED) - len(failed),
-                "cancelled": count(Stage.CANCELLED) + count(Stage.DROPPED),
-            }
-            saved_steps, why = (
-                backlog.steps[Stage.FINISHED],
-                backlog.waiting and waits_for(self._cluster, batch),
+            troubled = chain(
+                *(islice(backlog.at(end), _LISTED_TROUBLES) for end in (Stage.FAILED, Stage.WARNED))
             )
-            steps = saved_steps + backlog.steps[Stage.WAITING]
-            unlisted.append(
-                rq.Unlisted(batch_id, {s: n for s, n in counts.items() if n}, steps, saved_steps, why or "")
-            )
+            shown = sorted([*backlog.live, *troubled]) or [batches.split(own[-1])[1] or 0]
+            kept += (batches.run_id(batch_id, index) for index in shown)
+            stages = Counter({stage: backlog.stages.count(stage) for stage in STATES})
+            stages -= Counter(Stage(backlog.stages[index]) for index in shown)
+            counts: Counter[State] = Counter()
+            for stage, count in stages.items():
+                counts[STATES[stage]] += count
+            why = waits_for(self._cluster, batch) if backlog.waiting else ""
+            unlisted.append(rq.Unlisted(batch_id, counts, stages[Stage.WARNED], why))
         return kept, unlisted
 
     def _unproven(self, status: RunStatus) -> RunStatus:

@@ -1,13 +1,12 @@
 """How far each run of a batch has come, if the batch was too large to get all its logs when it was accepted.
 
-    WAITING -> ADMITTED -> OPEN -> FINISHED, FAILED or CANCELLED
+    WAITING -> ADMITTED -> OPEN -> FINISHED, WARNED, FAILED or CANCELLED
        `-> DROPPED
 
 A run's members are fixed before any log is made, so it never has two. It starts only once it is OPEN, which
 says that its job is saved there. So an empty log is a loss from then on, and before that it is merely new.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from enum import IntEnum
 
@@ -24,13 +23,22 @@ class Stage(IntEnum):
     DROPPED = 1  # it was cancelled while it waited, and never gets a log
     ADMITTED = 2
     OPEN = 3  # as is every run of a batch that has no backlog
-    FINISHED = 4  # these three only repeat its log's last record
-    FAILED = 5
-    CANCELLED = 6
-    DELETED = 7
+    FINISHED = 4  # these four only repeat its log's last record
+    WARNED = 5  # finished, with warnings of a model
+    FAILED = 6
+    CANCELLED = 7
+    DELETED = 8
 
 
-ENDS: dict[State, Stage] = {"finished": Stage.FINISHED, "failed": Stage.FAILED, "cancelled": Stage.CANCELLED}
+STATES: dict[Stage, State] = {
+    Stage.WAITING: "queued",
+    Stage.DROPPED: "cancelled",
+    Stage.FINISHED: "finished",
+    Stage.WARNED: "finished",
+    Stage.FAILED: "failed",
+    Stage.CANCELLED: "cancelled",
+}
+"""Where the stage alone tells."""
 
 
 class Moves(Struct, array_like=True):
@@ -51,15 +59,9 @@ class Backlog:
         self.members: list[tuple[str, ...]] = [()] * batch.runs
         self.live = dict.fromkeys(range(first))  # those that are ADMITTED or OPEN
         self.waiting = batch.later
-        self.steps: Counter[int] = Counter()  # of all the runs at each stage
-        self.size_bytes: Counter[int] = Counter()
-        self._shared: dict[tuple[str, ...], tuple[str, ...]] = {}
-        for slot in batch.details.slots[:first]:
-            self.steps[Stage.OPEN] += slot.steps
         later = batch.details.later
-        for kind, count in Counter(later.kind_of).items():
-            self.steps[Stage.WAITING] += count * later.kinds[kind].steps
-            self.size_bytes[Stage.WAITING] += count * later.kinds[kind].size_bytes
+        self.waiting_bytes = sum(later.kinds[kind].size_bytes for kind in later.kind_of)  # of their logs
+        self._shared: dict[tuple[str, ...], tuple[str, ...]] = {}
 
     @property
     def is_over(self) -> bool:
@@ -90,18 +92,15 @@ class Backlog:
 
     def forget_ends(self) -> None:
         """An override may have undone any."""
-        for end in ENDS.values():
+        for end in Stage.FINISHED, Stage.WARNED, Stage.FAILED, Stage.CANCELLED:
             for index in self.at(end):
                 self.move(index, Stage.OPEN)
 
     def move(self, index: int, stage: Stage) -> None:
-        before, kind = self.stages[index], self._batch.kind(index)
+        if self.stages[index] == Stage.WAITING:
+            self.waiting -= 1
+            self.waiting_bytes -= self._batch.kind(index).size_bytes
         self.stages[index] = stage
-        self.waiting -= before == Stage.WAITING
-        self.steps[before] -= kind.steps
-        self.steps[stage] += kind.steps
-        self.size_bytes[before] -= kind.size_bytes
-        self.size_bytes[stage] += kind.size_bytes
         if stage in (Stage.ADMITTED, Stage.OPEN):
             self.live[index] = None
         else:

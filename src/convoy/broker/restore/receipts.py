@@ -54,6 +54,7 @@ class ReceiptBook:
         self._runs: defaultdict[str, dict[str, Position]] = defaultdict(dict)  # by supplier, the newest last
         self._newest: dict[str, Position] = {}  # of all runs, by `_mask`
         self._unmasked: dict[str, str] = {}  # the logs here, while receipts are being shown
+        self._masks: dict[str, str] = {}  # kept, as 100,000 take half a second
         self._signed: dict[str | None, Receipt] = {}  # by supplier, while it is up to date. None: for clients
         self._sent: dict[str, Receipt] = {}  # by host
         self._believed: set[bytes] = set()  # just now; a supplier's hosts all show the same
@@ -152,7 +153,11 @@ class ReceiptBook:
 
     def _unmask(self, name: str) -> str:
         if name.startswith("#") and not self._unmasked:
-            self._unmasked = {self._mask(log): log for log in self._logs.names()}
+            known, self._masks = self._masks, {}
+            for log in self._logs.names():
+                if log in known or self._cluster.directory.fate(log) == "committed":
+                    self._masks[log] = known.get(log) or self._mask(log)
+                self._unmasked[self._masks.get(log) or self._mask(log)] = log
         return self._unmasked.get(name, name)
 
     def _is_replaced(self, saved: Saved) -> bool:

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from convoy.broker.base.replica_placement import Placer
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory.backlog import Stage
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 
@@ -35,7 +34,7 @@ def placer(cluster: Cluster, waiting_bytes: int = 0) -> Placer:
 
 def waiting_bytes(cluster: Cluster) -> int:
     """What the logs will take of all the runs that have yet to be admitted."""
-    return sum(each.size_bytes[Stage.WAITING] for each in cluster.directory.backlogs.values())
+    return sum(each.waiting_bytes for each in cluster.directory.backlogs.values())
 
 
 class Stock:

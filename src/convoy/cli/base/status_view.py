@@ -6,15 +6,16 @@ from convoy.cli.base.output import say, table
 from convoy.client.base.wording import count, duration, moment, size, warned
 from convoy.client.progress.advice import reason_of
 from convoy.client.progress.overview import overview, times_left_s
+from convoy.wire.messages.requests import Unlisted
 from convoy.wire.messages.status import ENDED, LoopStatus, RunStatus
 
 _LISTED_RUNS = 25
 _URGENCY = {"failed": 0, "stalled": 1, "running": 2, "queued": 3, "cancelled": 4, "finished": 5}
 
 
-def headline(runs: Sequence[RunStatus]) -> str:
+def headline(runs: Sequence[RunStatus], unlisted: Unlisted | None = None) -> str:
     """One line, such as `12 running, 388 finished; 97% done; about 40 s left`."""
-    whole = overview(runs)
+    whole = overview(runs, unlisted=unlisted)
     parts = [", ".join(f"{number:,} {state}" for state, number in whole.states.items())]
     if not ENDED.issuperset(whole.states):
         parts.append(f"{int(whole.done * 100)}% done")
@@ -25,9 +26,9 @@ def headline(runs: Sequence[RunStatus]) -> str:
         parts.append(f"waiting for {', '.join(lacking)}")
     if held_up := sum(bool(run.held_up) for run in runs):
         parts.append(f"{count(held_up, 'run')} held up")
-    if doubtful := sum(bool(run.warnings) for run in runs):
+    if doubtful := sum(bool(run.warnings) for run in runs) + (unlisted.warned if unlisted else 0):
         parts.append(f"{count(doubtful, 'run')} with warnings")
-    if whole.recoveries:
+    if whole.recoveries and not unlisted:
         parts.append(count(whole.recoveries, "recovery", "recoveries"))
     return "; ".join(parts)
 
@@ -63,14 +64,14 @@ def remark(run: RunStatus) -> str:
         return run.held_up
     if run.is_repeating:
         return f"computing again, at step {run.repeated_step or 0:,}"
-    if run.state == "stalled" and run.notes:
+    if run.state in ("stalled", "queued") and run.notes:
         return run.notes[-1]
     if run.warnings:
         return warned(run.warnings)
     return f"recovered {', '.join(dict.fromkeys(r.unit for r in run.recoveries))}" if run.recoveries else ""
 
 
-def show_runs(runs: Sequence[RunStatus], everything: bool = False) -> None:
+def show_runs(runs: Sequence[RunStatus], everything: bool = False, unlisted: Sequence[Unlisted] = ()) -> None:
     """Batch by batch. Of a large batch, only the runs that most need a look."""
     batches: dict[str, list[RunStatus]] = {}
     for run in runs:
@@ -78,7 +79,8 @@ def show_runs(runs: Sequence[RunStatus], everything: bool = False) -> None:
     for index, (batch, members) in enumerate(batches.items()):
         if index:
             say()
-        say(f"batch {batch}{_submitted(members[0])}: {headline(members)}", bold=True)
+        counted = next((each for each in unlisted if each.batch == batch), None)
+        say(f"batch {batch}{_submitted(members[0])}: {headline(members, counted)}", bold=True)
         shown = members
         if not everything and len(members) > _LISTED_RUNS:
             troubled = sum(run.state in ("failed", "stalled") for run in members)
@@ -89,8 +91,10 @@ def show_runs(runs: Sequence[RunStatus], everything: bool = False) -> None:
             (_row(run, lefts_s[run.id]) for run in shown),
             indent="  ",
         )
-        if len(shown) < len(members):
-            say(f"  and {len(members) - len(shown):,} more; --all lists every run")
+        if more := len(members) - len(shown) + (sum(counted.counts.values()) if counted else 0):
+            say(f"  and {more:,} more; --all lists every run")
+        if counted and counted.waits_for:
+            say(f"  The next queued run: {counted.waits_for}")
 
 
 def _row(run: RunStatus, left_s: float | None) -> list[object]:

@@ -16,7 +16,7 @@ from convoy.client.api import Client
 from convoy.client.base.wording import count
 from convoy.client.reports.report import Report
 from convoy.errors import ConvoyError, Refused
-from convoy.wire.messages.requests import Submitted
+from convoy.wire.messages.requests import Submitted, Unlisted
 from convoy.wire.messages.status import ENDED, RunStatus
 
 BatchId = Annotated[str, typer.Argument(metavar="BATCH", help="Its id.")]
@@ -156,14 +156,18 @@ def status(
     With --wait, the exit status is 1 unless every run finished and passed its checks.
     """
     older_runs, stale, verdicts, timeout_s = 0, False, None, seconds(timeout)
+    summary, unlisted = not (as_json or everything), list[Unlisted]()
     with Client(profile) as client:
         if wait or timeout_s:
             runs, verdicts = _wait(client, targets or (), timeout_s)
+        elif targets and summary:
+            reply = client.summary(*targets)
+            runs, unlisted = reply.runs, reply.unlisted
         elif targets:
             runs = client.status(*targets, brief=not as_json)
         else:
-            newest = client.statuses(brief=not as_json)
-            runs, older_runs, stale = newest.runs, newest.older_runs, newest.stale
+            newest = client.statuses(brief=not as_json, summary=summary)
+            runs, older_runs, stale, unlisted = newest.runs, newest.older_runs, newest.stale, newest.unlisted
             if stale:
                 complain("The broker that answered has no majority, so the newest batches may be missing.")
     if as_json:
@@ -171,10 +175,10 @@ def status(
         print_json({"runs": runs} | {key: value for key, value in remarks.items() if value})
     elif not runs:
         say("There are no runs. Start some with: convoy submit FILE...")
-    elif targets and len(runs) == 1:
+    elif targets and len(runs) == 1 and not unlisted:
         show_run(runs[0])
     else:
-        show_runs(runs, everything)
+        show_runs(runs, everything, unlisted)
         if older_runs:
             say(f"Not shown: {count(older_runs, 'older run')}. `convoy batches` lists every batch.")
     if verdicts:

@@ -1,7 +1,8 @@
 """Finding runs, following them, and ending them."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from os import PathLike
 from typing import TYPE_CHECKING, Literal, Self, TypeVar
 
@@ -25,6 +26,7 @@ TIMEOUT_S = 20.0
 PATIENCE_S = 120.0
 POLL_S = 0.2
 JOBS_AT_ONCE = 32
+_POLLED_QUEUE = 1000
 
 R = TypeVar("R", bound=requests.Reply)
 
@@ -72,14 +74,21 @@ class Following:
 
         `brief` is quicker for a large batch: several runs may then come without `units`, `loops` and `moves`.
         """
+        return self._statuses_of(targets, brief, summary=False).runs
+
+    def summary(self, *targets: Target) -> requests.Statuses:
+        """Like a brief `status`, but most of a large batch's runs are only counted, in `unlisted`."""
+        return self._statuses_of(targets, brief=True, summary=True)
+
+    def _statuses_of(self, targets: Sequence[Target], brief: bool, summary: bool) -> requests.Statuses:
         words = [_word(target) for target in targets]
         try:
-            return self.statuses(words, brief=brief, current=not words).runs
+            return self.statuses(words, brief=brief, current=not words, summary=summary)
         except Refused:
             ids = [self._id_of(word) for word in words]
             if ids == words:
                 raise
-        return self.statuses(ids, brief=brief).runs
+        return self.statuses(ids, brief=brief, summary=summary)
 
     def statuses(
         self, ids: Sequence[str] = (), *, brief: bool = False, current: bool = False, summary: bool = False
@@ -116,7 +125,7 @@ class Following:
 
     def _id_of(self, target: str) -> str:
         if target == "last":
-            return self.statuses([target], brief=True).runs[0].batch
+            return self.statuses([target], brief=True, summary=True).runs[0].batch
         newest = self.statuses(brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
@@ -153,10 +162,10 @@ class Following:
         A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
         """
         runs: dict[str, RunStatus] = {}
-        answered_s = time.monotonic()
+        answered_s, queued_runs = time.monotonic(), _POLLED_QUEUE
         while True:
             asked_s = time.monotonic()
-            open_ids = [run.id for run in runs.values() if run.state not in ENDED]
+            open_ids = _worth_asking(runs.values(), queued_runs)
             try:
                 fresh = self.statuses(open_ids).runs if runs else self.status(*targets)
             except Unavailable:
@@ -164,6 +173,7 @@ class Following:
                     raise
                 continue
             answered_s = time.monotonic()
+            queued_runs = _POLLED_QUEUE + 4 * sum(run.state in ENDED and run.id in runs for run in fresh)
             runs.update((run.id, run) for run in fresh)
             yield list(runs.values())
             if all(run.state in ENDED for run in runs.values()):
@@ -207,6 +217,16 @@ class Following:
         if run.saved_step is None and not run.is_out_of_reach:
             raise Refused(unreadable(run))
         return fetch_job(self.session, run.id, run.saved_step is not None and run.saved_step >= 0)
+
+
+def _worth_asking(runs: Iterable[RunStatus], queued_runs: int) -> list[str]:
+    """The ids of the unended. A batch's runs start in order, so its first queued ones will do."""
+    ids, queued = list[str](), Counter[str]()
+    for run in runs:
+        queued[run.batch] += run.state == "queued"
+        if run.state not in ENDED and (run.state != "queued" or queued[run.batch] <= queued_runs):
+            ids.append(run.id)
+    return ids
 
 
 def unreadable(run: RunStatus) -> str:

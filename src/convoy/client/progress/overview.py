@@ -11,6 +11,7 @@ from typing import NamedTuple, get_args
 from msgspec import Struct
 
 from convoy.client.progress.crowd import Crowded, ends_s
+from convoy.wire.messages.requests import Unlisted
 from convoy.wire.messages.status import ENDED, RunStatus, State
 
 _YOUNG_SHARE = 0.1
@@ -131,8 +132,15 @@ def _steps_left(runs: Sequence[RunStatus]) -> int:
     return sum(run.steps - max(run.saved_step or 0, 0) for run in runs if run.state not in ENDED)
 
 
-def overview(runs: Sequence[RunStatus], now_s: float | None = None) -> Overview:
-    counts = Counter(run.state for run in runs)
+def overview(
+    runs: Sequence[RunStatus], now_s: float | None = None, unlisted: Unlisted | None = None
+) -> Overview:
+    """Each of the `unlisted` runs is taken to be as long as the mean of the others."""
+    counts, others = Counter(run.state for run in runs), Counter(unlisted.counts if unlisted else {})
+    counts += others
+    done = 1 - _steps_left(runs) / max(sum(run.steps for run in runs), 1)
+    if others:
+        done = (done * len(runs) + others.total() - others["queued"]) / counts.total()
     open_runs = [run for run in runs if run.state not in ENDED]
     queue_s = queue_remaining_s(runs, time.time() if now_s is None else now_s)
     timed = list(zip(runs, times_left_s(runs), strict=True))
@@ -142,8 +150,10 @@ def overview(runs: Sequence[RunStatus], now_s: float | None = None) -> Overview:
         left_s.append(queue_s)
     return Overview(
         states={state: counts[state] for state in get_args(State) if counts[state]},
-        done=1 - _steps_left(runs) / max(sum(run.steps for run in runs), 1),
+        done=done,
         waiting_for=dict(Counter(name for run in open_runs for name in run.waiting_for).most_common()),
         recoveries=sum(len(run.recoveries) for run in runs),
-        remaining_s=max(left_s) if left_s and not (counts["stalled"] or too_early) else None,
+        remaining_s=max(left_s)
+        if left_s and not (counts["stalled"] or too_early or others["queued"])
+        else None,
     )

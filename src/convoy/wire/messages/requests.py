@@ -159,12 +159,11 @@ class GetStatus(Request):
 
 
 class Unlisted(Struct):
-    """Those of a batch's runs that a summary leaves out. It lists all under way, and some that failed."""
+    """Those of a batch's runs that a summary leaves out. It lists all under way, and some others."""
 
     batch: str
     counts: dict[State, int]
-    steps: int  # planned, of the queued and the finished
-    saved_steps: int  # of those, the finished runs'
+    warned: int  # of the finished, those with warnings
     waits_for: str  # what the queued wait for, in a sentence
 
 
