@@ -47,7 +47,7 @@ def note_calls_of_this_thread(monkeypatch, folder):
 
 async def outcome(transfer, *arguments):
     done = asyncio.get_running_loop().create_future()
-    transfer(*arguments, None, done.set_result)
+    transfer(*arguments, None, lambda size_bytes, *_: done.set_result(size_bytes))
     return await done
 
 

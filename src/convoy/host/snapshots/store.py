@@ -5,6 +5,7 @@ import logging
 import os
 import random
 import secrets
+import shutil
 import time
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass
@@ -63,7 +64,11 @@ class _Chain:
 
 async def _link(file: Path) -> Path:
     """Another name for it, which outlives the first."""
-    await in_thread(partial(os.link, file, name := file.with_name(f"snapshot-{secrets.token_hex(8)}")))
+    name = file.with_name(f"snapshot-{secrets.token_hex(8)}")
+    try:
+        await in_thread(partial(os.link, file, name))
+    except PermissionError:  # the file system has no hard links
+        await in_thread(partial(shutil.copyfile, file, name))
     return name
 
 
