@@ -1,14 +1,18 @@
 """Gathering a large batch from a broker, a page at a time."""
 
 import threading
+from collections import Counter
 from functools import partial
 from types import SimpleNamespace
 
 from convoy.client.progress.forecast import rivals
-from convoy.web import night
+from convoy.client.reports.report import assemble
+from convoy.web import large_batch, night
 from convoy.web.night import PAGE_RUNS, Nights
-from convoy.wire.messages.requests import RunIds, Statuses
+from convoy.web.verdicts import Verdicts
+from convoy.wire.messages.requests import RunIds, Statuses, Unlisted
 from convoy.wire.messages.status import Recovery, RunStatus, UnitStatus
+from convoy.wire.messages.verdicts import CheckResult, Judgement
 
 
 class Broker:
@@ -62,3 +66,54 @@ def test_recoveries_and_moves_are_summed_by_supplier():
         night.Rebuild("recovery", "voltcell", units=3, runs=2, longest_s=3.0, run="b-1"),
         night.Rebuild("move", "voltcell", units=1, runs=1, longest_s=1.0, run="b-0"),
     ]
+
+
+class Campaign:
+    """Stands for the client of a batch whose every seventh run breaks a limit."""
+
+    def __init__(self, size):
+        self.runs = {each.id: each for each in (run(n, "queued") for n in range(size))}
+        self.session, self.asked = SimpleNamespace(ask=lambda *_: RunIds(list(self.runs))), set()
+
+    def go_to(self, ended):
+        for n in range(min(ended + 5, len(self.runs))):
+            self.runs[f"b-{n}"] = run(n, "finished" if n < ended else "running", started_at=1.0, ended_at=n)
+
+    def statuses(self, ids, brief=False, summary=False):
+        if not summary:
+            self.asked.update(ids)
+            return Statuses([self.runs[id] for id in ids])
+        counts = Counter(each.state for each in self.runs.values() if each.state != "running")
+        live = [each for each in self.runs.values() if each.state == "running"]
+        return Statuses(live, unlisted=[Unlisted("b", counts, 0, "")])
+
+    def judge(self, runs):
+        def check(is_broken):
+            return CheckResult("cool", not is_broken, 3.0, 1 if is_broken else None, 1, "u.x", "K", None, 2.0)
+
+        return {each.id: Judgement(0.1, {}, [check(int(each.id[2:]) % 7 == 6)]) for each in runs}
+
+    def verdicts(self, runs):
+        return assemble(runs, self.judge(runs).get)
+
+
+def test_a_large_batch_lists_some_runs_and_counts_each_once(monkeypatch):
+    for name, value in {"LISTED_RUNS": 100, "_KEPT_RUNS": 20, "_PAGE_RUNS": 10}.items():
+        monkeypatch.setattr(large_batch, name, value)
+    client, nights, verdicts = Campaign(700), Nights(), Verdicts()
+
+    def look():
+        sheet = verdicts.sheet(client, *nights.to_judge(client, "b"))
+        return sheet, nights.night(client, "b")
+
+    client.go_to(70)
+    sheet, shown = look()
+    assert (sheet.counts, sheet.unjudged) == ({"passed": 60, "broke a limit": 10}, 630)
+    assert shown.overview.states == {"queued": 625, "running": 5, "finished": 70}
+    assert (len(shown.runs), shown.left_out, len(client.asked)) == (20 + 10 + 5, 665, 90)
+    client.go_to(700)
+    assert look()[1].ended_at == 699
+    sheet, shown = look()
+    assert (sheet.counts, sheet.unjudged, len(shown.runs)) == ({"passed": 600, "broke a limit": 100}, 0, 40)
+    del client.runs["b-6"]
+    assert look()[0].counts == {"passed": 600, "broke a limit": 99}

@@ -120,8 +120,8 @@ class Api:
                 status = _status(client, _read(query, _Target).id)
                 document = outline.outline(self._job(client, status).plan)
             case "/api/verdicts":
-                runs = self._nights.statuses(client, _read(query, _Target).id)
-                document = exact(self._verdicts.sheet(client, runs))
+                runs, tally = self._nights.to_judge(client, _read(query, _Target).id)
+                document = exact(self._verdicts.sheet(client, runs, tally))
             case "/api/verdict":
                 document = exact(self._verdict(client, _status(client, _read(query, _Target).id)))
             case "/api/baseline":

@@ -12,6 +12,8 @@ from convoy.client.api import Client
 from convoy.client.base.parallel import in_parallel
 from convoy.client.base.wording import warned
 from convoy.client.progress.overview import Overview, overview, times_left_s
+from convoy.web import large_batch
+from convoy.web.large_batch import Tally
 from convoy.wire.formats.cache import Cache
 from convoy.wire.messages.requests import GetRunIds, RunIds
 from convoy.wire.messages.status import ENDED, RunStatus, State
@@ -25,6 +27,8 @@ _RUN_BYTES = 1500
 _REBUILD_BYTES = 400
 _SHARED_S = 1.0  # for so long, or a few times what it took to gather, a status serves all who look
 _REST = 3
+_TALLIES = 16
+_LISTED_LIVE = 2000  # of a large batch
 
 
 class Row(Struct, omit_defaults=True):
@@ -72,6 +76,7 @@ class Night(Struct):
     others_remaining_s: float | None  # of the runs that are not stalled
     rebuilds: list[Rebuild]
     runs: list[Row]
+    left_out: int = 0  # the runs of a large batch that only `overview` counts
 
 
 class _Seen(NamedTuple):
@@ -87,9 +92,33 @@ class Nights:
 
     def __init__(self) -> None:
         self._seen: Cache[str, _Seen] = Cache(_CACHE_BYTES)
+        self._tallies: Cache[str, Tally] = Cache(_TALLIES << 20)
 
     def night(self, client: Client, batch: str) -> Night:
-        seen = self._gather(client, batch)
+        ids = _ids(client, batch)
+        if not (tally := self._tally(batch, ids)):
+            return self._night(client, ids)
+        summary = client.statuses([batch], brief=True, summary=True)
+        night = self._night(client, _listed(ids, summary.runs, tally))
+        whole = night.overview = overview(summary.runs, unlisted=next(iter(summary.unlisted), None))
+        whole.recoveries = tally.recoveries + sum(
+            len(r.recoveries) for r in summary.runs if r.state not in ENDED
+        )
+        if whole.states.keys() & {"queued", "running", "stalled"} == {"queued", "running"} and whole.done:
+            whole.remaining_s = night.started_at and (night.now - night.started_at) * (1 / whole.done - 1)
+        night.ended_at = tally.ended_at if tally.verdicts.total() == len(ids) else None
+        night.others_remaining_s, night.left_out = None, len(ids) - len(night.runs)
+        return night
+
+    def _tally(self, batch: str, ids: list[str]) -> Tally | None:
+        if len(ids) <= large_batch.LISTED_RUNS:
+            return None
+        if (tally := self._tallies.get(batch)) is None or tally.size != len(ids):
+            self._tallies.put(batch, tally := Tally(len(ids)), 1 << 20)
+        return tally
+
+    def _night(self, client: Client, ids: list[str]) -> Night:
+        seen = self._gather(client, ids)
         runs, now = [each.status for each in seen], time.time()
         ended = all(run.state in ENDED for run in runs)
         return Night(
@@ -103,10 +132,19 @@ class Nights:
         )
 
     def statuses(self, client: Client, batch: str) -> list[RunStatus]:
-        return [each.status for each in self._gather(client, batch)]
+        """Of a large batch, those under way."""
+        if len(ids := _ids(client, batch)) > large_batch.LISTED_RUNS:
+            return client.statuses([batch], brief=True, summary=True).runs
+        return [each.status for each in self._gather(client, ids)]
 
-    def _gather(self, client: Client, batch: str) -> list[_Seen]:
-        ids = client.session.ask(GetRunIds(batch), RunIds).ids  # which also proves that they are the user's
+    def to_judge(self, client: Client, batch: str) -> tuple[list[RunStatus], Tally | None]:
+        """The runs that the table lists. A large batch's tally is brought further."""
+        ids = _ids(client, batch)
+        if tally := self._tally(batch, ids):
+            tally.advance(client, ids)
+        return [each.status for each in self._gather(client, tally.kept if tally else ids)], tally
+
+    def _gather(self, client: Client, ids: list[str]) -> list[_Seen]:
         began_s = time.monotonic()
         seen = {id: each for id in ids if (each := self._seen.get(id)) and each.good_until_s > began_s}
         due = [id for id in ids if id not in seen]
@@ -124,6 +162,17 @@ class Nights:
             rebuilds = len(run.recoveries) + len(run.moves)
             self._seen.put(run.id, seen[run.id], _RUN_BYTES + _REBUILD_BYTES * rebuilds)
         return [seen[id] for id in ids if id in seen]
+
+
+def _ids(client: Client, batch: str) -> list[str]:
+    """This also proves that they are the user's."""
+    return client.session.ask(GetRunIds(batch), RunIds).ids
+
+
+def _listed(ids: list[str], live: list[RunStatus], tally: Tally) -> list[str]:
+    troubled_first = sorted(live, key=lambda run: run.state not in ("failed", "stalled"))
+    chosen = {*tally.kept, *(run.id for run in troubled_first[:_LISTED_LIVE])}
+    return [id for id in ids if id in chosen]
 
 
 def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:

@@ -12,6 +12,7 @@ from convoy.client.api import Client
 from convoy.client.reports import report_columns
 from convoy.client.reports.report import Report, assemble
 from convoy.client.reports.verdict import RunReport, Verdict, counts
+from convoy.web.large_batch import Tally
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.status import ENDED, RunStatus
@@ -49,6 +50,7 @@ class Sheet(Struct):
     counts: dict[Verdict, int]
     unchecked: int  # of the runs that passed
     ended: int  # runs
+    unjudged: int  # the runs of a large batch that `counts` lacks so far
 
 
 class _Judged(NamedTuple):
@@ -85,7 +87,8 @@ class Verdicts:
             runs, {id: msgspec.msgpack.decode(e.data, type=Judgement) for id, e in known.items()}.get
         )
 
-    def sheet(self, client: Client, runs: Sequence[RunStatus]) -> Sheet:
+    def sheet(self, client: Client, runs: Sequence[RunStatus], tally: Tally | None = None) -> Sheet:
+        """A large batch's counts are its `tally`'s."""
         report = self.report(client, runs)
         worst = [column for column in report_columns.checks(report.runs) if column.name.endswith(".worst")]
         all_figures = [*report_columns.figures(report.runs), *worst]
@@ -107,9 +110,10 @@ class Verdicts:
             [column.heading for column in parameters],
             len(all_figures[most:]) + len(all_parameters[most:]),
             rows,
-            counts(report.runs),
-            sum(run.is_unchecked for run in report.runs),
-            sum(run.state in ENDED for run in runs),
+            dict(tally.verdicts) if tally else counts(report.runs),
+            tally.unchecked if tally else sum(run.is_unchecked for run in report.runs),
+            tally.verdicts.total() if tally else sum(run.state in ENDED for run in runs),
+            tally.size - tally.verdicts.total() if tally else 0,
         )
 
     def outside(self, client: Client, run: RunReport, job: Callable[[], Job]) -> dict[str, list[str]]:

@@ -10,9 +10,12 @@ import { count, duration, isEnded, isFlagged, isUnjudged, moment, percent, progr
 const LISTED = 5;
 const LISTED_REBUILDS = 3;
 const total = (runs, part) => runs.reduce((sum, run) => sum + (part(run) ?? 0), 0);
+// A large batch lists only some of its runs, but its overview counts them all.
+const sizeOf = ({ runs, left_out }) => runs.length + left_out;
+const isOver = ({ overview }) => Object.keys(overview.states).every((state) => isEnded({ state }));
 
-function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s, runs }) {
-  if (runs.every(isEnded)) {
+function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s }) {
+  if (isOver({ overview })) {
     return figure(
       "Ended",
       ended_at ? moment(ended_at) : "–",
@@ -36,27 +39,28 @@ function finish({ now, started_at, ended_at, overview, others_remaining_s: other
 }
 
 /** As the last line of `convoy report`. */
-function passed({ counts, unchecked }) {
+function passed({ counts, unchecked, unjudged }) {
   if (!counts) return figure("Passed", "–", "judging…");
   const { passed = 0, "broke a limit": broken, ...others } = counts;
   const notes = [
     `${broken ? whole(broken) : "none"} broke a limit`,
     ...(unchecked ? [`${whole(unchecked)} finished with no checks`] : []),
     ...Object.entries(others).map(([verdict, number]) => `${whole(number)} ${verdict}`),
+    ...(unjudged ? [`${whole(unjudged)} yet to be judged`] : []),
   ];
-  const runs = total(Object.values(counts), Number);
+  const runs = total(Object.values(counts), Number) + unjudged;
   if (unchecked === runs) return figure("Passed", "–", "there are no checks");
   return figure("Passed", `${whole(passed - unchecked)} of ${count(runs, "run")}`, notes.join(", "));
 }
 
 function figures(night, sheet) {
-  const { runs, overview } = night;
+  const { runs, overview, left_out } = night;
   const steps = total(runs, (run) => run.steps);
   // As in `convoy status`, steps that will never run are done.
   const doneBy = (name) =>
     total(runs, (run) => (run.state === name ? (isEnded(run) ? 1 : progress(run)) * run.steps : 0));
   const parts = ["finished", "running", "stalled", "failed", "cancelled"].map((name) => [
-    doneBy(name) / steps,
+    left_out ? (isEnded({ state: name }) && (overview.states[name] ?? 0)) / sizeOf(night) : doneBy(name) / steps,
     name,
   ]);
   const saved = total(runs, (run) => progress(run) * run.steps);
@@ -68,11 +72,13 @@ function figures(night, sheet) {
     ? `not known for ${count(unknown, "run")}`
     : pace
       ? `${whole(pace)} steps a second`
-      : `${whole(saved)} of ${whole(steps)} steps saved`;
+      : left_out
+        ? `${whole(overview.states.queued ?? 0)} queued`
+        : `${whole(saved)} of ${whole(steps)} steps saved`;
   return [
     figure(
       "Finished",
-      `${whole(finished)} of ${count(runs.length, "run")}`,
+      `${whole(finished)} of ${count(sizeOf(night), "run")}`,
       others.map(([name, n]) => `${whole(n)} ${name}`).join(", ") || "none failed",
     ),
     passed(sheet),
@@ -91,7 +97,7 @@ function figures(night, sheet) {
 
 const runLink = (run) => h("a", { href: link("run", run.id) }, run.name);
 
-function attention({ runs, overview }, batch) {
+function attention({ runs, overview, left_out }, batch) {
   const stalls = Object.entries(overview.waiting_for).map(([name, number]) => {
     const filter = link("batch", batch, { only: `waits:${name}` });
     return h(
@@ -137,8 +143,11 @@ function attention({ runs, overview }, batch) {
   const warnings =
     warned &&
     h(".item", state("stalled", h("span", runLink(warned), more, " had warnings")), h("p.dim", warned.warned));
-  return stalls.length || failures.length || limits.length || warnings
-    ? [stalls, failures, rest, limits, others, warnings]
+  const unlisted =
+    left_out > 0 &&
+    h(".item.dim", `${count(left_out, "run")} are only counted, and not listed. `, h("code", "convoy report"), " has them all.");
+  return stalls.length || failures.length || limits.length || warnings || unlisted
+    ? [stalls, failures, rest, limits, others, warnings, unlisted]
     : h(".item", state("finished", "Nothing is stalled, and nothing has failed."));
 }
 
@@ -191,7 +200,7 @@ function batchPage(view, signal, batch, given, picker) {
   function drawRuns() {
     for (const run of night.runs) Object.assign(run, sheet.runs[run.id]);
     const { failed, stalled } = night.overview.states;
-    const warning = failed || stalled || night.runs.some((run) => isFlagged(run) || run.warned) ? "⚠ " : "";
+    const warning = failed || stalled || sheet.counts?.["broke a limit"] || night.runs.some((run) => isFlagged(run) || run.warned) ? "⚠ " : "";
     document.title = `${warning}${percent(night.overview.done)} · ${batch} · Convoy`;
     show(top, figures(night, sheet));
     show(needs, attention(night, batch));
@@ -234,14 +243,14 @@ function batchPage(view, signal, batch, given, picker) {
     show(rebuilt, rebuilds(night));
     rebuiltCard.hidden = !night.rebuilds.length;
     drawRuns();
-    return !night.runs.every(isEnded);
+    return !isOver(night);
   }
 
   /** Judging can take long, so it holds up nothing else. */
   async function judge() {
     await loaded.promise;
     const hasSameRuns = Object.keys(sheet.runs).length === night.runs.length; // one may have been deleted
-    if (hasSameRuns && night.runs.every(isEnded) && sheet.ended === night.runs.length) return;
+    if ((hasSameRuns || night.left_out) && isOver(night) && sheet.ended === sizeOf(night)) return;
     sheet = await get("verdicts", { id: batch }, signal);
     drawRuns();
   }

@@ -1,0 +1,61 @@
+"""A batch with too many runs to list. Each is judged once after its end and counted, and some are kept."""
+
+import threading
+import time
+from collections import Counter
+from collections.abc import Sequence
+
+from convoy.client.api import Client
+from convoy.client.reports.verdict import Verdict
+from convoy.wire.messages.status import ENDED
+
+LISTED_RUNS = 10_000  # a batch with more is large
+_KEPT_RUNS = 3000  # of those that passed with no warning, and as many of the others
+_PAGE_RUNS = 1000
+_LOOK_S = 3.0  # for so long one request goes on to further pages
+
+
+class Tally:
+    """What the ended runs of one batch have come to, as far as they have been looked at."""
+
+    def __init__(self, size: int) -> None:
+        self.size = size  # the batch's runs. Once one is deleted, the tally is begun again
+        self.verdicts: Counter[Verdict] = Counter()
+        self.unchecked = self.recoveries = 0
+        self.ended_at = 0.0
+        self._kept: dict[bool, list[str]] = {True: [], False: []}  # by whether all is well with them
+        self._looked = 0  # at so many of the first runs...
+        self._open: list[str] = []  # ...of which these had not ended
+        self._lock = threading.Lock()
+
+    @property
+    def kept(self) -> list[str]:
+        return self._kept[True] + self._kept[False]
+
+    def advance(self, client: Client, ids: Sequence[str]) -> None:
+        """Runs are admitted in order, so it looks no further once a page's worth is queued."""
+        with self._lock:
+            until_s = time.monotonic() + _LOOK_S
+            self._open, waits = self._count(client, self._open)
+            while self._looked < len(ids) and waits < _PAGE_RUNS and time.monotonic() < until_s:
+                still_open, queued = self._count(client, ids[self._looked : self._looked + _PAGE_RUNS])
+                self._open += still_open
+                self._looked += _PAGE_RUNS
+                waits += queued
+
+    def _count(self, client: Client, ids: Sequence[str]) -> tuple[list[str], int]:
+        """Gives those that have not ended, and how many of them are queued. If it raises, it counts none."""
+        runs = client.statuses(ids, brief=True).runs if ids else []
+        ended = [run for run in runs if run.state in ENDED]
+        reports = client.verdicts([run for run in ended if run.state == "finished"]).runs
+        judged = {each.id: each for each in reports}
+        for run in ended:
+            report = judged.get(run.id)
+            self.verdicts[report.verdict if report else "did not finish"] += 1
+            self.unchecked += bool(report and report.is_unchecked)
+            self.recoveries += len(run.recoveries)
+            self.ended_at = max(self.ended_at, run.ended_at or 0.0)
+            kept = self._kept[bool(report and report.passed and not run.warnings)]
+            if len(kept) < _KEPT_RUNS and run.started_at:
+                kept.append(run.id)
+        return [run.id for run in runs if run.state not in ENDED], sum(run.state == "queued" for run in runs)
