@@ -40,6 +40,7 @@ COMMANDS = {
     "check": Command("customer.scenarios", "check", "Check scenarios without running them."),
     "import": Command("customer.scenarios", "import_", "Make a scenario from an SSP system."),
     "explain": Command("customer.explain", "explain", "Forecast the finish, and say what limits it."),
+    "tune": Command("customer.tune", "tune", "Find declarations that make runs faster, within an error."),
     "compare": Command("customer.compare", "compare", "Show what changed between two runs or batches."),
     "rerun": Command("customer.runs", "rerun", "Run a run or a batch again."),
     "delete": Command("customer.runs", "delete", "Delete ended runs and their results."),

@@ -2,6 +2,7 @@
 
 Imports point down this list:
 
+    tuning    `convoy tune`, by pilots that a `Client` submits.
     api       `Client`, which the commands and the dashboard use too.
     reports   The verdicts on a batch's runs, and their files.
     progress  How runs are doing, when they will finish, and what holds them back.

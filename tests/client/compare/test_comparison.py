@@ -75,9 +75,23 @@ def test_only_the_chosen_signals_count():
     assert compared(result(), result([(3, 0, 0.5)]), signals=["u.count"]).verdict == "identical"
 
 
+@pytest.mark.parametrize(("old_s", "new_s", "rows"), [(0.1, 0.05, 13), (0.05, 0.1, 13), (0.2, 0.3, 3)])
+def test_runs_with_different_steps_are_compared_at_their_common_times(old_s, new_s, rows):
+    def ramp(step_s, bump_s=None, stop_s=1.2):
+        times_s = (round(k * step_s, 9) for k in range(round(stop_s / step_s) + 1))
+        return result_of([X], [(each + (each == bump_s),) for each in times_s], step_s=step_s)
+
+    alike = compared(ramp(old_s), ramp(new_s))
+    assert (alike.verdict, alike.rows) == ("identical", rows) and "steps differ" in alike.caveats[0]
+    assert compared(ramp(old_s), ramp(new_s, stop_s=1.2 + new_s)).verdict == "incomplete"
+    (bump,) = compared(ramp(old_s), ramp(new_s, 0.6)).differences
+    assert bump.step == bump.step_outside == bump.peak.step == round(0.6 / old_s)
+    assert (bump.time_s, bump.rows) == (pytest.approx(0.6), 1)
+
+
 def test_what_cannot_be_compared_is_never_called_identical():
     assert compared(result(), result(rows=ROWS[:4], steps=9), "failed").verdict == "incomplete"
-    assert compared(result(), result(step_s=0.2)).verdict == "not comparable"
+    assert compared(result(), result(step_s=0.1 * 2**0.5)).verdict == "not comparable"
     fewer = compared(result(), result_of([X], [row[:1] for row in ROWS]))
     assert (fewer.verdict, fewer.changes) == ("incomplete", [Change("signals", "u.count, u.words", None)])
 

@@ -4,14 +4,12 @@ import random
 import pytest
 from support.client import status_of, wired_plan
 
-from convoy.client.progress import advice
 from convoy.client.progress.crowd import Crowded, ends_s
 from convoy.client.progress.cycles import Edge, slowest_cycle
 from convoy.client.progress.forecast import forecast
 from convoy.client.progress.overview import overview, times_left_s
 from convoy.client.progress.pace import Conditions
 from convoy.scenario.model.interface import Interface, Variable
-from convoy.scenario.model.plan import Connection
 from convoy.scenario.model.schedule import Schedule, steps_per_lap
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.requests import Models
@@ -233,7 +231,6 @@ def test_a_batch_is_limited_by_the_cores_that_its_runs_share():
 def limited(cause, steps_per_trip, **more):
     loop = scouting("abc", steps_per_trip)
     loop.limit = LoopLimit(cause, "b-co", ["b"], None, ProofStop("b.y", 0.4, cause))
-    loop.exponents = {"a.y": 9, "b.y": -3}  # c.y has only been 0
     status = running(loop, expected_steps_per_s=steps_per_trip / 0.08)
     return forecast([job()], [status], conditions(), now_s=51.0, **more).runs[0]
 
@@ -245,41 +242,7 @@ def test_a_scouted_loop_is_explained_by_what_its_master_saw_and_not_by_its_farth
     assert limited("noise", 3.0, delay_steps=10).savings
 
 
-def test_resolutions_follow_the_signals_sizes_and_coarser_ones_save_more():
-    fine, coarse = (run := limited("noise", 3.0)).resolutions
-    assert coarse.values == {"b.from_a": 0.008, "c.from_a": 0.008, "a.from_b": 2e-6}
-    assert (fine.values["b.from_a"], fine.unrounded) == (1e-7, ["c.y"])
-    assert 0 < fine.saved_s < coarse.saved_s == pytest.approx(run.total_s - coarse.total_s)
-    assert all(each.hoped_s < each.total_s < each.feared_s < run.total_s for each in run.resolutions)
-    assert coarse.feared_s == pytest.approx(1000 * advice.BEHIND_INTEGERS.step_s(0.08 / 3, 0.08))  # c.y
-
-
-@pytest.mark.parametrize(
-    ("cause", "steps_per_trip", "offers"),
-    [
-        ("last bits", 30.0, 1),
-        ("last bits", 100.0, 0),
-        ("integer", 9.0, 1),
-        ("integer", 200.0, 0),
-        ("resolution", 9.0, 1),
-        ("resolution", 70.0, 0),
-    ],
-)
-def test_no_resolution_is_suggested_that_would_gain_little(cause, steps_per_trip, offers):
-    assert len(limited(cause, steps_per_trip).resolutions) == offers
-
-
-def test_a_loop_that_waits_for_an_integer_is_not_sure_to_gain():
-    run = limited("integer", 9.0)
-    assert run.resolutions[0].feared_s == pytest.approx(run.total_s)
-
-
-def test_a_suggested_resolution_is_in_the_inputs_unit_and_replaces_only_a_far_finer_one():
-    loop = scouting("ab", 30.0)
-    loop.exponents = {"a.y": 0}
-    converted, declared = (
-        Connection("a.y", "b.u", 1, 1, (-1000.0, 24.0)),
-        Connection("a.y", "b.v", 1, 1, None, 0.5),
-    )
-    assert dict(advice.resolutions(loop, [converted, declared], 10)) == {"b.u": 1.0}
-    assert dict(advice.resolutions(loop, [Connection("a.y", "b.v", 1, 1, None, 1e-9)], 10)) == {"b.v": 0.001}
+def test_no_change_is_advised_whose_error_nobody_has_measured():
+    run = forecast([job(scouts=False)], None, conditions()).runs[0]
+    assert (run.savings, run.may_gain_by_tuning) == ([], True)
+    assert not forecast([job([("a", "b")])], None, conditions()).runs[0].may_gain_by_tuning

@@ -5,14 +5,13 @@ import time
 from collections import Counter
 from typing import Annotated
 
-import tomli_w
 import typer
 
 from convoy.cli.base import options
 from convoy.cli.base.output import print_json, say, table
 from convoy.client.api import Client
 from convoy.client.base.wording import count, duration
-from convoy.client.progress.forecast import Basis, Forecast, Hop, Resolutions, RunForecast
+from convoy.client.progress.forecast import Basis, Forecast, Hop, RunForecast
 from convoy.errors import Refused
 from convoy.text import listed
 
@@ -91,40 +90,20 @@ def _show_run(run: RunForecast) -> None:
     say(f"  The limit is {run.reason}.")
     if run.remedy:
         say(f"  {run.remedy}")
-    if run.resolutions:
-        _show_resolutions(run.resolutions, run.cause == "resolution")
+    if run.may_gain_by_tuning:
+        say("  `convoy tune` looks for declarations that make it faster, and measures their error.")
     if run.cycle and not run.limit:  # with scouts, the slowest cycle in lockstep may not matter at all
         say()
         say(f"The limiting loop holds {', '.join(run.units)}. Its slowest cycle:", bold=True)
         for index, hop in enumerate(run.cycle):
             _show_hop(hop, "┌─▶" if index == 0 else "│  ", "└──" if hop is run.cycle[-1] else "│  ")
-        if not run.savings:
-            say()
-            say("No declared delay of up to 1,000 steps is sure to halve the time.")
     if run.savings:
         _show_savings(run)
 
 
-def _show_resolutions(offers: list[Resolutions], replaces: bool) -> None:
-    say()
-    say("A declared resolution changes the results. Try it on one run, and `convoy compare` them.", bold=True)
-    if others := offers[0].unrounded:
-        say(f"It saves least if the loop then waits for {listed(others)}, for which none can be suggested.")
-    if replaces:
-        say("These go in place of the resolutions that the same inputs have now.")
-    for offer in offers:
-        now_s = offer.total_s + offer.saved_s
-        effect = f"{duration(offer.hoped_s)} to {duration(offer.feared_s)}, which saves "
-        effect += f"{duration(now_s - offer.feared_s)} to {duration(now_s - offer.hoped_s)}"
-        say()
-        say(f"# With {offer.bits} bits of each signal's size in this run, expect {effect}.")
-        for line in tomli_w.dumps({"resolutions": offer.values}).splitlines():
-            say(line)
-
-
 def _show_savings(run: RunForecast) -> None:
     say()
-    say("A declared delay changes the results, so declare only one that the real system has:", bold=True)
+    say("A delay can change the results wholly, so declare only one that the real system has:", bold=True)
     for saving in run.savings:
         effect = f"the run takes {duration(saving.total_s)}, which saves {duration(saving.saved_s)}"
         say(f"  delay_steps = {saving.delay_steps} ({duration(saving.delay_s)}) on {saving.where}")

@@ -35,11 +35,11 @@ def load_scenarios(sources: Source | Iterable[Source]) -> list[Scenario]:
     scenarios: list[Scenario] = []
     for built, some in itertools.groupby(listed, lambda source: isinstance(source, Scenario)):
         alike: list[Any] = list(some)
-        scenarios += alike if built else load_all(file for path in alike for file in _files(Path(path)))
+        scenarios += alike if built else load_all(file for path in alike for file in files_of(Path(path)))
     return scenarios
 
 
-def _files(path: Path) -> list[Path]:
+def files_of(path: Path) -> list[Path]:
     files = sorted(path.glob("[!.]*.[tT][oO][mM][lL]")) if os.path.isdir(path) else [path]
     if not files:
         raise Refused(f"{path}: this folder holds no .toml file")

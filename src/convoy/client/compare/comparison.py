@@ -1,7 +1,9 @@
 """What changed between two runs: in what was asked, and in the values that came out."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from fractions import Fraction
 from typing import Literal
 
 import numpy as np
@@ -27,6 +29,7 @@ Verdict = Literal[
     "identical", "within tolerance", "different", "incomplete", "not comparable", "only before", "only after"
 ]
 ALIKE: tuple[Verdict, ...] = ("identical", "within tolerance")
+_MOST_STEPS_APART = 100_000  # of either run, between two times that both have
 
 
 class Change(Struct, frozen=True):
@@ -44,7 +47,7 @@ class Comparison(Struct):
     before: str | None  # the runs' ids
     after: str | None
     verdict: Verdict
-    rows: int = 0  # that both have
+    rows: int = 0  # at times that both have
     models: list[Change] = []
     changes: list[Change] = []
     differences: list[Difference] = []  # the earliest first
@@ -128,21 +131,29 @@ def compare(
     common = [name for name in shared if mean_the_same(was[name], now[name])]
     found.redefined = sorted(set(shared).difference(common))
     found.changes += [Change(f"signal {n}", _meaning(was[n]), _meaning(now[n])) for n in found.redefined]
+    ends_s = [len(each.steps) and each.steps[-1] * each.plan.step_s for each in (old, new)]
+    ratio = Fraction(old.plan.step_s / new.plan.step_s).limit_denominator(_MOST_STEPS_APART)
+    has_common_times = math.isclose(ratio * new.plan.step_s, old.plan.step_s, rel_tol=1e-12)
+    if has_common_times and ratio != 1:
+        old, new, same_rows = old.thinned(ratio.denominator), new.thinned(ratio.numerator), False
+        found.caveats.append(f"Their steps differ, so only rows {old.spacing_s:.12g} s apart are compared")
     tolerances = tolerances or Tolerances()
     allowed, doubts = dict.fromkeys(shared), {}
     for name in shared:
         try:
-            allowed[name] = tolerances.of(name, was[name], old.plan.step_s)
+            allowed[name] = tolerances.of(name, was[name], old.spacing_s)
         except Refused as doubt:  # which matters only if the signal's bits differ
             doubts[name] = doubt
-    if old.plan.step_s != new.plan.step_s or not shared:
+    if not (has_common_times and shared):
         return found
     found.rows = min(len(old.steps), len(new.steps))
     found.differences = [] if same_rows else differences(old, new, {name: allowed[name] for name in common})
     for each in found.differences:
         if each.signal in doubts:
             raise doubts[each.signal]
-    whole = before.state == after.state == "finished" and old.steps == new.steps and common == names
+    whole = (
+        before.state == after.state == "finished" and math.isclose(*ends_s, rel_tol=1e-11) and common == names
+    )
     if found.redefined or any(each.rows_outside for each in found.differences):
         found.verdict = "different"
     else:

@@ -57,13 +57,13 @@ class Difference(Struct):
 
 
 def differences(old: Result, new: Result, tolerances: Mapping[str, Tolerance | None]) -> list[Difference]:
-    """For those of the named signals whose bits differ, the earliest first."""
+    """For those of the named signals whose bits differ, the earliest first. Steps are the old run's."""
     rows = min(len(old.steps), len(new.steps))
     reach = min(max((each.steps for each in tolerances.values() if each), default=0), len(old.steps))
     limits.require(reach * len(old.columns), limits.HISTORY_CELLS // 4, "values within the time tolerance")
     piece_rows = max(min(old.batch_rows, new.batch_rows) // _PIECES_A_BATCH, reach, 1)
     variables = {column.name: column.variable for column in old.columns}
-    signals = [_Signal(name, variables[name], each, old.plan.step_s) for name, each in tolerances.items()]
+    signals = [_Signal(name, variables[name], each, old) for name, each in tolerances.items()]
     streams = (_with_neighbours(_pieces(result, piece_rows), reach) for result in (old, new))
     for first, (before, lead), (after, _) in zip(range(0, rows, piece_rows), *streams, strict=False):
         own = slice(lead, lead + min(piece_rows, rows - first))
@@ -95,16 +95,16 @@ def _with_neighbours(pieces: Iterator[pa.RecordBatch], reach: int) -> Iterator[t
 class _Signal:
     """One signal's difference so far, as its rows stream past."""
 
-    def __init__(self, name: str, variable: Variable, tolerance: Tolerance | None, step_s: float) -> None:
+    def __init__(self, name: str, variable: Variable, tolerance: Tolerance | None, old: Result) -> None:
         self.name = name
         self._variable = variable
         self._is_text = variable.type in ("String", "Binary")
         self._tolerance = tolerance
-        self._step_s = step_s
+        self._steps, self._step_s = old.steps, old.plan.step_s
         self._found: Difference | None = None
         self._size = self._distance = 0.0
 
-    def take(self, first_step: int, own: slice, old: pa.Array, new: pa.Array, is_end: bool) -> None:
+    def take(self, first_row: int, own: slice, old: pa.Array, new: pa.Array, is_end: bool) -> None:
         """The `own` rows of both are compared, and the others are their neighbours in time."""
         if not len(columns.flat(new)):
             return
@@ -117,13 +117,13 @@ class _Signal:
         if self._found is None:
             row, element = divmod(int(unequal.argmax()), unequal.shape[1])
             values = old[own.start + row].as_py(), new[own.start + row].as_py()
-            self._found = self._first(first_step + row, element, *values)
+            self._found = self._first(self._steps[first_row + row], element, *values)
         found, outside = self._found, unequal.any(axis=1)
         found.rows += int(outside.sum())
         apart = _distance(before, after)
         if not self._is_text and (found.largest is None or apart.max() > found.largest):
             row, element = divmod(int((apart if apart.any() else unequal).argmax()), apart.shape[1])
-            found.largest, step = float(apart[row, element]), first_step + row
+            found.largest, step = float(apart[row, element]), self._steps[first_row + row]
             found.peak = Peak(self._named(element), step, step * self._step_s)
         if (tolerance := self._tolerance) is not None:
             if is_end and tolerance.steps and not (self._is_text or self._variable.items):
@@ -135,7 +135,7 @@ class _Signal:
         if count := int(outside.sum()):
             found.rows_outside += count
             if found.step_outside is None:
-                found.step_outside = first_step + int(outside.argmax())
+                found.step_outside = self._steps[first_row + int(outside.argmax())]
 
     def _first(self, step: int, element: int, before: Any, after: Any) -> Difference:
         found = Difference(self.name, step, step * self._step_s, before, after, unit=self._variable.unit)

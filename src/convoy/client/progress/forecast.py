@@ -3,7 +3,6 @@
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
-from math import sqrt
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -24,9 +23,6 @@ Basis = Literal["measured", "earlier runs", "model", "guess"]
 _THERMAL_GAINS, _OTHER_GAINS = (60.0, 300.0, 600.0), (3.0, 70.0, 250.0)
 _GUESSED_SCOUT_STEPS = 6.0  # of the costliest group, that a step waits for
 _WARM_TRIPS = 50  # before a loop has its pace
-_DELAYS_STEPS = (10, 20, 50, 100, 200, 500, 1000)
-_WORTHWHILE = 0.5  # a delay is suggested if it leaves at most this share of the time...
-_WORTH_ROUNDING = 0.8  # ...and a resolution, if at most this
 
 
 class Hop(Struct):
@@ -50,18 +46,6 @@ class Saving(Struct):
     saved_s: float
 
 
-class Resolutions(Struct):
-    """About what a whole run would take with declared resolutions. They change the results."""
-
-    bits: int  # of each signal's largest size so far
-    values: dict[str, float]  # by input, as in a scenario's `[resolutions]`
-    total_s: float
-    saved_s: float
-    hoped_s: float  # the least and the most that it should take
-    feared_s: float
-    unrounded: list[str]  # the limiting loop's other signals, such as integers, which may hold it back next
-
-
 class RunForecast(Struct):
     """When one run will finish, and what limits it."""
 
@@ -81,7 +65,7 @@ class RunForecast(Struct):
     feared_s: float | None = None  # ...and if they suit them badly
     limit: LoopLimit | None = None  # what the limiting loop's master has seen, if it has scouts
     remedy: str | None = None
-    resolutions: list[Resolutions] = []
+    may_gain_by_tuning: bool = False  # a loop limits it, so `convoy tune` is worth a try
 
 
 class Forecast(Struct):
@@ -90,7 +74,7 @@ class Forecast(Struct):
     remaining_s: float | None  # None while a run is stalled
     finish_at: float | None  # a Unix time
     reason: str | None  # if something other than the slowest run sets the finish
-    runs: list[RunForecast]  # the last to finish comes first, and it alone has savings and resolutions
+    runs: list[RunForecast]  # the last to finish comes first, and it alone has savings
 
 
 class _Stage(NamedTuple):
@@ -128,8 +112,7 @@ def forecast(
     forecasts = [run.forecast() for run in runs]
     if not runs:
         return Forecast(0.0, now_s, None, [])
-    forecasts[0].savings = runs[0].savings(delay_steps)
-    forecasts[0].resolutions = runs[0].resolutions()
+    forecasts[0].savings = runs[0].savings(delay_steps) if delay_steps else []
     if runs[0].remaining_s is None:
         lacking = {name for status in statuses or () for name in status.waiting_for}
         return Forecast(None, None, f"stalled, waiting for {listed(sorted(lacking)) or 'a host'}", forecasts)
@@ -280,6 +263,7 @@ class _Run:
             feared_s=self._bound_s(max),
             limit=self.seen,
             remedy=advice.remedy_of(self.seen) if self.seen else None,
+            may_gain_by_tuning=bool(limit.lockstep.cycle),
         )
 
     def _bound_s(self, choose: Callable[[Sequence[float]], float]) -> float | None:
@@ -311,11 +295,9 @@ class _Run:
             return "no scouts", lacking, f"missing scouts at {listed(lacking)}: {delay} makes it {pace}"
         return "delay", [supplier], f"{delay}, at {pace} without scouts: {limit.scouts_off}"
 
-    def savings(self, delay_steps: int | None) -> list[Saving]:
-        """For ever more connections, the delay that was asked for, or the least that is worth having."""
-        # A loop that is so tightly coupled would need a delay that it is unlikely to survive.
-        tight = self.seen and self.seen.stop and self.seen.stop.cause
-        if not self.limit.lockstep.cycle or (tight and not delay_steps):
+    def savings(self, steps: int) -> list[Saving]:
+        """With a delay of so many steps on ever more connections."""
+        if not self.limit.lockstep.cycle:
             return []
         plan, graph, far = self.job.plan, self.graph, self._farthest()
         in_loop = {c: edge for c, edge in graph.crossings.items() if edge.consumer in self.limit.groups}
@@ -328,42 +310,11 @@ class _Run:
             choices["every loop's connections between suppliers"] = list(graph.crossings)
         savings = []
         for where, connections in choices.items():
-            for steps in (delay_steps,) if delay_steps else _DELAYS_STEPS:
-                step_s = self._delayed_step_s(set(connections), steps)
-                if delay_steps or step_s <= self.step_s * _WORTHWHILE:
-                    total_s, saved_s = self.steps * step_s, self.steps * (self.step_s - step_s)
-                    inputs = [connection.target for connection in connections]
-                    savings.append(Saving(where, inputs, steps, steps * plan.step_s, total_s, saved_s))
-                    break
+            step_s = self._delayed_step_s(set(connections), steps)
+            total_s, saved_s = self.steps * step_s, self.steps * (self.step_s - step_s)
+            inputs = [connection.target for connection in connections]
+            savings.append(Saving(where, inputs, steps, steps * plan.step_s, total_s, saved_s))
         return savings
-
-    def resolutions(self) -> list[Resolutions]:
-        """Each covers every loop that it would help, as the next would otherwise take the limit's place."""
-        if not (self.seen and self.measured_s and (live := self._live(self.limit.groups))):
-            return []
-        helped = [
-            (loop, [c for c, edge in self.graph.crossings.items() if edge.consumer in stage.groups])
-            for stage in self.stages
-            if (loop := self._live(stage.groups)) and advice.roundings_of(loop)
-        ]
-        trip_s = max(self.graph.round_trips_s[index] for index in self.limit.groups)
-        unscouted_s = [s.step_s if s.basis == "model" else s.lockstep.cpu_step_s for s in self.stages]
-        own = (c for c, edge in self.graph.crossings.items() if edge.consumer in self.limit.groups)
-        others = sorted({c.source for c in own if not c.resolution} - live.exponents.keys())
-        may_hide_integers = others and self.seen.stop and self.seen.stop.cause == "noise"
-        found, steps = [], self.steps
-        for bits, best, worst in advice.roundings_of(live):
-            hoped_s, feared_s = (
-                max(*(each.step_s(self.step_s, trip_s) for each in outcomes), *unscouted_s)
-                for outcomes in ([best], [worst, advice.BEHIND_INTEGERS] if may_hide_integers else [worst])
-            )
-            step_s = sqrt(hoped_s * feared_s)
-            values = dict(each for loop, own in helped for each in advice.resolutions(loop, own, bits))
-            if values and step_s <= self.step_s * _WORTH_ROUNDING and feared_s <= self.step_s:
-                times_s = (steps * each for each in (step_s, self.step_s - step_s, hoped_s, feared_s))
-                total_s, saved_s, hoped_s, feared_s = times_s
-                found.append(Resolutions(bits, values, total_s, saved_s, hoped_s, feared_s, others))
-        return found
 
     def _delayed_step_s(self, connections: set[Connection], delay_steps: int) -> float:
         """Scouts are given no credit for what they might make of the delay."""

@@ -1,5 +1,6 @@
 """One run's values, read as a stream."""
 
+import copy
 from collections.abc import Callable, Iterable, Iterator
 from os import PathLike
 from pathlib import Path
@@ -72,6 +73,18 @@ class Result:
     def __repr__(self) -> str:
         caveat = "" if self.state == "finished" else f"; the run {unfinished(self.state)}"
         return f"<Result {self.plan.name!r}: {len(self.steps):,} rows of {len(self.columns)} signals{caveat}>"
+
+    @property
+    def spacing_s(self) -> float:
+        """The time between two of its rows."""
+        return self.steps.step * self.plan.step_s
+
+    def thinned(self, every: int) -> "Result":
+        """With only every so many of its rows, from the first."""
+        fewer = copy.copy(self)
+        fewer.selection = msgspec.structs.replace(self.selection, every=self.selection.every * every)
+        fewer.steps, fewer._digest = self.steps[::every], None
+        return fewer
 
     def batches(self, batch_rows: int | None = None) -> Iterator[pa.RecordBatch]:
         """The rows in batches of `batch_rows`, or of about 16 MB."""

@@ -5,6 +5,7 @@ from convoy.master.copies.mishaps import Mishap
 from convoy.master.exact.marks import Marks
 from convoy.master.exact.run import Failure
 from convoy.scenario.model.plan import Plan
+from convoy.scenario.semantics.initialisation import MISSED_STOP
 from convoy.text import listed, printable, quoted
 from convoy.wire.formats.records import Job
 
@@ -56,6 +57,8 @@ def _sentence(marks: Marks, mishap: Mishap, deed: str) -> str:
     if mishap.nan_outputs is not None:
         names = listed(map(quoted, mishap.nan_outputs))
         sentence += f" It was in {names or f'an output that {supplier} does not publish'}."
+    if mishap.kind in MISSED_STOP and 1 < spec.stride == mishap.step and not spec.needs_stop:
+        sentence += " If its model needs to know the stop time, give the unit needs_stop = true."
     return sentence + _lookup(marks, mishap.reference)
 
 

@@ -65,7 +65,7 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     offset: float | None = None
     # Speeds up scouts: at 32 bits, from 49 to 87 steps a round for hard vehicles, and from 4.4 to 13 with
     # CVODE, in a simulator. Off, as it changes results, by up to 2e-3 of their size with CVODE. Set it where
-    # a real bus rounds the signal, or `convoy explain` suggests it. See journal/resolutions.md.
+    # a real bus rounds the signal, or `convoy tune` finds it. See journal/resolutions.md.
     resolution: float | None = None
     map: tuple[tuple[Value, Value], ...] = ()  # an output's value, and what the input gets for it
     from_unit: ConnectorUnit | None = None  # what an import had to assume, without the models

@@ -11,10 +11,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import limits, patterns, raw_values, toml_file, validation
+from convoy.scenario.model import limits, patterns, raw_values, toml_file, tuning, validation
 from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, Unit, Wire, at, placed
 from convoy.scenario.model.definition import Scenario as Scenario
 from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.scenario.model.tuning import Tuning
 from convoy.scenario.read import sweep
 from convoy.scenario.read.sweep import Case, Setting, SweepEntry
 from convoy.scenario.read.tables import table_file
@@ -55,6 +56,7 @@ class _VehicleFile(Struct):
     constants: dict[str, Any] = {}
     keep: tuple[str, ...] | None = None
     resolutions: dict[str, Any] = {}
+    tuning: Tuning = {}
     sweep: SweepEntry | None = None
     checks: dict[str, Check] = {}
     figures: dict[str, Figure] = {}
@@ -70,6 +72,7 @@ class _SweepFile(Struct):
     stop: float | None = None
     keep: tuple[str, ...] | None = None
     resolutions: dict[str, Any] = {}
+    tuning: Tuning = {}
     checks: dict[str, Check] = {}  # these are added to the base's
     figures: dict[str, Figure] = {}
     stops: dict[str, Check] = {}
@@ -216,6 +219,8 @@ class _Vehicle:
                 start_s=entry.start, tolerance=entry.tolerance, may_end=entry.may_end,
                 step_s=entry.step, any_step=entry.any_step, needs_stop=entry.needs_stop,
             )  # fmt: skip
+        with at(str(path)):
+            self._units, file.connections = tuning.changed(self._units, file.connections, file.tuning)
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
         self._effective_patterns: set[str] = set()
         self._checked: dict[str, Scenario] = {}  # by all that a case sets but parameters

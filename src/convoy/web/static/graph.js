@@ -123,16 +123,7 @@ const facts = (pairs) =>
     pairs.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
   );
 
-function limitCard({ reason, remedy, limit, cycle, savings, resolutions, total_s, lockstep_s, basis }) {
-  const saving = ({ delay_steps, delay_s, where, total_s, connections }) => {
-    return h(
-      "p",
-      { title: connections.join("\n") },
-      `${count(delay_steps, "step")} (${duration(delay_s)}) on ${where}: `,
-      h("b", duration(total_s)),
-    );
-  };
-  const rounded = ({ bits, total_s }) => h("p", `${bits} bits of each signal: about `, h("b", duration(total_s)));
+function limitCard({ reason, remedy, limit, cycle, may_gain_by_tuning, total_s, lockstep_s, basis }) {
   const lap = !limit && [...cycle, ...cycle.slice(0, 1)].map((hop) => listed(hop.units, 2)).join(" → ");
   return card(
     "What limits it",
@@ -145,14 +136,8 @@ function limitCard({ reason, remedy, limit, cycle, savings, resolutions, total_s
         lockstep_s > 1.2 * total_s && ["Without scouts", duration(lockstep_s)],
       ]),
     ),
-    resolutions.length > 0 &&
-      h(
-        ".item",
-        dim("With declared resolutions, which change the results. convoy explain lists them:"),
-        resolutions.map(rounded),
-      ),
-    savings.length > 0 &&
-      h(".item", dim("With a declared delay, which changes the results:"), savings.map(saving)),
+    may_gain_by_tuning &&
+      h(".item", dim("convoy tune looks for declarations that make it faster, and measures their error.")),
   );
 }
 

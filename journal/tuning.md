@@ -1,0 +1,58 @@
+# `convoy tune`
+
+## The problem
+
+[Exported vehicles](exported-vehicles.md) make 1.2 steps a round trip when wired exactly. Rounding and holding their wires makes them faster, and changes the results.
+`explain` used to suggest such changes from other vehicles' figures, without ever looking at the error. The customer has no models, so the error can be measured only on the
+cluster. In 15 minutes an untuned run gets through 130 of its 1,800 s.
+
+## What the error is
+
+From a plain loop in one process, on the tuning families only. Errors are RMS over range against the exact run, in %. Bits are of each signal's range, on every
+floating-point wire without a resolution of its own.
+
+| Declared | Over | Worst floating-point output | Worst other output | Worst figure |
+| --- | --- | --- | --- | --- |
+| 24 bits, three dry families | 1,800 s | 0.2 to **1.6** | 0.3 to 0.5 | under 0.02 |
+| 18 bits | 1,800 s | 0.1 to **2.7** | 0.2 to 0.5 | under 0.02 |
+| 16 bits, and 8 on the cycle of acceleration and wheel loads | 1,800 s | 1.2 to 3.3 | 0.3 to 0.5 | 0.02 |
+| 14 bits, and the same 8 | 1,800 s | 1.3 to 3.4 | 0.4 to 0.6 | 0.02 |
+| 12 bits | 600 s | 0.7 to 1.6 | 1.1 to 1.5 | 0.04 |
+| 14 bits, and thermal wires held for 0.5 s (city) | 400 s | 1.5 | 3.6 | 0.03 |
+| That with the drive's wires held for 2 steps | 400 s | 1.5 | 3.6 | 2.3 |
+| On ice: 24, 16 and 12 bits | 600 s | 0.6, 12, 9 | **1.5**, 7.7, 6.6 | 0.1, 1.8, 11 |
+
+- **Some outputs cannot be held to 1% by any rounding.** Wherever a dry run's worst is above 1% at full length, it is the suspension's. That model integrates its own position, so the phase of
+  the road's bumps drifts like a random walk. At 24 bits it was 0.36% after 600 s, and 1.6% after 1,800. On ice the anti-lock cycle is chaotic.
+  We had expected the error to fall with the bits. Hence `--except`, and hence an error that is growing is carried on to the run's end.
+- **Whole numbers are the next limit.** One fan stage that switches 0.1 s late in 100 s is off by 1.6%. So even the thermal wires bear little holding.
+- We did not change the example to suit the tolerance, nor hold such outputs to a looser one unasked.
+
+## What the pace is
+
+Steps a round trip of the city vehicle in its first 35 s on a fleet, at 60 ms, two to six at once on four cores. One run each.
+
+| 20 bits | 16 | 13 | 10 | 16, slow signals held | 14, thermal wires held | That with coarse, held wheel loads, voltage and sensors | That with the drive held for 5 steps |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5.1 | 7.5 | 15 | 11 | 8.0 | 7.7 | 15 | 17.5 |
+
+So the pace hangs on a few noisy wires, which status names, and which happen to matter little to the results. Holding what is slow anyhow gains almost nothing.
+
+## Options
+
+| Question | Chosen | Weighed |
+| --- | --- | --- |
+| The yardstick for a long stretch | Exact rows as far as they go, then a stand-in at 18 bits | Exact rows alone see 7% of a run, and would have passed every drift above. A stand-in that shares the tuning's rounding would hide its error. |
+| The search | Climb from 16 bits by moves that pilots confirm, aimed at the signal where proofs stop | One number of bits for all: 14 is slow, and 12 too coarse. Each wire's sensitivity, from single units fed by tables: some 260 instances, and blind to what a loop or a later unit amplifies. Not built. |
+| A move that goes too far | Spare the inputs of the units whose outputs moved, then be milder | Halving the set takes more rounds than there are. |
+| The output | A `[tuning]` table at the end of each file | Keys in each connection: 70 scattered edits, none possible in a sweep's file, and no way back. One shared file would be read as a scenario when its folder is submitted. |
+| `average` | Never declared | It adds lag, and figures here are most sensitive to that. |
+
+## What failed
+
+- **The first search passed its own test, and failed the check.** It rounded the pack's current to 9 bits, which cost 0.04% of the energy in the 60 s that it saw, and 0.3% later: at a stop, the current rests between
+  two multiples. The fallback, chosen as the last tuning that had added no error, shared that. Now a resolution is halved until the recorded signal's mean stays, the fallback is the finest tuning, and a
+  tuning that goes too far during the check is mended.
+- In the first seconds a brake disc has warmed by less than its solver's noise, so every trial seemed 7% off. Until the final check, a range counts as at least a thousandth of the signal's size.
+- Untuned pilots with scouts took the CPU that the stand-ins needed. Both kinds now start, and the scouted ones go on only if they are three times as fast.
+- Periods on the drive's wires were tried at 50, 10 and 2 steps in turn, though even 50 gained nothing. A move is now made milder only if it was faster.

@@ -1,0 +1,61 @@
+"""What `convoy tune` has measured. `--json` prints it as it is."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from convoy.client.tuning.errors import Error
+from convoy.scenario.model.tuning import Tuning
+
+
+class Pace(Struct):
+    """Of a pilot, which shared the cluster with the others."""
+
+    run_s: float | None  # of a whole run at this pace. None if it saved no step.
+    steps_per_round_trip: float | None  # None without a loop across suppliers
+    cpu_s: float | None  # of a whole run's models: two computations, and the scouts
+
+
+class Checked(Struct):
+    """One run with a tuning, against the same run without."""
+
+    name: str
+    chosen_by_s: float  # the tuning was chosen by its rows up to this time. 0 if by none.
+    compared_s: float
+    exact_s: float  # up to here the untuned run itself was the yardstick, and then its stand-in
+    stop_s: float
+    errors: list[Error]  # the largest first, for what each is allowed
+    untuned: Pace
+    tuned: Pace
+    failure: str | None = None  # of the tuned run
+
+
+class HalfStep(Struct):
+    """How far one untuned run moves if every step is halved."""
+
+    name: str
+    compared_s: float
+    error: Error  # of its worst output
+    tuned_error: Error | None  # of the tuning's, over the same time
+
+
+class Findings(Struct):
+    """If there is a `problem`, the tuning is the most careful one that was checked, and is not to be used."""
+
+    tolerance: float
+    tuning: Tuning
+    runs: list[Checked]
+    half_step: HalfStep | None  # None if the models take no finer step
+    pilots: int
+    took_s: float
+    problem: str | None = None
+    files: list[str] = []
+
+
+def too_far(runs: Iterable[Checked], tolerance: float) -> list[Error]:
+    """Each once, and the worst first."""
+    worst: dict[tuple[str, str], Error] = {}
+    for error in sorted((each for run in runs for each in run.errors), key=lambda each: -each.of(tolerance)):
+        if error.of(tolerance) > 1:
+            worst.setdefault((error.kind, error.name), error)
+    return list(worst.values())

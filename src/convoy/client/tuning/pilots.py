@@ -1,0 +1,167 @@
+"""Runs that are submitted only to be measured, and are cancelled and deleted afterwards."""
+
+import time
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from typing import Self
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from convoy.client.api import Client
+from convoy.client.api.following import JOBS_AT_ONCE
+from convoy.client.base.parallel import in_parallel
+from convoy.client.results import columns
+from convoy.client.tuning.errors import Rows, Values, length
+from convoy.errors import ConvoyError
+from convoy.scenario.model.definition import Scenario
+from convoy.scenario.model.plan import Plan
+from convoy.wire.messages.status import ENDED, RunStatus
+from convoy.wire.messages.verdicts import Judgement
+
+_MOST_VALUES = 25_000_000  # that are read of one pilot. Later rows are not compared.
+_POLL_S = 0.5
+
+
+class Pilot:
+    """One run, with its last status while it was under way, and the rows that have been read of it."""
+
+    def __init__(self, client: Client, scenario: Scenario, status: RunStatus) -> None:
+        self.scenario = scenario
+        self.status = self.live = status
+        self._client = client
+        self._rows: Rows = {}
+        self._began_s: float | None = None
+        self.steps_per_s = 0.0
+        self.stops = Counter[str]()  # how often its status has named a signal at which proofs stop
+
+    @property
+    def step(self) -> int:
+        return self.status.served_step or 0
+
+    @property
+    def is_done(self) -> bool:
+        """It will save no more rows."""
+        return self.status.state in ENDED or self.status.is_repeating
+
+    @property
+    def is_whole(self) -> bool:
+        return self.status.state == "finished" or self.status.is_repeating
+
+    def note(self, status: RunStatus, now_s: float) -> None:
+        """Its pace counts from when it was first seen to have left the queue, so start-up is in it."""
+        if status.saved_step is None:
+            return
+        was_done, self.status = self.is_done, status
+        if was_done:
+            return
+        if status.state != "cancelled":
+            self.live = status
+            self.stops.update(
+                each.limit.stop.signal for each in status.loops if each.limit and each.limit.stop
+            )
+        if status.state == "finished" and status.started_at and status.ended_at:
+            self.steps_per_s = self.step / max(status.ended_at - status.started_at, 1e-3)
+        elif status.state != "queued":
+            self._began_s = self._began_s or now_s - _POLL_S
+            self.steps_per_s = self.step / (now_s - self._began_s)
+
+    def rows(self, plan: Plan) -> Rows:
+        """All that it had saved at its last status."""
+        most, have = _MOST_VALUES // max(plan.row_cells, 1), length(self._rows)
+        if self.step > 0 and have <= min(self.step, most):
+            step_s = self.scenario.step_s
+            result = self._client.result(
+                self.status, start_s=have * step_s, stop_s=most * step_s, partial=True
+            )
+            table = pa.Table.from_batches(result.batches(), result.schema).combine_chunks()
+            for name in table.column_names[1:] if len(table) else ():
+                values = _numbers(table[name].chunk(0))
+                self._rows[name] = np.vstack([self._rows[name], values]) if have else values
+        return dict(self._rows)
+
+    def judged(self, last_step: int) -> Judgement:
+        """Its checks and figures, as if it ended there."""
+        if not self.scenario.rules:
+            return Judgement()
+        cut = replace(self.status, saved_step=last_step, confirmed_step=None)
+        judgement = self._client.judge([cut])[cut.id]
+        if judgement.error:
+            raise ConvoyError(f"the pilot {cut.name} could not be judged: {judgement.error}")
+        return judgement
+
+
+def _numbers(column: pa.Array) -> Values:
+    values = columns.flat(column)
+    if columns.is_text(values):
+        numbers = np.array([zlib.crc32(each) for each in values.cast(pa.binary()).to_pylist()])
+    else:
+        numbers = columns.numbers(values)
+    return numbers.astype(np.float64).reshape(len(column), len(values) // len(column))
+
+
+class Pilots:
+    """All those of one tuning, on a clock that starts with it."""
+
+    def __init__(self, client: Client, priority: int = 0) -> None:
+        self._client = client
+        self._priority = priority
+        self._began_s = time.monotonic()
+        self._open: list[Pilot] = []
+        self._batches: list[str] = []
+        self.count = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        def remove(batch: str) -> None:
+            with suppress(ConvoyError):
+                self._client.cancel(batch)
+                self._client.wait(batch, patience_s=0)
+                self._client.delete(batch)
+
+        in_parallel(remove, self._batches, at_once=JOBS_AT_ONCE)
+
+    @property
+    def now_s(self) -> float:
+        return time.monotonic() - self._began_s
+
+    def start(self, role: str, scenarios: Sequence[Scenario], scouts: bool = True) -> list[Pilot]:
+        named = [replace(each, name=f"tune-{role}-{n}") for n, each in enumerate(scenarios, 1)]
+        self._batches.append(
+            batch := self._client.submit(named, priority=self._priority, scouts=scouts).batch
+        )
+        runs = {run.name: run for run in self._client.status(batch)}
+        started = [
+            Pilot(self._client, own, runs[each.name]) for own, each in zip(scenarios, named, strict=True)
+        ]
+        self._open += started
+        self.count += len(started)
+        return started
+
+    def wait(self, until_s: float, is_enough: Callable[[], bool]) -> None:
+        while True:
+            time.sleep(_POLL_S)
+            self._look()
+            if is_enough() or self.now_s >= until_s:
+                return
+
+    def end(self, pilots: Iterable[Pilot] | None = None) -> None:
+        """By default all. Their rows can still be read."""
+        for pilot in list(self._open if pilots is None else pilots):
+            if pilot in self._open:
+                self._open.remove(pilot)
+                self._client.cancel(pilot.status.id)
+
+    def _look(self) -> None:
+        if self._open:
+            runs = {
+                run.id: run for run in self._client.statuses([each.status.id for each in self._open]).runs
+            }
+            for pilot in self._open:
+                pilot.note(runs[pilot.status.id], self.now_s)
+            self._open = [each for each in self._open if each.status.state not in ENDED]

@@ -1,0 +1,394 @@
+"""Spends a fixed time on pilots: first to choose a tuning by one run, and then to check it on others.
+
+An untuned run may be far too slow to reach its end in that time. So a *stand-in*, which rounds more finely
+than any tuning does, carries its rows on. journal/tuning.md has the measurements behind each choice.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from convoy.client.api import Client
+from convoy.client.base.wording import count, duration
+from convoy.client.tuning import errors, family, moves
+from convoy.client.tuning.agenda import Agenda
+from convoy.client.tuning.errors import Error, Rows
+from convoy.client.tuning.findings import Checked, Findings, HalfStep, Pace, too_far
+from convoy.client.tuning.moves import Move, Moves, merged
+from convoy.client.tuning.pilots import Pilot, Pilots
+from convoy.errors import ConvoyError, Refused
+from convoy.scenario.model import patterns
+from convoy.scenario.model.definition import Scenario, at
+from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.tuning import Tuning, applied
+from convoy.text import listed
+
+_RUNS = 3  # the first to choose by, and the others only to check
+_TRIALS_AT_ONCE = 4
+# As shares of the time: when each phase ends, and how long a round of the search lasts.
+_OPENING, _SURVEY, _SEARCH, _MENDING, _CHECK = 0.05, 0.09, 0.45, 0.75, 0.97
+_FIRST_ROUND, _LONGER = 0.03, 1.1  # each later round sees more of the run
+_STOPS_AT_ONCE = 3
+_SCOUTS_GAIN = 3
+_AHEAD = 1.1
+_MARGIN = 0.8  # of the tolerance, in the search, as a longer stretch and other runs will show more
+_NOISE = 1.25  # a trial's error that is within so many times the finest tuning's is not held against it
+_LEAST_GAIN = 1.2
+_AS_FAST, _FASTER = 0.95, 1.05  # the pace that a move needs if it adds no error to speak of, and if it does
+
+
+class _Run(NamedTuple):
+    """One of the chosen scenarios, with the pilots that others are held against."""
+
+    scenario: Scenario
+    plan: Plan  # which keeps every connected output too
+    held: dict[str, str]  # the types of the outputs that must stay within the tolerance
+    as_submitted: Pilot  # with scouts, for its pace
+    exact: Pilot  # for its rows
+    stand_in: Pilot | None = None
+
+    @property
+    def furthest(self) -> Pilot:
+        is_ahead = self.stand_in and self.stand_in.step > self.exact.step and not self.exact.is_done
+        return self.stand_in if self.stand_in and is_ahead else self.exact
+
+    def rows(self) -> Rows:
+        return errors.spliced(self.exact.rows(self.plan), self.furthest.rows(self.plan))
+
+    def errors_of(self, pilot: Pilot, is_final: bool = False) -> list[Error]:
+        """Figures and verdicts are taken at the last step that both have, or at both ends."""
+        rows, step = self.rows(), min(pilot.step, self.furthest.step)
+        yardstick = self.exact if self.exact.step >= step else self.furthest
+        ends = (yardstick.step, pilot.step) if yardstick.is_whole and pilot.is_whole else (step, step)
+        end_rows = is_final * (self.furthest.status.steps + 1)
+        least = errors.LEAST_RANGE if is_final or self.furthest.is_whole else errors.LEAST_EARLY_RANGE
+        of_rules = errors.of_rules(self.plan, yardstick.judged(ends[0]), pilot.judged(ends[1]), rows)
+        return [*errors.of_outputs(rows, pilot.rows(self.plan), self.held, end_rows, least), *of_rules]
+
+
+class _Trial(NamedTuple):
+    tuning: Tuning
+    pilot: Pilot
+    errors: list[Error]
+
+
+def tune(
+    client: Client,
+    scenarios: Sequence[Scenario],
+    *,
+    tolerance: float = 0.01,
+    excepted: Sequence[str] = (),
+    time_s: float = 900.0,
+    priority: int = 0,
+    say: Callable[[str], object] = id,
+) -> Findings:
+    """One tuning for all the scenarios. `excepted` outputs may move further. `say` hears the progress."""
+    if not 0 < tolerance < 1:
+        raise Refused(f"the tolerance must be a share above 0 and below 1, such as 0.01, not {tolerance:g}")
+    family.require_one(scenarios)
+    with Pilots(client, priority) as pilots:
+        client.check(scenarios)
+        return _Search(client, pilots, scenarios, tolerance, time_s, say).run(excepted)
+
+
+class _Search:
+    def __init__(
+        self,
+        client: Client,
+        pilots: Pilots,
+        scenarios: Sequence[Scenario],
+        tolerance: float,
+        time_s: float,
+        say: Callable[[str], object],
+    ) -> None:
+        self._client, self._pilots = client, pilots
+        self._scenarios, self._tolerance, self._time_s, self._say = scenarios, tolerance, time_s, say
+        self._runs: list[_Run] = []
+        self._chosen_by: dict[str, int] = {}  # by run, the last step that had a say
+
+    def run(self, excepted: Sequence[str]) -> Findings:
+        halved = self._begin_halved(scouts=self._begin(excepted))
+        possible, stops = self._survey()
+        kept = self._search(possible, stops)
+        if halved and not self._runs[0].exact.is_done:  # or else it is likely to reach the end too
+            self._pilots.end([halved])
+        found = []
+        for tuning, pilots in self._check(possible, kept[-1].tuning, kept[0].tuning):
+            runs = list(map(self._checked, self._runs, pilots))
+            found.append((tuning, runs, pilots[0], self._problem(runs)))
+        tuning, runs, pilot, problem = next((each for each in found if not each[-1]), found[-1])
+        half_step = self._half_step(halved, pilot)
+        return Findings(
+            self._tolerance, tuning, runs, half_step, self._pilots.count, self._pilots.now_s, problem
+        )
+
+    def _wait(self, share: float, is_enough: Callable[[], bool]) -> None:
+        """Until that share of the time is spent, or less."""
+        exact = [run.exact for run in self._runs]
+        self._pilots.wait(share * self._time_s, lambda: is_enough() or any(map(_has_failed, exact)))
+        for run in self._runs:
+            if _has_failed(run.exact):
+                why = run.exact.status.error or "it was cancelled"
+                raise ConvoyError(
+                    f"{run.scenario.name} cannot be tuned, as it does not finish as it is: {why}"
+                )
+
+    def _begin(self, excepted: Sequence[str]) -> bool:
+        """Starts the untuned pilots, and tells whether they go on with scouts."""
+        chosen = family.varied(self._scenarios, _RUNS)
+        recorded = list(map(_recording, chosen))
+        plans = [job.plan for job in self._client.check([*chosen, *recorded]).jobs]
+        held: list[dict[str, str]] = []
+        for plan in plans[: len(chosen)]:
+            types = {each.name: each.variable.type for each in plan.columns if each.unit in plan.units}
+            with at(plan.name):
+                free = patterns.select(excepted, types)
+            held.append({name: kind for name, kind in types.items() if name not in free})
+        self._say(f"It chooses by {chosen[0].name}, and checks on {listed(each.name for each in chosen)}.")
+        scouted, plain = (self._pilots.start("untuned", recorded, scouts) for scouts in (True, False))
+        self._runs = list(map(_Run, recorded, plans[len(chosen) :], held, scouted, scouted))
+        self._wait(_OPENING, lambda: scouted[0].is_done)
+        self._wait(_SEARCH, lambda: scouted[0].step > 0 or scouted[0].is_done)
+        if not scouted[0].step:
+            raise ConvoyError(
+                f"no pilot has taken a step in {duration(self._pilots.now_s)}; see convoy hosts"
+            )
+        # Scouts that gain little would take the CPU that the other pilots need.
+        are_worth_it = scouted[0].is_done or scouted[0].step > _SCOUTS_GAIN * plain[0].step
+        self._pilots.end(plain if are_worth_it else scouted)
+        if not are_worth_it:
+            self._runs = [run._replace(exact=each) for run, each in zip(self._runs, plain, strict=True)]
+        return are_worth_it
+
+    def _begin_halved(self, scouts: bool) -> Pilot | None:
+        """Delays and periods keep their times. A unit with a step of its own keeps that."""
+        scenario = self._runs[0].scenario
+        wires = tuple(
+            replace(
+                wire,
+                delay_steps=1 if wire.delay_steps > 1 else wire.delay_steps,
+                delay_s=wire.delay_steps * scenario.step_s if wire.delay_steps > 1 else wire.delay_s,
+                sample_steps=1,
+                period_s=wire.sample_steps * scenario.step_s if wire.sample_steps > 1 else wire.period_s,
+            )
+            for wire in scenario.connections
+        )
+        halved = replace(scenario, step_s=scenario.step_s / 2, connections=wires)
+        try:
+            return self._pilots.start("half-step", [halved], scouts)[0]
+        except Refused:
+            return None
+
+    def _moves(self, more: Iterable[Rows] = ()) -> Moves:
+        """By the first run alone."""
+        first = self._runs[0]
+        recordings = [rows for rows in (first.rows(), *more) if errors.length(rows)]
+        return Moves(first.scenario, first.plan, recordings, self._tolerance)
+
+    def _survey(self) -> tuple[Moves, list[str]]:
+        """Resolutions need the signals' ranges. The first rows give enough for a quick look ahead."""
+        first = self._runs[0]
+        surveys = []
+        if not first.exact.is_done:
+            surveys = self._pilots.start(
+                "survey", [applied(first.scenario, self._moves().rounded(moves.MEDIUM))]
+            )
+            self._wait(self._pilots.now_s / self._time_s + _SURVEY - _OPENING, lambda: surveys[0].is_done)
+            self._pilots.end(surveys)
+        possible = self._moves(each.rows(first.plan) for each in surveys)
+        rounding = possible.rounded(moves.STAND_IN)
+        for place, run in enumerate(self._runs):
+            if rounding and run.exact.steps_per_s * self._time_s * _SEARCH < run.plan.steps:
+                (stand_in,) = self._pilots.start("stand-in", [applied(run.scenario, rounding)])
+                self._runs[place] = run._replace(stand_in=stand_in)
+        return possible, [signal for each in surveys for signal, _ in each.stops.most_common(_STOPS_AT_ONCE)]
+
+    def _search(self, possible: Moves, stops: list[str]) -> list[_Trial]:
+        """The trials that were kept, from the finest tuning to the fastest. Each round is a batch."""
+        agenda = Agenda(possible, self._accepted)
+        agenda.oppose(stops)
+        finest, round_share = possible.rounded(moves.FINEST), _FIRST_ROUND
+        kept: list[_Trial] = []
+        while not kept or self._pilots.now_s < (_SEARCH - round_share / 2) * self._time_s:
+            tuning = kept[-1].tuning if kept else finest
+            tried = agenda.take(tuning, _TRIALS_AT_ONCE - (not kept))
+            if kept and not tried:
+                break
+            tunings = [merged(tuning, move.changes) for move in tried]
+            trials = self._try(tunings if kept else [*tunings, finest], round_share)
+            kept = kept or [trials.pop()]
+            good = self._sift(list(zip(tried, trials, strict=True)), kept, agenda)
+            kept += [trial for _, trial in good[:1]]
+            agenda.combine([move for move, _ in good[1:]])
+            agenda.oppose(signal for signal, _ in kept[-1].pilot.stops.most_common(_STOPS_AT_ONCE))
+            round_share *= _LONGER
+            possible.record(self._runs[0].rows())
+        return kept
+
+    def _sift(
+        self, tried: list[tuple[Move, _Trial]], kept: list[_Trial], agenda: Agenda
+    ) -> list[tuple[Move, _Trial]]:
+        """Those that are worth keeping, the fastest first. The ranges have grown since the last round."""
+        floor, best = (self._runs[0].errors_of(each.pilot) for each in (kept[0], kept[-1]))
+        limits = {(e.kind, e.name): max(_MARGIN, _NOISE * e.of(self._tolerance)) for e in floor}
+        before = {(e.kind, e.name): e.of(self._tolerance) for e in best}
+        good = []
+        for move, trial in tried:
+            sizes = [(e, e.of(self._tolerance), (e.kind, e.name)) for e in trial.errors]
+            excess = [e for e, size, key in sizes if size > limits.get(key, _MARGIN)]
+            is_free = all(size <= before.get(key, 0.0) + _MARGIN / 5 for _, size, key in sizes)
+            self._say(_line(move, trial, self._tolerance, excess))
+            gain = trial.pilot.steps_per_s / max(kept[-1].pilot.steps_per_s, 1e-9)
+            has_failed = trial.pilot.status.state == "failed"
+            if excess or has_failed:
+                if gain >= _FASTER or has_failed:  # or else a milder one would gain nothing either
+                    agenda.retreat(move, {each.unit for each in excess})
+            elif gain >= (_AS_FAST if is_free else _FASTER):
+                good.append((move, trial))
+        return sorted(good, key=lambda pair: -pair[1].pilot.steps_per_s)
+
+    def _accepted(self, tuning: Tuning) -> Tuning:
+        """Without the steps that a model, an event or a stop time does not allow."""
+
+        def is_allowed(name: str) -> bool:
+            try:
+                self._client.check(
+                    [applied(each, {name: tuning[name]}) for each in family.kinds(self._scenarios)]
+                )
+            except Refused:
+                return False
+            return True
+
+        return {name: each for name, each in tuning.items() if each.step is None or is_allowed(name)}
+
+    def _try(self, tunings: list[Tuning], share: float) -> list[_Trial]:
+        first = self._runs[0]
+        started = self._pilots.start("trial", [applied(first.scenario, each) for each in tunings])
+        self._wait(self._pilots.now_s / self._time_s + share, lambda: all(each.is_done for each in started))
+        self._pilots.end(started)
+        for pilot in started:
+            self._note_choice(first, pilot)
+        return [
+            _Trial(own, pilot, first.errors_of(pilot)) for own, pilot in zip(tunings, started, strict=True)
+        ]
+
+    def _check(self, possible: Moves, fastest: Tuning, finest: Tuning) -> list[tuple[Tuning, list[Pilot]]]:
+        """The fastest tuning, mended whenever it goes too far, and beside it the finest to fall back on."""
+        self._say(f"It checks the fastest tuning and the finest on {count(len(self._runs), 'run')}.")
+        checks = [(each, self._start_check(each)) for each in (fastest, finest)[: 1 + (fastest != finest)]]
+        blamed_before: set[str] = set()
+
+        def is_over() -> bool:
+            """A pilot that is far ahead of its yardstick only takes CPU from that."""
+            pairs = [pair for _, pilots in checks for pair in zip(self._runs, pilots, strict=True)]
+            left_s = _CHECK * self._time_s - self._pilots.now_s
+            for run, pilot in (pair for pair in pairs if not pair[0].furthest.is_done):
+                if pilot.step > _AHEAD * (run.furthest.step + run.furthest.steps_per_s * left_s):
+                    self._pilots.end([pilot])
+            return all(run.furthest.is_done and pilot.is_done for run, pilot in pairs)
+
+        while len(checks) > 1 and self._pilots.now_s < _MENDING * self._time_s:
+            self._wait(self._pilots.now_s / self._time_s + _FIRST_ROUND, is_over)
+            (tuning, pilots), (_, careful) = checks
+            if excess := self._excess(pilots, careful):
+                self._say(
+                    f"Further on, it moves {listed(each.name for each in excess)} too far, so it is mended."
+                )
+                self._pilots.end(pilots)
+                blamed = {each.unit for each in excess}
+                mended = possible.mended(tuning, finest, blamed, blamed & blamed_before)
+                blamed_before |= blamed
+                checks[:1] = [(mended, self._start_check(mended))] if mended != finest else []
+            elif is_over():
+                break
+        self._wait(_CHECK, is_over)
+        self._pilots.end()
+        return checks
+
+    def _start_check(self, tuning: Tuning) -> list[Pilot]:
+        return self._pilots.start("check", [applied(run.scenario, tuning) for run in self._runs])
+
+    def _excess(self, pilots: list[Pilot], careful: list[Pilot]) -> list[Error]:
+        """What is too far, and not so with the finest tuning too. The last of several runs has no say."""
+        found = []
+        for place, run in enumerate(self._runs[: max(len(self._runs) - 1, 1)]):
+            floor = {(e.kind, e.name): e.of(self._tolerance) for e in run.errors_of(careful[place])}
+            for error in run.errors_of(pilots[place]):
+                if error.of(self._tolerance) > max(1, _NOISE * floor.get((error.kind, error.name), 0.0)):
+                    found.append(error)
+                    self._note_choice(run, pilots[place])
+        return found
+
+    def _note_choice(self, run: _Run, pilot: Pilot) -> None:
+        name = run.scenario.name
+        self._chosen_by[name] = max(self._chosen_by.get(name, 0), min(pilot.step, run.furthest.step))
+
+    def _checked(self, run: _Run, pilot: Pilot) -> Checked:
+        found = sorted(run.errors_of(pilot, is_final=True), key=lambda each: -each.of(self._tolerance))
+        last_step = max(min(errors.length(run.rows()), errors.length(pilot.rows(run.plan))) - 1, 0)
+        steps = self._chosen_by.get(run.scenario.name, 0), last_step, min(run.exact.step, last_step)
+        chosen_by_s, compared_s, exact_s = (each * run.plan.step_s for each in steps)
+        return Checked(
+            run.scenario.name, chosen_by_s, compared_s, exact_s, run.furthest.status.steps * run.plan.step_s,
+            found, _pace(run.as_submitted, run.plan), _pace(pilot, run.plan), pilot.status.error,
+        )  # fmt: skip
+
+    def _problem(self, runs: list[Checked]) -> str | None:
+        for run in runs:
+            if run.failure:
+                return f"{run.name} failed with the tuning: {run.failure}"
+            if not (run.compared_s and run.tuned.run_s and run.untuned.run_s):
+                return f"{run.name} took no step in the time; see convoy hosts, or give more --minutes"
+        if outside := too_far(runs, self._tolerance):
+            return f"even the finest one moves {listed(each.name for each in outside)} too far"
+        if sum(run.untuned.run_s or 0 for run in runs) < _LEAST_GAIN * sum(r.tuned.run_s or 0 for r in runs):
+            return "no tuning within the tolerance saves a sixth of the time"
+        return None
+
+    def _half_step(self, halved: Pilot | None, tuned: Pilot) -> HalfStep | None:
+        run = self._runs[0]
+        finer = {name: values[::2] for name, values in halved.rows(run.plan).items()} if halved else {}
+        rows = min(errors.length(finer), errors.length(run.exact.rows(run.plan)))
+        if rows < 2 or not run.held:
+            return None
+        own, other = (
+            max(
+                errors.of_outputs(
+                    run.rows(), {name: values[:rows] for name, values in each.items()}, run.held
+                ),
+                key=lambda error: error.share,
+                default=None,
+            )
+            for each in (finer, tuned.rows(run.plan))
+        )
+        return HalfStep(run.scenario.name, (rows - 1) * run.plan.step_s, own, other) if own else None
+
+
+def _recording(scenario: Scenario) -> Scenario:
+    """With every output kept, as the connected ones give resolutions their scale."""
+    if scenario.keep is None:
+        return scenario
+    return replace(scenario, keep=(*scenario.keep, "*"))
+
+
+def _has_failed(pilot: Pilot) -> bool:
+    return pilot.status.state in ("failed", "cancelled")
+
+
+def _pace(pilot: Pilot, plan: Plan) -> Pace:
+    if not pilot.steps_per_s:
+        return Pace(None, None, None)
+    status, steps = pilot.live, pilot.status.steps
+    trip_s = max((each for loop in status.loops for each in loop.round_trips_s.values()), default=0.0)
+    costs_s = [status.units[group.spec.units[0].name].step_cost_s or 0.0 for group in plan.groups]
+    scouts_s = sum(loop.scout_cpu_s for loop in status.loops) / max(status.saved_step or 0, 1)
+    cpu_s = steps * (2 * sum(costs_s) + scouts_s)
+    return Pace(steps / pilot.steps_per_s, pilot.steps_per_s * trip_s or None, cpu_s or None)
+
+
+def _line(move: Move, trial: _Trial, tolerance: float, excess: list[Error]) -> str:
+    worst = max(excess or trial.errors, key=lambda each: each.of(tolerance), default=None)
+    error = f", and {worst.name} is off by {worst.share:.2%}" if worst and worst.share else ""
+    verdict = ", which is too far" if excess else ""
+    return f"With {move.words}: {trial.pilot.steps_per_s:,.0f} steps a second{error}{verdict}."

@@ -1,0 +1,188 @@
+"""The parts of `convoy tune` that need no cluster."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from support.scenario import MODELS, plans, refusal, unit, vehicle, wire
+
+from convoy.client.tuning import errors, family, files, moves
+from convoy.client.tuning.agenda import Agenda
+from convoy.client.tuning.moves import Move, Moves
+from convoy.errors import Refused
+from convoy.scenario.model.tuning import Declaration, applied
+from convoy.scenario.read.file import load
+from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
+
+LOOP = (
+    wire("pack.voltage", "inverter.dc_voltage", "sample_steps = 2")
+    + wire("pack.wear", "inverter.demand", "factor = 1000")
+    + wire("pack.count", "inverter.count", "factor = 1")
+    + wire("inverter.current", "pack.current", "resolution = 0.5")
+)
+TUNING = {"pack": Declaration(step=0.2), "inverter.dc_voltage": Declaration(period=0.4, resolution=0.01)}
+RAMP = np.linspace(0, 10, 10_001)[:, None]
+
+
+def scenarios(folder, text):
+    (folder / "night.toml").write_text(text)
+    return load(folder / "night.toml")
+
+
+def test_a_tuning_stands_in_for_the_units_and_connections_own_keys(tmp_path):
+    (plan,) = plans(tmp_path, vehicle(LOOP) + files.table(TUNING, ["two\nlines"]))
+    first, *others = plan.connections
+    assert (unit(plan, "pack").stride, first.sample_steps, first.resolution) == (2, 4, 0.01)
+    assert others == list(plans(tmp_path, vehicle(LOOP))[0].connections[1:])
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [("pak = { step = 1 }", 'did you mean "pack"'), ("pack = { period = 1 }", "a unit takes only step"),
+     ('"pack.current" = { step = 1 }', "only a unit has a step"), ("pack = { step = 0.3 }", "not divide"),
+     ('"pack.current" = { resolution = 0 }', "above 0"), ('"pack.current" = { perod = 1 }', '"period"')],
+)  # fmt: skip
+def test_a_bad_tuning_is_refused(tmp_path, line, message):
+    assert message in refusal(tmp_path, vehicle(f"{LOOP}[tuning]\n{line}"))
+
+
+def test_a_written_sweep_finds_the_same_files_and_keeps_its_comments(tmp_path):
+    (home := tmp_path / "in").mkdir()
+    for name, value in ("a", 1), ("b", 2):
+        (home / f"{name}.csv").write_text(f"time,v\n0,{value}\n9,3")
+    (home / "cases.csv").write_text("name,pack.soc0\nlow,0.2\nhigh,0.9")
+    table = '[tables.cycle]\nfile = "a.csv"  # measured\n' + wire("cycle.v", "inverter.trim")
+    (home / "car.toml").write_text(vehicle(LOOP + table))
+    sweep = 'base = "car.toml"\n[sweep]\ncases = "cases.csv"\n[sweep.grid]\n{} = ["a.csv", "b.csv"]'
+    (home / "dotted.toml").write_text(sweep.format("cycle.file"))
+    (home / "quoted.toml").write_text(sweep.format('"Cycle.File"'))
+    out = tmp_path / "far" / "away"
+    for source in home.glob("*.toml"):
+        written = files.write(source, files.read(source), out, ["cycle"], files.table(TUNING, []))
+        wanted = [replace(applied(each, TUNING), origin="") for each in load(source)]
+        assert [replace(each, origin="") for each in load(written)] == wanted
+    assert "# measured" in (out / "car.toml").read_text()
+    for sources, folder, message in (
+        ([home / "dotted.toml"], home, "would be overwritten"),
+        ([out / "car.toml"], tmp_path / "again", "is tuned already"),
+        ([home / "car.toml"], home / "a.csv" / "below", "no folder"),
+    ):
+        with pytest.raises(Refused, match=message):
+            files.require_writable(sources, folder)
+
+
+def test_the_pilots_are_the_least_alike_runs_of_one_wiring(tmp_path):
+    grid = '[sweep.grid]\npack.soc0 = [0.1, 0.2, 0.9]\npack.model = ["voltcell/cells", "voltcell/cells_lfp"]'
+    cases = scenarios(tmp_path, vehicle(LOOP + grid))
+    chosen = [
+        (u.parameters["soc0"], u.model[-3:]) for each in family.varied(cases, 3) for u in [each.units["pack"]]
+    ]
+    assert chosen[:2] == [(0.1, "lls"), (0.9, "lfp")] and len(set(chosen)) == 3
+    assert family.varied(cases[:1], 3) == cases[:1]
+    family.require_one(cases)
+    with pytest.raises(Refused, match="another wiring"):
+        family.require_one([*cases, *scenarios(tmp_path, vehicle())])
+
+
+def test_an_error_is_the_rms_over_the_range_of_the_worst_element():
+    pair = np.hstack([RAMP, 100 * RAMP])
+    assert errors.distance(pair, pair + 0.1) == pytest.approx(0.01)
+    assert errors.distance(pair, pair[:10] - 0.1) == pytest.approx(0.01)
+    assert errors.distance(0 * RAMP, 0 * RAMP) == errors.distance(RAMP + math.inf, RAMP + math.inf) == 0
+    assert errors.distance(0 * RAMP, 1e-9 * RAMP) == errors.distance(RAMP, RAMP + math.inf) == math.inf
+
+
+def test_an_error_that_was_growing_is_carried_on_to_the_end():
+    before = dict.fromkeys(["steady", "drifting", "gear", "text"], RAMP)
+    after = {"steady": RAMP + 0.07, "drifting": 1.01 * RAMP, "gear": 1.01 * RAMP, "text": RAMP + (RAMP < 0.1)}
+    types = {"steady": "Float64", "drifting": "Float64", "gear": "Int32", "text": "String"}
+    found = errors.of_outputs(before, after, types, 4 * len(RAMP))
+    assert [each.of(0.01) for each in found] == pytest.approx([0.7, 2 / 3**0.5, 1 / 3**0.5, 10], rel=1e-3)
+
+
+def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
+    rules = '[checks.c]\nsignal = "pack.T"\nmax = 9\n' + "".join(
+        f'[figures.{take}]\nsignal = "pack.T"\ntake = "{take}"\n' for take in ("final", "integral", "rms")
+    )
+    (plan,) = plans(tmp_path, vehicle(rules))
+
+    def judged(passed, *values):
+        check = CheckResult("c", passed, 1, None, 0, "pack.T", "K", None, 9)
+        return Judgement(0.1, {}, [check], list(map(FigureResult, plan.rules.figures, values, "KKK")))
+
+    found = errors.of_rules(
+        plan, judged(True, 0, 100, 1), judged(False, 0.02, 100.05, None), {"pack.T": RAMP}
+    )
+    assert [each.of(0.01) for each in found] == pytest.approx([math.inf, 2, 0.5, math.inf])
+
+
+@pytest.fixture
+def possible(tmp_path):
+    (scenario,) = scenarios(tmp_path, vehicle(LOOP, top="step = 0.1\nstop = 1000"))
+    plan = resolve(scenario, MODELS)
+    rows = {column.name: 0 * RAMP for column in plan.columns}
+    rows |= {"pack.voltage": 400 - RAMP, "inverter.current": 5000 * np.sin(1000 * RAMP)}
+    return Moves(scenario, plan, [rows], 0.01)
+
+
+def test_resolutions_follow_the_ranges_in_the_inputs_units_and_leave_a_buss_own(possible):
+    resolutions = {name: each.resolution for name, each in possible.rounded(0.1).items()}
+    assert resolutions == {"inverter.dc_voltage": 0.01, "inverter.demand": 0.001}  # that has not moved yet
+
+
+def test_only_what_changes_slowly_is_slowed(possible):
+    _, steps, periods, _ = possible.general()
+    assert steps.changes == {"pack": Declaration(step=2.0)} and steps.milder == (
+        {"pack": Declaration(step=1.0)},
+    )
+    assert periods.changes["inverter.dc_voltage"].period == 0.4 and "pack.current" not in periods.changes
+
+
+def test_a_signal_that_stops_the_proof_is_rounded_or_held_and_so_are_its_answers(possible):
+    rounded, held = possible.against("inverter.current")
+    assert rounded.changes["pack.current"] == Declaration(resolution=20.0)
+    assert set(rounded.changes) == {"pack.current", "inverter.dc_voltage", "inverter.demand"}
+    assert not possible.against("pack.count")[0].changes
+    assert [each["pack.current"].period for each in (held.changes, *held.milder)] == [5.0, 1.0, 0.2]
+
+
+def test_a_signal_that_would_rest_between_two_multiples_is_rounded_more_finely(possible):
+    rest = np.full_like(RAMP, 10.0)
+    rest[0] = 5000
+    possible.record({"inverter.current": np.vstack([rest, rest])} | {"pack.voltage": np.vstack([RAMP, RAMP])})
+    assert possible.rounded(moves.COARSE, ["pack.current"]) == {"pack.current": Declaration(resolution=10.0)}
+
+
+def test_mending_begins_at_the_blamed_unit_and_ends_at_the_finest_tuning(possible):
+    finest = possible.rounded(moves.FINEST)
+    tuning = moves.merged(finest, TUNING, {"pack.current": Declaration(resolution=16.0)})
+    tuning = possible.mended(tuning, finest, {"pack"}, set())
+    assert tuning == finest | {
+        "pack.current": Declaration(resolution=2.0),
+        "inverter.dc_voltage": Declaration(resolution=0.01),
+    }
+    for _ in range(4):
+        tuning = possible.mended(tuning, finest, {"pack"}, set())
+    assert tuning == finest
+
+
+def test_the_agenda_offers_each_move_once_and_none_that_is_refused_or_changes_nothing(possible):
+    agenda = Agenda(possible, lambda tuning: {name: each for name, each in tuning.items() if not each.step})
+    agenda.oppose(["inverter.current", "pack.count", "inverter.current"])
+    taken = agenda.take(possible.rounded(moves.FINE), 3) + agenda.take(possible.rounded(moves.FINE), 9)
+    assert [each.words for each in taken] == [
+        "a coarser inverter.current", "a period for pack.count", "periods for slow signals",
+        "still coarser resolutions", "a period for inverter.current",
+    ]  # fmt: skip
+
+
+def test_a_move_that_went_too_far_spares_the_blamed_units_and_then_grows_milder():
+    move = Move("", TUNING, ({"pack": Declaration(step=0.1)},))
+    spared = move.retreat({"inverter"})
+    assert set(spared.changes) == {"pack"}
+    assert spared.retreat({"pack"}).changes == move.retreat({"other"}).changes == move.milder[0]
+    assert spared.retreat({"pack"}).retreat({"pack"}) is None
+    both = moves.merged(TUNING, {"inverter.dc_voltage": Declaration(period=0.2, resolution=1.0)})
+    assert both == TUNING | {"inverter.dc_voltage": Declaration(period=0.4, resolution=1.0)}
