@@ -226,6 +226,7 @@ def test_runs_that_wait_for_a_seat_start_once_the_limit_is_lifted():
     agent = world.hosts["ash-0"].agent
     before, agent.config.defaults = replace(agent.config), Policy()
     agent.policy_changed(before)
+    agent.offer()
     world.run(3)
     assert states(logs) == ["running", "running"]
 
@@ -325,20 +326,15 @@ def refuse_everything(host, does=True):
 @pytest.mark.parametrize("relents", [True, False])
 def test_one_hosts_refusal_fails_no_run_while_the_other_is_away(relents):
     world = world_of(hosts=2, seats=1)
-    world.submit(toys.ring(["ash", "birch"], 1000), scouts=False)
-    world.run(2)
-    (busy,) = (host for host in world.hosts.values() if host.name.startswith("ash") and host.agent.tenants)
-    (idle,) = (host for host in world.hosts.values() if host.name.startswith("ash") and host is not busy)
+    here, away = world.hosts["ash-0"], world.hosts["ash-1"]
+    away.kill()
+    refuse_everything(here)
     waiting = world.submit(scenario_of("p"))
-    world.run(2)
-    assert idle.agent.places.queued_cores
-    refuse_everything(idle)
-    world.run(2)
-    refuse_everything(idle, not relents)
-    busy.kill()
+    world.run(4)
+    refuse_everything(here, not relents)
     world.run(30)
-    assert states([waiting]) == ["queued" if relents else "stalled"]
-    busy.start()
+    assert states([waiting]) == ["finished" if relents else "stalled"]
+    away.start()
     world.finish()
     assert states([waiting]) == ["finished"]
 
@@ -379,13 +375,41 @@ def test_a_run_keeps_its_seat_through_a_fault_just_before_its_second_computation
     world.finish()
 
 
-def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master():
+def test_a_run_keeps_its_seat_for_as_long_as_it_has_no_master_and_loses_it_once_it_is_deleted():
     world = world_of(hosts=1, seats=1)
     world.hosts["ash-0"].goodbye_s = 1.0
     first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
     world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.tenants)
     world.masters.depose(first.job.id, world.now_s)
-    world.until(lambda: later.status().state == "finished", limit_s=40)
+    world.run(100)
+    assert states([later]) == ["queued"]
+    world.masters.is_over = first.job.id.__eq__
+    world.until(lambda: later.status().state == "finished", limit_s=10)
+
+
+@pytest.mark.parametrize("limit", LIMITS)
+def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_next_in_line(limit):
+    world, scenario = limited(limit, {}), toys.ring(["ash", "birch"], 200)
+    first = world.submit(scenario, scouts=False)
+    world.until(lambda: first.status().saved_step > 20)
+    world.hosts["birch-1"].kill()
+    world.run(200)
+    assert world.hosts["ash-1"].agent.tenants, "nobody waits"
+    second, third = (world.submit(toys.ring(["ash", "cedar"], 1500), scouts=False) for _ in range(2))
+    assert 60 < world.until(lambda: states([second]) == ["running"]) < 65
+    world.hosts["birch-1"].start()
+    world.until(lambda: states([first]) == ["finished"])
+    assert third.status().saved_step < 20 and first.rows() == toys.lockstep(scenario)
+
+
+def test_a_run_that_waits_for_cores_leaves_its_seats_to_a_more_urgent_one():
+    world = limited(LIMITS[0], {"cores": 0.004})
+    world.submit(toys.ring(["birch", "cedar"], 3000), scouts=False)
+    world.run(2)
+    waiting = world.submit(toys.ring(["ash", "birch"], 10))
+    world.until(lambda: waiting.job.id in world.seats, limit_s=2)
+    urgent = world.submit(toys.ring(["ash", "cedar"], 10), priority=1)
+    world.until(lambda: states([waiting, urgent]) == ["queued", "finished"], limit_s=8)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -569,7 +593,7 @@ def test_a_run_that_waits_for_hosts_seats_is_not_starved_by_runs_that_need_one_s
 
 
 def test_a_host_keeps_no_place_in_line_for_what_it_no_longer_offers():  # bug 565
-    world = limited({}, {"seats": 1})
+    world = limited({}, MEMORY)
     first, second = (world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False) for _ in "12")
     world.run(3)
     host = world.hosts["birch-1"]
@@ -624,12 +648,7 @@ def probe_beside_a_dead_host(hosts, offered):
     return world, left, probe, [first, later]
 
 
-OTHER_BUILD = pytest.mark.xfail(strict=True, reason="bug 567: it must queue, as another build is on offer")
-
-
-@pytest.mark.parametrize(
-    ("offered", "after_s"), [([], 4), (["1" * 64], 20), pytest.param(["1" * 64], 8, marks=OTHER_BUILD)]
-)
+@pytest.mark.parametrize(("offered", "after_s"), [([], 4), (["1" * 64], 4)])
 def test_a_probe_gets_a_dead_hosts_seat_as_soon_as_a_recovery_would(offered, after_s):
     """The recovery needs that probe, if the host that is left has lost its disk."""
     world, left, probe, _ = probe_beside_a_dead_host(2, offered)
@@ -660,9 +679,7 @@ def test_a_probe_keeps_no_seat_from_a_recovery_on_a_third_host():  # bug 567
     assert states(logs) == ["running", "queued"] and logs[0].status().recoveries
 
 
-@pytest.mark.parametrize(
-    "exit_code", [-9, pytest.param(-11, marks=pytest.mark.xfail(strict=True, reason="bug 651: a crash"))]
-)
+@pytest.mark.parametrize("exit_code", [-9, -11])
 def test_a_lost_workers_seat_is_kept_until_its_master_asks(exit_code):  # bug 651
     world, scenario = limited({}, SEAT), toys.ring(["birch", "cedar"], 100)
     first = world.submit(scenario, scouts=False)

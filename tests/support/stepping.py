@@ -18,10 +18,11 @@ from convoy.host.owner.config import HostConfig
 from convoy.host.owner.policy import least
 from convoy.host.workers.stepper import Stepper
 from convoy.master.masters import Masters
+from convoy.master.placement.seat_owners import Arbiter
 from convoy.scenario.resolve.resolver import resolve
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Job, Kind
-from convoy.wire.messages.hosting import Offered
+from convoy.wire.messages.hosting import Limits, Offered
 from convoy.wire.messages.status import RunStatus
 from convoy.wire.messages.stepping import FromHost, ToHost
 
@@ -264,6 +265,7 @@ class Host:
                 seats=least(self.seats, shared),
                 shared_seats=shared,
                 start="plain",
+                limits=Limits(self.config.defaults.seats, self.config.defaults.instances, self.seats),
             )
         ]
 
@@ -286,6 +288,7 @@ class World:
         self.now_s = 100.0
         self._events, self._order = [], itertools.count()
         self.hosts, self.logs, self.vault, self.traffic = {}, [], {}, Counter()
+        self.seats = {}  # the directory's record
         self.vault_is_down = False
         self.flaw = lambda what, step: False
         self.fail_over()
@@ -303,6 +306,11 @@ class World:
 
     def _tick(self):
         self.masters.tick(self.now_s, self.now_s + 1e9)
+        seats = self.masters.seats
+        if news := seats.news(self.masters.needs_no_seats, self.now_s):
+            seats.line = self.arbiter.hear("broker", news, self.now_s)
+        if change := self.arbiter.decide(self.seats, self.now_s):
+            self.after(0.003, change.apply, self.seats)
         self.after(0.05, self._tick)
 
     def fail_over(self):
@@ -310,6 +318,7 @@ class World:
         for host in self.hosts.values():
             host.hang_up()
         self.masters = Masters("broker", lambda h, m: self.hosts[h].carry(m, self.hosts[h].receive), 0)
+        self.masters.seats.record, self.arbiter = self.seats, Arbiter(self.now_s)
         self.masters.is_over = lambda run: any(log.job.id == run and log.last(Kind.END) for log in self.logs)
         for log in self.logs:
             log.saved = self.random.randint(log.saved, len(log.records))

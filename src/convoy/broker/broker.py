@@ -31,6 +31,7 @@ from convoy.broker.runs.disk_budget import Stock
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.local_status import Reporter
 from convoy.broker.runs.salvage import OldStore, Salvage
+from convoy.broker.runs.seats import SeatDesk
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
@@ -45,6 +46,7 @@ from convoy.errors import Refused
 from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Origin
 from convoy.master.masters import Masters
+from convoy.master.placement import seat_owners
 from convoy.wire.messages import peers as peer_wire
 from convoy.wire.messages.hosting import Load, Offer, OfferPart
 from convoy.wire.messages.leaving import Leave
@@ -139,6 +141,7 @@ class Broker:
         self._balancer = Balancer(cluster, held)
         self.slowness = slowness.Slowness(cluster, Random(seed))
         self.addresses = Addresses(directory, directory_log)
+        self._seats = SeatDesk(cluster)
         self._departures = Departures(cluster)
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
@@ -175,6 +178,8 @@ class Broker:
         self._tasks.repeat(leaving_hosts.PERIOD_S, self._when_sure(self._leaving.review))
         self._tasks.repeat(slowness.PERIOD_S, self.slowness.review)
         self._tasks.repeat(FOLLOW_S, self.verdicts.follow)
+        self._tasks.repeat(seat_owners.PERIOD_S, self._seats.tell)
+        self._tasks.repeat(seat_owners.PERIOD_S, self._seats.decide)
         self._tasks.repeat(PROVE_S, self._host_lists.prove)
 
     def _when_sure(self, chore: Callable[[], Awaitable[None]]) -> Callable[[], Awaitable[None]]:
@@ -429,6 +434,8 @@ class Broker:
                 return await replica_survey.doomed(self.cluster, question)
             case peer_wire.FindExposure():
                 return await survival.answer(self.cluster, question)
+            case peer_wire.AskSeats():
+                return self._seats.answer(question)
             case peer_wire.Vouch():
                 return self._probation.answer(question)
             case peer_wire.ReadStopwatch():

@@ -11,6 +11,7 @@ from convoy.master.placement import moves, repinning
 from convoy.master.placement.admission import Admission, Applicant, Owner
 from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.standings import Standings
@@ -51,7 +52,8 @@ class Masters:
         self.epoch_if_placeless: Callable[[str], int | None] = lambda run_id: None
         self.on_pulse: Callable[[], None] = lambda: None
         self.on_bug: Callable[[Exception], None] = _raise
-        self._around = Surroundings(name, send, self.hosts)
+        self.seats = SeatOwners(self.hosts)
+        self._around = Surroundings(name, send, self.hosts, self.seats)
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
         self._standings = Standings()
@@ -79,6 +81,8 @@ class Masters:
             self._pulse_s = now_s
             self._pulse_all(now_s)
             self.on_pulse()
+            for run in list(self._runs.values()) if self.hosts.rations_any else ():
+                self._guard(run.job.id, run.review_seats)
             self.forget_hosts(self.hosts.long_gone())
             for run_id in sorted(self._tenures.keys() - self._runs.keys()):
                 if not self._tenures[run_id].is_loading:
@@ -87,7 +91,7 @@ class Masters:
             self._pulse(self.hosts.woken.pop(), now_s)
         if loading := next((each for each in self._tenures.values() if each.is_loading), None):
             self._guard(loading.job.id, partial(self._build, loading))
-        for host, tally in self._around.seating.review(self._clock.now_s):
+        for host, tally in self._around.seating.review():
             self._around.send(host.name, tally)
         shifts = max(_SHIFTS, math.ceil(len(self._runs) / _SHIFT_RUNS))
         for run in list(self._runs.values())[self._ticks % shifts :: shifts]:
@@ -195,6 +199,11 @@ class Masters:
         elif isinstance(message, Strays):
             self._release_strays(self.hosts[host], message)
 
+    def needs_no_seats(self, run_id: str) -> bool:
+        return run_id not in self._runs and (
+            self.is_over(run_id) or self.epoch_if_placeless(run_id) is not None
+        )
+
     def _release_strays(self, host: Host, strays: Strays) -> None:
         for copy, run_id in strays.runs.items():
             if run_id in self._runs:
@@ -227,6 +236,7 @@ class Masters:
         self._clock.now_s = now_s
         self._tenures.pop(run_id, None)
         self._numbers.pop(run_id, None)
+        self.seats.forget(run_id)
         if run := self._runs.pop(run_id, None):
             self._guard(run_id, run.roster.detach_all)
 

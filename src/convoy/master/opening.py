@@ -62,9 +62,9 @@ class Opening:
         return self._reserving.wants_admission
 
     def awaited_suppliers(self) -> set[str]:
-        """Those whose hosts it has asked for a place, and that have not granted it."""
+        """Those that it has asked for seats or a place, and that have not granted them."""
         pending = self._reserving.pending if self.phase == "reserving" else ()
-        return {slot.marks.group.supplier for slot in pending}
+        return {slot.marks.group.supplier for slot in pending}.union(self._reserving.lacked_seats())
 
     @property
     def outcome(self) -> ExchangeRecord | Literal["placed"] | Failure | None:
@@ -94,6 +94,9 @@ class Opening:
     def reserve(self) -> None:
         """Ask the hosts for all its places."""
         self._reserving.reserve()
+
+    def start_over(self) -> None:
+        self._reserving.start_over()
 
     def tick(self) -> None:
         if self.is_queued:

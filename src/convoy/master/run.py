@@ -42,6 +42,7 @@ from convoy.wire.messages.stepping import (
 )
 
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
+_SEATS_KEPT_S = {False: 5.0, True: 60.0}  # by whether it has begun, and so would have to replay its steps
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -77,6 +78,9 @@ class Run:
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
+        self._in_nobodys_way_s = (
+            around.clock.now_s
+        )  # when it last was not stalled on seats that others wait for
         self.speaker: str | None = None  # the host whose earlier message it is taking just now
         self.has_begun = False  # its row 0 is settled
         self.opening: Opening | None = Opening(job, self.exact, self.roster, around, under_way=False)
@@ -95,6 +99,27 @@ class Run:
             return True
         is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
         return is_still and bool((self.opening or self._crew).lacking())
+
+    def review_seats(self) -> None:
+        """Call it every second. A stalled run makes way once others have waited long for its seats."""
+        seats, now_s = self._around.seats, self._around.clock.now_s
+        if self._end_index is not None:
+            seats.forget(self.job.id)
+            return
+        if not (self.opening and self.opening.is_queued):
+            seats.hold(self.job)
+        if not (seats.is_awaited(self.job.id) and (self.opening or self._crew).lacking()):
+            self._in_nobodys_way_s = now_s
+        elif now_s - max(self._in_nobodys_way_s, self._saver.saved_s) >= _SEATS_KEPT_S[self.has_begun]:
+            self._give_up_places()
+            seats.give_back(self.job.id, until_s=now_s + _SEATS_KEPT_S[self.has_begun])
+
+    def _give_up_places(self) -> None:
+        if self.opening:
+            self.opening.start_over()
+        else:
+            self.roster.release_all()
+            self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
 
     def _begin(self, exchange: ExchangeRecord) -> None:
         """Go on from the saved step, with every group initialised."""
@@ -199,8 +224,7 @@ class Run:
         except Inconsistent as error:
             self._rewind(error)
         except Deadlocked:
-            self.roster.release_all()
-            self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
+            self._give_up_places()
         except Unreadable:  # it then sends these rows again
             self.roster.attach(copy)
 

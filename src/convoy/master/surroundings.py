@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from convoy.master.footprint import MOST_CREDIT_BYTES
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.placement.seating import Seating
 from convoy.wire.messages.hosting import Message
 
@@ -26,10 +27,11 @@ class Clock:
 
 @dataclass(slots=True, frozen=True)
 class Surroundings:
-    """A broker's name, links, view of the hosts, and clock."""
+    """A broker's name, links, view of the hosts and their seats, and clock."""
 
     broker: str
     send: Callable[[str, Message], None]
     hosts: Hosts
+    seats: SeatOwners
     seating: Seating = field(default_factory=Seating)
     clock: Clock = field(default_factory=Clock)

@@ -15,6 +15,7 @@ from convoy.broker.directory.outcomes import Claim, Outcome
 from convoy.log.model import Generation
 from convoy.wire.messages.access_policy import GenerationId, Statement
 from convoy.wire.messages.requests import Act
+from convoy.wire.messages.seating import SeatChange
 from convoy.wire.trust.identity import Identity, InvitedRole
 from convoy.wire.trust.revocation import Holder, Revocation
 
@@ -144,6 +145,12 @@ class ShareSet(Entry, frozen=True):
     share: float
 
 
+class Seated(Entry, frozen=True):
+    """Runs get seats, or give them back. See `master.placement.seat_owners`."""
+
+    change: SeatChange
+
+
 class Retention(Entry, frozen=True):
     """How long ended batches are kept."""
 
@@ -250,7 +257,7 @@ Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
-    | Admitted | LogsFound | Paused | ShareSet
+    | Admitted | LogsFound | Paused | ShareSet | Seated
 )  # fmt: skip
 
 

@@ -42,6 +42,7 @@ from convoy.broker.directory.entries import (
     Retention,
     Revoked,
     RevokedAgain,
+    Seated,
     ShareSet,
     SignedOut,
     SitesSet,
@@ -55,6 +56,7 @@ from convoy.broker.directory.outcomes import Decisions
 from convoy.broker.directory.running_time import RunningTime
 from convoy.wire.messages.access_policy import FIRST_GENERATION, GenerationId, Statement
 from convoy.wire.messages.requests import Act
+from convoy.wire.messages.seating import RunSeats
 from convoy.wire.trust.identity import Identity
 from convoy.wire.trust.revocation import Revocation
 
@@ -75,6 +77,7 @@ class Directory:
 
     def __init__(self, founders: Mapping[str, Location]) -> None:
         self.founders = founders  # as this broker's file has them
+        self.seats: dict[str, RunSeats] = {}  # by the run that owns them. Masters hold this very object
         self.clear()
 
     def clear(self) -> None:
@@ -109,6 +112,7 @@ class Directory:
         self.metrics_token_sha256: str | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
         self.decisions = Decisions()
+        self.seats.clear()
         self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
         self.deletions: dict[str, dict[int | None, Act]] = {}
         self.backlogs: dict[str, Backlog] = {}  # of the batches in which runs had to wait
@@ -157,6 +161,8 @@ class Directory:
                 self.shares[entry.company] = entry.share
             case Deleted():
                 self._delete(entry)
+            case Seated():
+                entry.change.apply(self.seats)
             case Retention():
                 self.retention_days = entry.days
                 self._retention_overrides = max(entry.overrides, self.settled_overrides)

@@ -6,7 +6,7 @@ from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
 from convoy.scenario.model.interface import PROBED_STEPS, Interface
 from convoy.wire.messages.access_policy import narrowed
-from convoy.wire.messages.hosting import Offered
+from convoy.wire.messages.hosting import Limits, Offered
 
 
 def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, current: bool) -> Offered:
@@ -39,4 +39,5 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
     seats = least(shared_seats, rules.host_seats)
     costs = prepared.step_cost_s, prepared.memory_bytes
     stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
-    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, probed_stop_s=stop_s)
+    limits = Limits(rules.seats, rules.instances, rules.host_seats)
+    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits)

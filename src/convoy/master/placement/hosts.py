@@ -80,6 +80,13 @@ class Hosts:
         models = self._rationed.get(group.supplier)
         return bool(models and any(unit.model in models for unit in group.spec.units))
 
+    @property
+    def rations_any(self) -> bool:
+        return any(self._rationed.values())
+
+    def rations(self, supplier: str, model: str) -> bool:
+        return model in self._rationed.get(supplier, ())
+
     def note_load(self, host: Host, load: Load, now_s: float) -> None:
         host.load, host.quiet_s = load, 0.0
         host.rests = bool(load.rest_s) and not self.is_watched(host.supplier)

@@ -33,6 +33,7 @@ class SeatQueue:
         self.unseated: set[tuple[str, str]] = set()  # by supplier and copy
         self.short: set[tuple[str, str]] = set()  # those of them whose own models lack seats
         self.overdrawn: set[tuple[str, str]] = set()  # those whose models are held beyond a lowered quota
+        self.awaited: set[_Queue] = set()
         self._turns: dict[_Party, tuple[set[Model], int]] = {}  # what each waits for, and its misses
 
     def serve(self, held: Held, wishes: list[Wish]) -> None:
@@ -47,7 +48,8 @@ class SeatQueue:
             in_all[model] += count
         before, self._turns, self.unseated, self.short = self._turns, {}, set(), set()
         self.overdrawn = set()
-        awaited: set[_Queue] = set()
+        awaited = self.awaited
+        awaited.clear()
         for party, members in sorted(parties.items(), key=lambda item: item[0]):
             customer, (needs, quotas) = members[0].claim.customer, _needs(members)
             lacking: dict[Model, _Queue] = {}

@@ -1,20 +1,21 @@
 """A broker's part in its suppliers' quotas: it adds up the hosts' ledgers, and says who is next.
 
-Brokers that hold the same ledgers give the same answer, so masters need not talk. Hosts have the last word.
+This counts instances, for hosts to enforce the limits with. Only runs that own seats (`seat_owners`) and
+probes ask, so they mostly wait for an instance to end. Brokers that hold the same ledgers answer alike.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
-from convoy.master.placement.host import UNREACHABLE_S, Host
+from msgspec import structs
+
+from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.placement.seat_queue import Held, Model, SeatQueue, Wish
 from convoy.scenario.model.plan import Group
 from convoy.wire.messages.seating import Holding, Ledger, Tally
 
-_KEPT_S = 15.0  # a silent host's seats go to the recovery of its groups, and only then to waiting runs
-_RESTART_KEPT_S = 3.0  # likewise, those of a host that has come back without them
-_BACK_S = 5.5  # by then a host that has come back has been asked to take the groups of the others
+_REBUILT_S = DEAD_S + 1.5
 
 
 @dataclass(slots=True)
@@ -24,8 +25,6 @@ class _Account:
     ledger: Ledger
     session: int  # the connection that brought it: a restarted host numbers its ledgers afresh
     told: Tally | None = None
-    former: Counter[tuple[str, str]] = field(default_factory=Counter)  # what an earlier connection held...
-    former_until_s: float = 0.0  # ...and until when that counts
 
 
 class Seating:
@@ -37,16 +36,9 @@ class Seating:
         self._queue = SeatQueue()
         self._taken: Counter[Model] = Counter()  # with those that are due
         self._awaited: set[Model] = set()
-        self._now_s = 0.0
-        self._back: set[str] = set()  # the suppliers that have a host to which groups could go of late
 
     def note(self, host: Host, ledger: Ledger) -> None:
-        before, account = self._accounts.get(host), _Account(ledger, host.session)
-        if before and before.session == host.session:
-            account.former, account.former_until_s = before.former, before.former_until_s
-        elif before:
-            account.former, account.former_until_s = self._kept(before), self._now_s + _RESTART_KEPT_S
-        self._accounts[host], self._basis = account, None
+        self._accounts[host], self._basis = _Account(ledger, host.session), None
 
     def forget(self, host: Host) -> None:
         """The host is gone for good."""
@@ -88,49 +80,29 @@ class Seating:
                 shares.append((self._taken[model] + more) / offered.seats)
         return max(shares)
 
-    def review(self, now_s: float) -> Iterator[tuple[Host, Tally]]:
+    def review(self) -> Iterator[tuple[Host, Tally]]:
         """The tallies that have changed."""
-        self._now_s = now_s
-        self._back = {host.supplier for host in self._accounts if host.steady_s >= _BACK_S}
-        states = [
-            (host.steady, host.quiet_s < UNREACHABLE_S, self._keeps(host), now_s < each.former_until_s)
-            for host, each in self._accounts.items()
-        ]
-        stranded = self._stranded()
-        if self._basis != (basis := (states, stranded)):
+        basis = [(h.steady, h.quiet_s < UNREACHABLE_S, h.quiet_s < _REBUILT_S) for h in self._accounts]
+        if self._basis != basis:
             self._basis = basis
-            yield from self._tell(stranded)
+            yield from self._tell()
 
-    def _stranded(self) -> set[Model]:
-        """The models whose seats silent hosts hold, and that no other host offers.
+    def _has_heir(self, silent: Host, model: str) -> bool:
+        """Whether its instances are about to be rebuilt with no probe, so that none should go first."""
+        builds = {build for build in silent.models if build[0] == model}
+        heirs = (
+            h for h in self._accounts if h.supplier == silent.supplier and h.reachable and not h.load.draining
+        )
+        return silent.quiet_s < _REBUILT_S and any(not builds.isdisjoint(host.models) for host in heirs)
 
-        No run can take such seats, and their groups recover only after a probe, which needs one.
-        """
-        held = {
-            (host.supplier, model)
-            for host, account in self._accounts.items()
-            if host.quiet_s >= UNREACHABLE_S and self._keeps(host)
-            for _, model in self._kept(account)
-        }
-        heard = (host for host in self._accounts if held and host.quiet_s < UNREACHABLE_S)
-        return held - {(host.supplier, model) for host in heard for model, _ in host.models}
-
-    def _keeps(self, host: Host) -> bool:
-        """No group can recover while its whole supplier is away."""
-        return host.quiet_s < _KEPT_S or host.supplier not in self._back
-
-    def _kept(self, account: _Account) -> Counter[tuple[str, str]]:
-        held = _total([account.ledger])
-        return held | account.former if self._now_s < account.former_until_s else held
-
-    def _tell(self, stranded: set[Model]) -> Iterator[tuple[Host, Tally]]:
+    def _tell(self) -> Iterator[tuple[Host, Tally]]:
         kept: Held = Counter()
         alive: dict[str, dict[Host, Ledger]] = {}  # by supplier
         wishes: list[Wish] = []
         for host, account in self._accounts.items():
-            for (customer, name), count in self._kept(account).items() if self._keeps(host) else ():
-                if host.quiet_s < UNREACHABLE_S or (host.supplier, name) not in stranded:
-                    kept[customer, (host.supplier, name)] += count
+            for customer, model, count in map(structs.astuple, account.ledger.held):
+                if host.quiet_s < UNREACHABLE_S or self._has_heir(host, model):
+                    kept[customer, (host.supplier, model)] += count
             if host.quiet_s < UNREACHABLE_S:
                 ledger = alive.setdefault(host.supplier, {})[host] = account.ledger
                 wishes += (Wish(host.supplier, claim, ledger.quotas) for claim in ledger.waiting)

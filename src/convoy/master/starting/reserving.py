@@ -1,4 +1,4 @@
-"""A run's wait for its places: all of them or none."""
+"""A run's wait for its seats, and then for its places: all of them or none."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -9,7 +9,6 @@ from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import Failure
 from convoy.master.placement.host import Host
-from convoy.master.placement.seat_queue import MOST_MISSES, Model
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.model.plan import Group
 from convoy.text import printable
@@ -22,14 +21,11 @@ _DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no b
 _RETRY_S = 0.5
 
 
-def _models(slot: Slot) -> set[Model]:
-    return {(slot.marks.group.supplier, unit.model) for unit in slot.marks.group.spec.units}
-
-
 class Reserving:
     """Asks the hosts for a place for each group, until all are granted at once."""
 
     def __init__(self, job: Job, roster: Roster, around: Surroundings, under_way: bool) -> None:
+        self._job = job
         self._under_way = under_way
         self._roster = roster
         self._slots = roster.slots
@@ -42,7 +38,6 @@ class Reserving:
         self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
         self._retry_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
-        self._turns = 0  # how often it has waited for such seats until they were all free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._declined: dict[Slot, dict[Host, tuple[Offer, str]]] = {slot: {} for slot in roster.slots}
 
@@ -54,10 +49,16 @@ class Reserving:
         """Each host's reason. It lapses with the offer under which it was given."""
         return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
 
+    def lacked_seats(self) -> list[str]:
+        """The suppliers of those."""
+        return self._around.seats.lacking(self._job.id)
+
     def waits(self, stalled: bool) -> Iterator[str]:
+        lacking = self.lacked_seats()
         for slot in self._slots:
             units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
-            short = slot.working and self._around.seating.is_short(supplier, slot.working.name)
+            short = supplier in lacking and self._around.hosts.ration(slot.marks.group)
+            short |= bool(slot.working and self._around.seating.is_short(supplier, slot.working.name))
             if short or slot in self._seatless:
                 yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
         if self._cramped and self.phase == "waiting":
@@ -71,43 +72,30 @@ class Reserving:
     def tick(self) -> None:
         now_s = self._around.clock.now_s
         copies = [slot.working for slot in self._slots if slot.working]
-        if any(not copy.is_connected or not copy.host.reachable for copy in copies):
+        if any(not copy.is_connected or not copy.host.reachable for copy in copies) or self._must_yield():
             self.start_over()
         elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
-            self.wants_admission = not self.homeless()
+            if self.homeless():
+                self._give_seats_back()
+            else:
+                self.wants_admission = self._around.seats.ask(self._job, self._roster.rank, self._under_way)
             if self.wants_admission and self._under_way:
                 self.reserve()  # it was admitted long ago
         elif self.phase == "reserving":
-            if any(self._around.seating.lacks_seats(copy.host.supplier, copy.name) for copy in copies):
-                self._wait_for_seats(copies)
-                return
-            lacked = {model for slot in self._seatless for model in _models(slot)}
             for slot in self._largest_first():
-                if lacked and not self._keeps_place(slot, lacked):
-                    self._give_up(slot)
-                elif slot.working is None:
+                if slot.working is None:
                     self._place(slot)
                 elif slot in self.pending and now_s - slot.working.placed_s > _REPLACE_S:
                     slot.history.lost_on.clear()  # the host that failed it may be free, and well again
                     self._place(slot)
 
-    def _keeps_place(self, slot: Slot, lacked: set[Model]) -> bool:
-        """While the run waits for hosts' own seats. The rule is that of seat_queue.py."""
-        wanted = self._turns >= MOST_MISSES or not lacked.isdisjoint(_models(slot))
-        return slot in self._seatless or (wanted and self._around.hosts.ration(slot.marks.group))
+    def _must_yield(self) -> bool:
+        """Until a run has started, an earlier one may take its seats."""
+        return not self._under_way and self._job.id in self._around.seats.line.outranked
 
-    def _give_up(self, slot: Slot) -> None:
-        """Its place would keep room from runs that could start. It is asked for again later."""
-        self._seatless.discard(slot)
-        if slot.working:
-            self._roster.release(slot.working)
-            self.pending.add(slot)
-
-    def _wait_for_seats(self, copies: list[Copy]) -> None:
-        for copy in copies:
-            copy.placed_s = self._around.clock.now_s
-            if not copy.host.claims_seats(copy.slot.marks.group):
-                self._give_up(copy.slot)
+    def _give_seats_back(self) -> None:
+        if not self._under_way:
+            self._around.seats.give_back(self._job.id)
 
     def _largest_first(self) -> list[Slot]:
         return sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units))
@@ -160,26 +148,24 @@ class Reserving:
 
     def start_over(self) -> None:
         self._roster.release_all()
+        self._give_seats_back()
         self._seatless.clear()
+        self.wants_admission = False
         self.phase, self._retry_s = "waiting", self._around.clock.now_s + _RETRY_S
-
-    def _note_seats(self, slot: Slot) -> None:
-        self._turns += self._seatless == {slot}
-        self._seatless.discard(slot)
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         slot = copy.slot
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)
-                self._note_seats(slot)
+                self._seatless.discard(slot)
                 self.phase = "reserving" if self.pending else "placed"
             case Reserved(seatless=True):
                 self.pending.add(slot)
                 self._seatless.add(slot)
             case Reserved():
                 self.pending.add(slot)
-                self._note_seats(slot)
+                self._seatless.discard(slot)
             case Declined():
                 self._declined[slot][copy.host] = copy.host.offer, message.reason
                 self._place(slot)

@@ -55,13 +55,12 @@ class Starter:
         self._patient_until_s = float("inf")
         self._granted: set[Copy] = set()  # sent a Start in the place that they queued for, and yet to answer
         self._resuming: set[Copy] = set()  # until they have confirmed their new turn
-        self._keepers: dict[Slot, Copy] = {}  # of the seats of groups that are between two copies
 
     def begin(self, adopted: bool) -> None:
         """With the copies that the slots have: just granted, or `adopted` from an earlier master."""
         self._started_s, self._search, self._suspects = self._clock.now_s, Search(), {}
         self._attempt = Attempt(self._exact, self._search.treatments)
-        self._dialogues, self._resuming, self._keepers = self._attempt.dialogues, set(), {}
+        self._dialogues, self._resuming = self._attempt.dialogues, set()
         self._granted = set() if adopted else {slot.working for slot in self._slots if slot.working}
         for slot in self._slots:
             slot.history.refused_since_s = None
@@ -123,23 +122,13 @@ class Starter:
             self._replace(slot)
 
     def _release(self, copy: Copy) -> None:
-        slot, host = copy.slot, copy.host
-        wanted = host.reachable and self._hosts.ration(slot.marks.group) and not slot.history.trouble
-        if wanted and slot not in self._keepers:
-            self._keepers[slot] = self._roster.keep_seats(slot, host)
         self._roster.release(copy)
         self._granted.discard(copy)
         self._resuming.discard(copy)
 
-    def _drop_keeper(self, slot: Slot) -> None:
-        if keeper := self._keepers.pop(slot, None):
-            self._roster.release(keeper)
-
     def receive(self, copy: Copy, message: FromCopy) -> None:
         dialogue = self._dialogues.get(copy.slot.marks.index)
         match message:
-            case _ if copy.role is Role.RETIRED:
-                return  # it only keeps seats
             case Resumed() if message.turn == copy.stream.turn:
                 self._resuming.discard(copy)
             case Lost() | Declined():
@@ -159,8 +148,6 @@ class Starter:
     def _take(self, copy: Copy, reading: Reading, dialogue: Dialogue) -> None:
         slot, history = copy.slot, copy.slot.history
         self._granted.discard(copy)
-        if not self._search.wants_control:
-            self._drop_keeper(slot)  # this copy has the seats
         further = dialogue.is_leaving or dialogue.heard >= self._stuck_at.get(slot, 0)
         if further and not self._search.wants_control:
             history.trouble = history.refused_since_s = None
@@ -207,7 +194,6 @@ class Starter:
         """The run's other models may hold the very licences that another run waits for."""
         slot.history.trouble = failure.trouble(slot.marks, host.name, mishap)
         self._stuck_at[slot] = stuck_at
-        self._drop_keeper(slot)  # the trouble may last, and be this run's alone
         losses.shun(slot, host, self._clock.now_s)
         if losses.is_deadlocked(slot, self._clock.now_s):
             slot.history.lost_on[host] += 1
@@ -329,7 +315,6 @@ class Starter:
 
     def _finish(self) -> None:
         for slot in self._slots:
-            self._drop_keeper(slot)
             copy, slot.history = slot.working, History()
             assert copy
             copy.restored_step = 0

@@ -28,6 +28,14 @@ class Message(Struct, tag=True, array_like=True, gc=False):
     """The base of all that hosts and brokers send each other."""
 
 
+class Limits(Struct, frozen=True, array_like=True):
+    """Its owner's, on the instances of a model."""
+
+    seats: Count | None = None
+    instances: Count | None = None
+    host_seats: Count | None = None
+
+
 class Offered(Struct):
     """A model version that a host can run, with its cost there."""
 
@@ -39,6 +47,7 @@ class Offered(Struct):
     shared_seats: Count | None = None  # likewise, on all the supplier's hosts together
     start: ProbedStart = ""
     probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
+    limits: Limits = Limits()  # from which `seats` and `shared_seats` follow
 
 
 class OfferPart(Message):

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
+from convoy.wire.messages.seating import SeatNews
 from convoy.wire.messages.verdicts import Case
 
 State = Literal["up", "starting", "stopping", "disk failed", "data lost"]
@@ -231,8 +232,16 @@ class Glance(Part):
     opened: list[str]
 
 
+class AskSeats(Part):
+    """To the directory's master. Answer: SeatLine, or None from a broker that is not that."""
+
+    broker: str
+    news: SeatNews
+
+
 Question = (
-    Vouch
+    AskSeats
+    | Vouch
     | Glance
     | ReadUndone
     | ReadStopwatch

@@ -1,5 +1,6 @@
 """Messages by which a supplier's hosts count their seats together. They cannot reach each other, so each
-tells every broker what it holds and wants, and each broker tells it what the others hold.
+tells every broker what it holds and wants, and each broker tells it what the others hold. That enforces
+the limits. Which runs get the seats is settled before, in one record of the brokers.
 """
 
 from typing import Annotated
@@ -40,6 +41,52 @@ class Claim(Struct, frozen=True, array_like=True):
     customer: str
     instances: dict[str, Count]  # by model, for those that have a quota
     alone: bool = False  # it starts without its run's other claims, which have the same rank
+
+
+class RunSeats(Struct, frozen=True, array_like=True):
+    """All the seats of one run. It is stored."""
+
+    customer: str
+    counts: dict[str, dict[str, int]]  # by supplier and model
+
+
+class Want(Struct, frozen=True, array_like=True):
+    """A run that has no places yet, or that lacks seats in the record."""
+
+    run: str
+    rank: tuple[int, float, str]
+    seats: RunSeats
+    quotas: dict[str, dict[str, Quota]] | None  # as its master sees them. None: it uses those seats already
+
+
+class SeatNews(Struct, frozen=True, array_like=True):
+    """One broker's. It replaces the last."""
+
+    wants: list[Want]
+    done: list[str]  # the runs that give their seats back
+
+
+class SeatLine(Struct, frozen=True, array_like=True):
+    """The answer to that."""
+
+    # What runs wait for: a customer, if only its own limit is reached; the supplier; and the model.
+    awaited: list[tuple[str | None, str, str]] = []
+    short: dict[str, list[str]] = {}  # by run of that broker: the suppliers whose seats it lacks
+    outranked: list[
+        str
+    ] = []  # its runs that should leave their seats to earlier ones, unless they have started
+
+
+class SeatChange(Struct, frozen=True, array_like=True):
+    """Of the record. It is stored."""
+
+    taken: dict[str, RunSeats]  # by run
+    returned: list[str]
+
+    def apply(self, record: dict[str, RunSeats]) -> None:
+        record.update(self.taken)
+        for run in self.returned:
+            record.pop(run, None)
 
 
 class Ledger(Message):
