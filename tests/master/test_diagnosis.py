@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
 
-from convoy.master.scouts import scouting
+from convoy.master.scouts import diagnosis, scouting
 from convoy.scenario.model.interface import Variable
 from convoy.wire.messages.stepping import Scouted
 
@@ -87,6 +87,19 @@ def test_a_signal_that_jumps_is_named_though_the_proof_stands_at_last_bits_behin
     scenario = replace(scenario, connections=(first, second, third))
     limit = loop_after(monkeypatch, scenario, lambda value: round(value, 3)).limit
     assert (limit.cause, limit.stop.signal) == ("integer", f"u1.{output}")
+
+
+def test_a_counter_that_no_answer_changes_is_not_blamed(monkeypatch):
+    def read(toy):
+        return {"x": array("q", array("d", [toy.value]).tobytes())[0], "switch": getattr(toy, "k", 0) % 15}
+
+    step = Lag.step
+    monkeypatch.setattr(diagnosis, "_NEAR_ROUNDS", 100)  # so the newest guesses are watched
+    monkeypatch.setattr(Lag, "read", read)
+    monkeypatch.setattr(Lag, "step", lambda toy, k: (step(toy, k), setattr(toy, "k", k)))
+    scenario = ring()
+    wires = (*scenario.connections, replace(scenario.connections[0], source="u0.switch", target="u1.b"))
+    assert loop_after(monkeypatch, replace(scenario, connections=wires)).limit.cause == "last bits"
 
 
 def test_a_costly_scout_is_blamed_before_last_bits(monkeypatch):

@@ -50,8 +50,8 @@ def test_a_suppliers_several_units_count_once_and_its_own_not_at_all():
 
 
 def lag_of(block, pins):
-    head = struct.pack("<ii4bHHf2f", block, 0, 1, len(pins), False, True, 1, 0, 0.0, 0.1, 0.0)
-    return head + b"".join(struct.pack("<i3f", pin, 0.1, 0.1, 0.0) for pin in pins)
+    head = struct.pack("<ii4bHHf4f", block, 0, 1, len(pins), False, True, 1, 0, 0.0, 0.1, 0, 0, 0)
+    return head + b"".join(struct.pack("<i5f", pin, 0.1, 0.1, 0, 0, 0) for pin in pins)
 
 
 @pytest.mark.parametrize("u2_acts", [True, False])

@@ -22,7 +22,7 @@ SIDE_WIRES = [("x", "b"), ("switch", "c")]
 
 def model(block, order, decay, weights, cell=0, pin=0, is_whole=False, beat=(1, 0), quantum=0):
     head = struct.pack("<ii4bHHf", block, cell, order, 1, is_whole, True, *beat, quantum or is_whole)
-    return head + struct.pack("<2fi3f", decay, 0.0, pin, *weights, 0.0)
+    return head + struct.pack("<4fi5f", decay, 0, 0, 0, pin, *weights, 0, 0, 0)
 
 
 class FloatToy(toys.Toy):
@@ -136,7 +136,7 @@ def test_only_a_stepped_signal_echoes_through_a_slow_state_or_another_stepped_on
 def test_an_echo_is_never_cut_down_to_one_suppliers_response():
     """The second group answers the first at once, and also by way of the third's slow state."""
     lag, wires = model(0, 1, 0.1, (0.1, 0.1)), [Wire("u1.x", "u0.b"), Wire("u2.x", "u1.b")]
-    both = lag[:9] + b"\2" + lag[10:] + struct.pack("<i3f", 1, 0.1, 0.1, 0)
+    both = lag[:9] + b"\2" + lag[10:] + struct.pack("<i5f", 1, 0.1, 0.1, 0, 0, 0)
     weak, strong = (
         echoes_with([lag, both, model(0, 1, 0.001, (gain, gain))], b"\0\1", *wires) for gain in (1e-4, 1e-3)
     )
@@ -178,9 +178,55 @@ def test_a_stepped_float_is_not_corrected_by_less_than_half_a_step():
 
 
 def test_an_output_at_a_limit_follows_its_last_clean_model_only_if_its_pin_moves_far():
-    at_a_limit = bytes(28)
+    at_a_limit = bytes(36)
     assert after_a_surprise([0, 99] + [50] * 62, "d", at_a_limit) == [50] * 8
     assert after_a_surprise([40, 60] + [50] * 62, "d", at_a_limit) == pytest.approx([50] + [47.6] * 7)
+
+
+def test_a_guess_keeps_to_the_side_of_zero_that_its_signal_has_kept_to():
+    falling = [50 - 0.75 * step for step in range(64)]
+    assert guesses_after(falling, "d")[-10:] == [0.0] * 10
+    assert guesses_after([-1.0, *falling], "d")[-1] == pytest.approx(50 - 0.75 * 83)
+
+
+def corrections_of(gains):
+    """The first group's answer rises by 1 a round. The second has these gains, and its model has 2."""
+    (solver, proven), given, corrections = solver_after([0, 99] + [50] * 62, "d"), 50.0, []
+    for round_number, gain in enumerate([0, 0, *gains]):
+        solver.solve(proven, 127, 1000, 200, True)
+        corrections.append(array("d", solver.expected(1, 100, 1))[0] - given)
+        given += gain
+        for member, answer in enumerate([50.0 + round_number, given, 50.0]):
+            solver.take(member, 64, 64, solver.inputs(member, 64, 64), array("d", [answer] * 64).tobytes())
+        if not round_number:
+            solver.learn(1, model(1, 0, 0, (2, 0)))
+    return corrections[2:]
+
+
+def test_a_model_is_followed_only_as_far_as_it_has_foretold_the_last_answer():
+    assert corrections_of([2, 2, 2]) == pytest.approx([2, 2, 2])
+    assert corrections_of([0, 0, 2, 2, 2]) == pytest.approx([2, 0.5, 0.125, 0.5, 2])
+
+
+@pytest.mark.parametrize("has_model", [False, True])
+def test_only_a_signal_with_a_model_can_keep_the_window_short(has_model):
+    solver, proven = solver_after([0, 99] + [50] * 62, "d")
+    solver.solve(proven, 263, 1000, 200, True)
+    solver.take(0, 64, 200, solver.inputs(0, 64, 200), array("d", [0, 99] * 100).tobytes())
+    solver.learn(0, model(0, 0, 0, (0.1, 0)) * has_model)
+    assert (solver.solve(proven, 900, 1000, 200, True) == 463) != has_model
+
+
+@pytest.mark.parametrize("hunts", [False, True])
+def test_a_signal_that_hunts_is_echoed_through_a_slow_state_though_it_has_no_model(hunts):
+    solver, proven = solver_after([5 + math.sin(step / 9) for step in range(64)], "d")
+    solver.solve(proven, 127, 1000, 200, True)
+    levels = array("d", [5 + (step // 16 % 2 if hunts else step // 16) / 4 for step in range(64)])
+    for member, own in enumerate([b"", model(0, 1, 0.1, (0.1, 0.1)), model(0, 1, 0.001, (0.001, 0.001))]):
+        answer = solver.expected(member, 64, 64) if member else levels.tobytes()
+        solver.take(member, 64, 64, bytes(8 * 3 * 64), answer)
+        solver.learn(member, own)
+    assert bool(solver.echoes(0, b"\1")) == bool(solver.strength(0)) == hunts
 
 
 def test_a_slower_task_is_corrected_only_on_its_beat():

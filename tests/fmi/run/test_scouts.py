@@ -229,7 +229,7 @@ def test_real_steps_go_on_while_a_scout_waits_for_a_core_and_it_is_not_replaced(
 def test_one_process_goes_round_its_ring_and_neither_probes_nor_echoes_change_what_it_gives(bench, quirk):
     """The real units take whatever it says that it consumed, some rounds later."""
     group, rng, pids = bench.lag(quirk), random.Random(quirk), set()
-    echo = struct.pack("<iif24f", 0, 0, 1e9, 0.0, *[1e-4] * 23)
+    echo = struct.pack("<ii3f24f", 0, 0, 1e9, -math.inf, math.inf, 0.0, *[1e-4] * 23)
     guesses, exact, probed, echoed = [], 0, 0, 0
     for _ in range(200):
         guesses += [rng.random() for _ in range(exact + 400 - len(guesses))]
@@ -270,7 +270,7 @@ def test_a_probe_finds_a_linear_models_coefficients(bench, tmp_path, step, order
         group.begin_scouting(window_of([shift + math.sin(k / 20) for k in range(64)], nudge=1e-3))
         models = answer_of(group).models
         assert bool(models) == bool(shift)
-    block, cell, found_order, terms, *decay, pin, w0, w1, w2 = struct.unpack("<iibb10x2fi3f", models)
+    block, cell, found_order, terms, *decay, pin, w0, w1, w2 = struct.unpack("<iibb10x2f8xi3f8x", models)
     assert (block, cell, found_order, terms, pin) == (0, 0, order, 1, 0)
     assert (*decay, w0, w1, w2) == pytest.approx(numbers, abs=1e-5)
     group.close()

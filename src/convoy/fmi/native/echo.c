@@ -37,7 +37,7 @@ void echo_adjust(const Listener *listener, int64_t step, Cell *inputs) {
         if (i + 1 < listener->count && echo[1].pin == echo->pin) continue;
         if (heard && fabs(heard) < echo->most) {
             double value;
-            memcpy(&value, inputs + echo->pin, sizeof value), value += heard;
+            memcpy(&value, inputs + echo->pin, sizeof value), value = fmin(fmax(value + heard, echo->floor), echo->ceiling);
             memcpy(inputs + echo->pin, &value, sizeof value);
         }
         heard = 0;

@@ -1,128 +1,262 @@
-/* Fits a small linear model to how one output answered nudges on its unit's pins, over one block.
+/* Fits a small linear model to how one output answered nudges on its unit's pins.
  *
- * The model of linear.h, written out, is  y = w0 u + w1 Su + w2 SSu - d0 Sy - d1 SSy,  where S is the running sum.
- * Sums, unlike lagged values, make slow responses count. Regressors are chosen greedily, on their Gram matrix. */
+ * The model of linear.h, written out, is  y = w0 u + w1 Su + w2 SSu ... - d0 Sy - d1 SSy ...,  where S is the running sum.
+ * Sums, unlike lagged values, make slow responses count, but they turn noise into a drift. So the regression is repeated
+ * on signals that have passed the last one's decays (the method of Steiglitz and McBride).
+ *
+ * A model is judged only by what it gives when it is run on the nudges. One block shows a simple unit as it is now.
+ * Several are pooled for one that has a higher order, noise, or few steps of its own in a block. */
 #include "fit.h"
 
 #include <math.h>
-#include <string.h>
+#include <stdlib.h>
 
-enum { MOST_CHOSEN = 3 * MODEL_TERMS + 2, SPARE_TRIES = 4, LEAST_CHANGES = 5 };
-static const double CLEAN = 0.03; /* the share of a response's squares that a clean model may leave */
+enum { BLOCK_ORDER = 2, LEAST_CHANGES = 6, BLOCK_TRIES = 3, POOLED_TRIES = 4, SEARCH_PROBES = 8, MOST_CHOSEN = 36 };
+/* Shares of a response's squares: */
+static const double EXACT = 1e-6; /* a model that leaves less needs no rival */
+static const double GOOD = 1e-3;  /* nor, from here, a pooled one */
+static const double CLEAN = 0.03, USEFUL = 0.5;
+static const double SIGNIFICANT = 11; /* what a regressor must explain, in rows' worth of the residual */
+static const double PRICE = 8;        /* of a weight, in the same, when models are compared */
 
-static double dot(const double *a, const double *b) {
+/* One output's problem. */
+typedef struct {
+    Fit *fit;
+    const Added *response;
+    int period, phase;
+    int last;              /* the last probe's slot */
+    double squares, floor; /* of its response, and of the rounding in that */
+} Task;
+
+static double dot(const double *a, const double *b, int rows) {
     double lanes[4] = {0};
-    for (int k = 0; k < BLOCK_STEPS; k += 4)
+    for (int k = 0; k < rows; k += 4)
         for (int lane = 0; lane < 4; lane++) lanes[lane] += a[k + lane] * b[k + lane];
     return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);
 }
 
-static void running_sum(const Fit *fit, const double *values, double *sums, double sign) {
-    double sum = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++) sums[k] = k < fit->rows ? sign * sum : 0, sum += values[k];
+static int64_t step_in(const Fit *fit, int slot, int k) { return fit->blocks[slot] * BLOCK_STEPS + 1 + k; }
+static int slots_of(const Fit *fit) { return fit->probes < POOLED_PROBES ? fit->probes + 1 : POOLED_PROBES; }
+
+/* An output changes at every step, unless its unit has a slower step or task of its own. */
+static void find_beat(Task *task) {
+    int64_t first = 0, period = 0, changes = 0;
+    for (int slot = 0; slot < slots_of(task->fit) && period != 1; slot++)
+        for (int k = 0; k < BLOCK_STEPS && period != 1; k++) {
+            const double *response = (*task->response)[slot];
+            if (response[k] == (k ? response[k - 1] : 0)) continue;
+            if (!changes++) first = step_in(task->fit, slot, k);
+            for (int64_t gap = llabs(step_in(task->fit, slot, k) - first), rest; gap; gap = rest) rest = period % gap, period = gap;
+        }
+    task->period = changes < LEAST_CHANGES || !period || period > BLOCK_STEPS ? 1 : period, task->phase = first % task->period;
 }
 
-static void take_beats(const Fit *fit, const double *values, double *column) {
-    for (int k = 0; k < BLOCK_STEPS; k++) column[k] = k < fit->rows ? values[fit->beat.first + k * fit->beat.period] : 0;
+static int first_beat(const Task *task, int slot) {
+    return (task->phase + task->period - step_in(task->fit, slot, 0) % task->period) % task->period;
 }
 
-static void fill_gram(Fit *fit, int from, int to) {
-    for (int a = from; a < to; a++)
-        for (int b = 0; b <= a; b++) fit->gram[a][b] = fit->gram[b][a] = dot(fit->columns[a], fit->columns[b]);
-}
-
-Beat beat_of(const double *response) {
-    int last = 0, period = 0, changes = 0;
-    for (int k = 0; k < BLOCK_STEPS && period != 1; k++) {
-        if (response[k] == (k ? response[k - 1] : 0)) continue;
-        for (int gap = changes++ ? k - last : 0, rest; gap; gap = rest) rest = period % gap, period = gap; /* Euclid */
-        last = k;
+/* Fills order + 1 columns with the values on the beat, after the decays, and with their running sums. Gives the rows. */
+static int filter(const Task *task, int slot, const double *values, const Model *model, double (*columns)[BLOCK_STEPS]) {
+    double sums[MODEL_ORDER + 1] = {0};
+    int rows = 0, order = model->order;
+    for (int k = first_beat(task, slot); k < BLOCK_STEPS; k += task->period, rows++) {
+        sums[0] = values[k];
+        for (int j = 0; j < order; j++) sums[0] -= model->decay[j] * sums[j + 1];
+        for (int j = 0; j <= order; j++) columns[j][rows] = sums[j];
+        for (int j = order; j > 0; j--) sums[j] += sums[j - 1];
     }
-    return changes < LEAST_CHANGES ? (Beat){0, 1} : (Beat){last % period, period};
+    for (int j = 0; j <= order; j++)
+        for (int k = rows; k % 4; k++) columns[j][k] = 0;
+    return rows;
 }
 
-void fit_begin(Fit *fit, Beat beat) {
-    fit->pin_count = 0, fit->beat = beat, fit->rows = (BLOCK_STEPS - 1 - beat.first) / beat.period + 1;
-}
-
-void fit_add_pin(Fit *fit, int32_t pin, double scale, const double *nudges) {
-    int first = 3 * fit->pin_count;
-    fit->pins[fit->pin_count] = pin, fit->scales[fit->pin_count++] = scale;
-    take_beats(fit, nudges, fit->columns[first]);
-    running_sum(fit, fit->columns[first], fit->columns[first + 1], 1);
-    running_sum(fit, fit->columns[first + 1], fit->columns[first + 2], 1);
-    fill_gram(fit, first, first + 3);
-}
-
-/* Chooses among the regressors of a model of this order, and gives the squared residual. A regressor counts only
- * once it, or one of the next few, has cut the residual by more than chance would. */
-static double regress(const Fit *fit, int order, double floor, double *weights) {
-    int inputs = 3 * fit->pin_count, count = inputs + 2, chosen[MOST_CHOSEN], kept = 0, worthy = 0;
-    double left[FIT_COLUMNS], along[FIT_COLUMNS], factor[MOST_CHOSEN][FIT_COLUMNS], share[MOST_CHOSEN];
-    for (int c = 0; c < count; c++) {
-        left[c] = (c < inputs ? c % 3 : c - inputs + 1) <= order ? fit->gram[c][c] : 0;
-        along[c] = fit->gram[c][count], weights[c] = 0;
+/* The columns are each pin's, and then the output's. Each probe counts alike, whatever its nudges. Gives the rows. */
+static int fill_gram(const Task *task, const Model *model, bool is_pooled) {
+    Fit *fit = task->fit;
+    int width = model->order + 1, count = width * (fit->pin_count + 1), all_rows = 0;
+    for (int a = 0; a < count; a++) memset(fit->gram[a], 0, count * sizeof(double));
+    for (int slot = is_pooled ? 0 : task->last; slot < (is_pooled ? slots_of(fit) : task->last + 1); slot++) {
+        double squares = dot((*task->response)[slot], (*task->response)[slot], BLOCK_STEPS);
+        if (!(squares > task->floor)) continue;
+        int rows = 0, live[FIT_COLUMNS], lives = 0;
+        for (int pin = 0; pin <= fit->pin_count; pin++) {
+            const double *values = (*(pin < fit->pin_count ? fit->pins[pin] : task->response))[slot];
+            if (!dot(values, values, BLOCK_STEPS)) continue;
+            rows = filter(task, slot, values, model, fit->columns + pin * width);
+            for (int j = 0; j < width; j++) live[lives++] = pin * width + j;
+        }
+        for (int a = 0; a < lives; a++)
+            for (int b = 0; b <= a; b++)
+                fit->gram[live[b]][live[a]] = fit->gram[live[a]][live[b]] += dot(fit->columns[live[a]], fit->columns[live[b]], rows) / squares;
+        all_rows += rows;
     }
-    double residual = fit->gram[count][count], result = residual, bar = residual;
-    while (kept < MOST_CHOSEN && kept < fit->rows - 2 && kept < worthy + SPARE_TRIES && residual > floor) {
+    return all_rows;
+}
+
+/* Takes a regressor into the regression, or out of it again. */
+static void sweep(double (*gram)[FIT_COLUMNS], int count, int c, bool *is_in) {
+    double inverse = 1 / gram[c][c], sign = is_in[c] ? -inverse : inverse;
+    for (int a = 0; a < count; a++) {
+        double share = gram[a][c] * inverse;
+        if (a == c || !share) continue;
+        for (int b = 0; b < count; b++) gram[a][b] -= share * gram[c][b];
+        gram[a][c] = gram[c][a] * sign;
+    }
+    for (int b = 0; b < count; b++) gram[c][b] *= sign;
+    gram[c][c] = -inverse, is_in[c] ^= true;
+}
+
+/* Adds regressors while they help at all, and then drops those that explain no more than chance would. */
+static void regress(double (*gram)[FIT_COLUMNS], int count, int target, int rows, double floor, bool *is_in) {
+    double least[FIT_COLUMNS];
+    for (int c = 0; c < count; c++) least[c] = 1e-11 * gram[c][c] + 1e-290, is_in[c] = false;
+    int chosen = 0;
+    for (floor *= gram[target][target]; chosen < MOST_CHOSEN && chosen < rows / 2 && gram[target][target] > floor; chosen++) {
         int best = -1;
         double most = 0;
         for (int c = 0; c < count; c++)
-            if (left[c] > 1e-12 * fit->gram[c][c] && left[c] > 1e-290 && along[c] / left[c] * along[c] > most)
-                most = along[c] / left[c] * along[c], best = c;
+            if (c != target && !is_in[c] && gram[c][c] > least[c] && gram[c][target] / gram[c][c] * gram[c][target] > most)
+                most = gram[c][target] / gram[c][c] * gram[c][target], best = c;
         if (best < 0) break;
-        double norm = sqrt(left[best]);
-        share[kept] = along[best] / norm;
-        for (int c = 0; c < count; c++) {
-            double overlap = fit->gram[best][c];
-            for (int earlier = 0; earlier < kept; earlier++) overlap -= factor[earlier][best] * factor[earlier][c];
-            factor[kept][c] = overlap /= norm;
-            left[c] -= overlap * overlap, along[c] -= overlap * share[kept];
-        }
-        left[best] = 0, chosen[kept++] = best;
-        residual = fmax(residual - most, 0), bar *= exp(-11.0 / (fit->rows - kept));
-        if (residual < bar) worthy = kept, bar = result = residual;
+        sweep(gram, count, best, is_in);
     }
-    for (int a = worthy - 1; a >= 0; a--) {
-        double rest = share[a];
-        for (int b = a + 1; b < worthy; b++) rest -= factor[a][chosen[b]] * weights[chosen[b]];
-        weights[chosen[a]] = rest / factor[a][chosen[a]];
+    for (; chosen; chosen--) {
+        int worst = -1;
+        double loss = fmax(gram[target][target], floor) * expm1(SIGNIFICANT / (rows - chosen));
+        for (int c = 0; c < count; c++)
+            if (is_in[c] && gram[c][target] / -gram[c][c] * gram[c][target] < loss) loss = gram[c][target] / -gram[c][c] * gram[c][target], worst = c;
+        if (worst < 0) break;
+        sweep(gram, count, worst, is_in);
     }
-    return result;
 }
 
-/* False if the model would be unstable, or needs too many terms. */
-static bool describe(const Fit *fit, int order, const double *weights, Model *model) {
-    double first = weights[3 * fit->pin_count], second = weights[3 * fit->pin_count + 1];
-    if (order == 2 && !(second > 0 && second < first + 1e-3 && first < 2 + second / 2)) return false;
-    model->order = order, model->term_count = 0;
-    model->decay[0] = fmin(fmax(first, 0), 1.9), model->decay[1] = second;
-    for (int pin = 0; pin < fit->pin_count; pin++) {
-        const double *own = weights + 3 * pin, scale = fit->scales[pin];
-        if (!own[0] && !own[1] && !own[2]) continue;
-        if (model->term_count == MODEL_TERMS) return false;
-        model->terms[model->term_count++] = (Term){fit->pins[pin], {own[0] * scale, own[1] * scale, own[2] * scale}};
+/* The test of Schur and Cohn, for a circle that is just wide enough to let an integrator pass. */
+static bool is_stable(const Model *model) {
+    double z[MODEL_ORDER + 1] = {1}, next[MODEL_ORDER + 1];
+    for (int j = 0; j < model->order; j++) {
+        for (int i = j + 1; i > 0; i--) z[i] -= z[i - 1];
+        z[j + 1] += model->decay[j];
+    }
+    for (int i = 1; i <= model->order; i++)
+        for (int j = i; j <= model->order; j++) z[j] /= 1.001;
+    for (int n = model->order; n > 0; n--) {
+        double reflection = z[n] / z[0];
+        if (!(fabs(reflection) < 1)) return false;
+        for (int i = 0; i < n; i++) next[i] = z[i] - reflection * z[n - i];
+        memcpy(z, next, n * sizeof *z);
     }
     return true;
 }
 
-double fit_output(Fit *fit, const double *response, double size, Model *model) {
-    int inputs = 3 * fit->pin_count;
-    model->order = model->term_count = 0, model->decay[0] = model->decay[1] = 0;
-    take_beats(fit, response, fit->columns[inputs + 2]);
-    response = fit->columns[inputs + 2];
-    double least = dot(response, response), rounding = size * 0x1p-50;
-    double floor = fmax(least * 1e-10, BLOCK_STEPS * rounding * rounding), weights[FIT_COLUMNS];
-    if (!(least > floor)) return 0;
-    running_sum(fit, response, fit->columns[inputs], -1);
-    running_sum(fit, fit->columns[inputs], fit->columns[inputs + 1], 1);
-    fill_gram(fit, inputs, inputs + 3);
-    for (int order = 0; order <= MODEL_ORDER && least > floor; order++) {
-        Model other = *model;
-        double residual = regress(fit, order, floor, weights);
-        if (residual < least * (order == 2 ? 0.05 : 0.5) && describe(fit, order, weights, &other))
-            *model = other, least = residual;
+/* One regression, on signals that have passed the model's decays. False if it gives no stable model that can be sent. */
+static bool improve(const Task *task, Model *model, bool is_pooled, int *rows) {
+    Fit *fit = task->fit;
+    int order = model->order, target = (order + 1) * fit->pin_count, count = target + order + 1;
+    bool is_in[FIT_COLUMNS];
+    *rows = fill_gram(task, model, is_pooled);
+    regress(fit->gram, count, target, *rows, task->floor / task->squares, is_in);
+    for (int last = order;; last--) { /* a slow decay may come out just below 0 */
+        for (int j = 0; j < order; j++) model->decay[j] = is_in[target + 1 + j] ? -fit->gram[target + 1 + j][target] : 0;
+        if (is_stable(model)) break;
+        if (!last) return false;
+        if (is_in[target + last]) sweep(fit->gram, count, target + last, is_in);
     }
-    model->is_clean = least < CLEAN * fit->gram[inputs + 2][inputs + 2];
-    return sqrt(fmax(least, floor) / fit->rows);
+    model->term_count = 0;
+    for (int pin = 0, c = 0; pin < fit->pin_count; pin++) {
+        Term term = {pin};
+        bool any = false;
+        for (int j = 0; j <= order; j++, c++) any |= is_in[c], term.weights[j] = is_in[c] ? fit->gram[c][target] : 0;
+        if (any && model->term_count == MODEL_TERMS) return false;
+        if (any) model->terms[model->term_count++] = term;
+    }
+    return model->term_count;
+}
+
+/* What the model makes of one probe's nudges. */
+static void run(const Task *task, const Model *model, int slot, double *outputs) {
+    State state = {0};
+    double deviations[FIT_PINS];
+    for (int k = 0; k < BLOCK_STEPS; k++) {
+        for (const Term *term = model->terms; term < model->terms + model->term_count; term++)
+            deviations[term->pin] = (*task->fit->pins[term->pin])[slot][k];
+        outputs[k] = respond(model, &state, deviations, step_in(task->fit, slot, k));
+    }
+}
+
+/* The share of a response's squares that the model leaves. */
+static double error_of(const Task *task, const Model *model, int slot) {
+    double outputs[BLOCK_STEPS];
+    const double *response = (*task->response)[slot];
+    double squares = dot(response, response, BLOCK_STEPS);
+    if (!(squares > task->floor)) return 0;
+    run(task, model, slot, outputs);
+    for (int k = 0; k < BLOCK_STEPS; k++) outputs[k] -= response[k];
+    return fmax(dot(outputs, outputs, BLOCK_STEPS), task->floor) / squares;
+}
+
+/* What to expect of the model on other nudges, which is the worse the more weights it has for each row. */
+static double expected_error(const Task *task, const Model *model, bool is_pooled, int rows) {
+    double error = 0;
+    int weights = model->order;
+    for (int slot = 0; slot < slots_of(task->fit); slot++)
+        if (is_pooled || slot == task->last) error += error_of(task, model, slot);
+    for (const Term *term = model->terms; term < model->terms + model->term_count; term++)
+        for (int j = 0; j <= model->order; j++) weights += term->weights[j] != 0;
+    return error * exp(PRICE * weights / fmax(rows - weights, 1));
+}
+
+/* Improves on a model for as long as that helps. Replaces `best` if it does better than `least`. */
+static void try_from(const Task *task, Model model, bool is_pooled, double enough, Model *best, double *least) {
+    double before = INFINITY;
+    for (int tries = is_pooled ? POOLED_TRIES : BLOCK_TRIES, rows; tries-- && improve(task, &model, is_pooled, &rows);) {
+        double error = expected_error(task, &model, is_pooled, rows);
+        if (error < *least) *best = model, *least = error;
+        if (!model.order || error < enough || (!is_pooled && error > 0.8 * before)) break;
+        before = error;
+    }
+}
+
+/* Tries the decays of an earlier model and then, unless that is good enough, each order from running sums. Gives the
+ * expected error. */
+static double search(const Task *task, const Model *earlier, double enough, bool is_pooled, Model *best) {
+    Model start = {.period = task->period, .phase = task->phase};
+    double least = INFINITY;
+    *best = start;
+    if (earlier->term_count && earlier->period == start.period && earlier->phase == start.phase) try_from(task, *earlier, is_pooled, enough, best, &least);
+    if (least < enough) return least;
+    for (; start.order <= (is_pooled ? MODEL_ORDER : BLOCK_ORDER) && least > EXACT; start.order++) {
+        Model model;
+        double error = start.order > best->order && best->term_count ? least / 2 : least, bar = error;
+        try_from(task, start, is_pooled, EXACT, &model, &error);
+        if (error < bar) *best = model, least = error;
+    }
+    return least;
+}
+
+double fit_output(Fit *fit, const Added *response, double size, Lore *lore, Model *model) {
+    Task task = {fit, response, .last = fit->probes % POOLED_PROBES};
+    double rounding = size * 0x1p-50;
+    task.squares = dot((*response)[task.last], (*response)[task.last], BLOCK_STEPS);
+    task.floor = fmax(task.squares * 1e-12, BLOCK_STEPS * rounding * rounding);
+    *model = (Model){0};
+    if (!(task.squares > task.floor && isfinite(task.squares))) return 0;
+    find_beat(&task);
+    /* A search seldom beats what the last one found, while that does about as well as it did. */
+    double enough = fit->probes % SEARCH_PROBES ? fmin(3 * lore->error, USEFUL) : 0, error = INFINITY;
+    if (!lore->was_pooled || !(error_of(&task, &lore->pooled, task.last) < enough))
+        error = search(&task, &lore->last, enough, false, model), lore->last = *model;
+    lore->was_pooled = false;
+    if (error > GOOD) {
+        if (fit->probes && --lore->probes_to_wait < 0) {
+            Model earlier = lore->pooled;
+            search(&task, &earlier, 0, true, &lore->pooled);
+            lore->probes_to_wait = fit->probes < POOLED_PROBES ? 1 : SEARCH_PROBES;
+        }
+        if (lore->pooled.term_count && error_of(&task, &lore->pooled, task.last) < error) *model = lore->pooled, lore->was_pooled = true;
+    }
+    lore->error = lore->was_pooled ? error_of(&task, model, task.last) : error;
+    error = error_of(&task, model, task.last);
+    if (!(error < USEFUL)) model->term_count = 0, error = 1;
+    model->is_clean = error < CLEAN;
+    return sqrt(error * task.squares / BLOCK_STEPS);
 }

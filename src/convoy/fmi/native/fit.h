@@ -5,26 +5,30 @@
 
 #include "../../wire/native/linear.h"
 
-enum { FIT_PINS = 16, FIT_COLUMNS = 3 * FIT_PINS + 3 };
+enum { FIT_PINS = 16, POOLED_PROBES = 8, FIT_COLUMNS = (MODEL_ORDER + 1) * (FIT_PINS + 1) };
 
-/* The steps of a block at which an output changes: all, unless its unit has a slower task of its own. */
-typedef struct { int first, period; } Beat;
+/* What the nudges added to a pin or an output in the last few probes, each in its own slot. */
+typedef double Added[POOLED_PROBES][BLOCK_STEPS];
 
-/* The regressors of one unit: three for each pin, then two for the output in hand, then that output. */
+/* One unit's probes, and room to work in. */
 typedef struct {
-    Beat beat;
-    int pin_count, rows; /* a row for each beat */
-    int32_t pins[FIT_PINS];
-    double scales[FIT_PINS];
+    int probes;                    /* before the last one, whose slot is this modulo POOLED_PROBES */
+    int64_t blocks[POOLED_PROBES]; /* by slot */
+    int pin_count;
+    const Added *pins[FIT_PINS];
     double columns[FIT_COLUMNS][BLOCK_STEPS], gram[FIT_COLUMNS][FIT_COLUMNS];
 } Fit;
 
-Beat beat_of(const double *response);
-void fit_begin(Fit *, Beat);
-/* The unit gets `scale` times the change that the master knows of. */
-void fit_add_pin(Fit *, int32_t pin, double scale, const double *nudges);
-/* `size` is the output's largest. An output that no model explains gets one without terms.
- * Gives the root mean square of what the model leaves unexplained. */
-double fit_output(Fit *, const double *response, double size, Model *);
+/* What one output's fits have learnt. The terms have the places of their pins in the Fit. */
+typedef struct {
+    Model last, pooled;
+    bool was_pooled;    /* the last model that was given... */
+    double error;       /* ...and what was expected of it */
+    int probes_to_wait; /* until the next pooled fit */
+} Lore;
+
+/* Sets the model's beat, decays and terms for the last probe. `size` is the output's largest. An output that no model
+ * explains gets no terms. Gives the root mean square of what the model leaves unexplained. */
+double fit_output(Fit *, const Added *response, double size, Lore *, Model *);
 
 #endif

@@ -9,18 +9,24 @@
 
 enum { MOST_PINS = 256, MOST_OUTPUTS = 256, NOTED_BLOCKS = 256, WATCHED_PINS = 8, LEAST_LEVELS = 8 };
 static const double MOVED = 0.002; /* of its range: a block whose pin has moved further is probed again */
+enum { LIVE_PROBES = 32 };
+static const double FAINTER = 1e3; /* than a nudge that was heard, one may not be */
+static const double UNHEARD = 1e-6; /* of an output's answer to all nudges */
+static const double LEAST_SIZE = 0.03; /* of its range: a pin that is nearer to 0 is nudged as if it had this size */
+static const double DRIFT = 0.25, DRIFT_CHANGES = 0.1; /* the slow share of a nudge, and how often that changes */
 static const double DITHER_LEVELS = 4, MOST_DITHER = 0.03;
 /* A Float64 is stepped if it follows nudges, but not ones that are so much finer, in so many tests in a row. */
 static const double FINER = 1e-5;
 enum { DEAF_TESTS = 3, TEST_PROBES = 16 }; /* the latter: between tests, unless a result wants confirming */
 
-/* The values of a pin or an output over a block: in the plain pass, and then what the nudged one added to them. */
+/* A pin or an output over a block. */
 typedef struct {
     bool is_whole;
     double quantum;   /* as in linear.h */
     double low, high; /* over all blocks */
     uint64_t levels;  /* of an integer: a bit for each remainder by a prime that it has had */
-    double values[BLOCK_STEPS];
+    double values[BLOCK_STEPS]; /* in the plain pass */
+    Added added;
 } Trace;
 
 typedef struct {
@@ -29,7 +35,11 @@ typedef struct {
     size_t staged_cell;
     const Feed *feed;
     Trace trace;
-    double nudge; /* the largest in this block */
+    double nudge, drift; /* the largest in this block, and the slow part of the last one as a share of that */
+    double last_value;   /* in the last probe */
+    int live_probes;     /* for so many more, it counts as moving */
+    double heard_nudge, unheard_nudge; /* what it had when it was last nudged alone, if so */
+    int unheard_probes;                /* for so many more, that result stands */
 } Pin;
 
 typedef struct {
@@ -39,8 +49,11 @@ typedef struct {
     double size;
     bool is_measured; /* in this block, and then its unit's pins are nudged by `dither` of their ranges */
     double dither;
-    bool is_moving, heard_finely; /* in this block */
+    bool is_moving; /* in this block */
+    double tested;  /* its largest answer to the last test */
     int deaf_tests;
+    Lore lore;
+    Model model; /* of this block. Its terms have the places of their pins among the unit's. */
 } Output;
 
 typedef struct {
@@ -164,9 +177,11 @@ static bool is_measured(const Trace *trace) {
     return levels >= LEAST_LEVELS && !(counts_up && changes > 3);
 }
 
-static double largest(const Trace *trace) {
+static int slot_of(const Probe *probe) { return probe->fit.probes % POOLED_PROBES; }
+
+static double largest(const double *values) {
     double most = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++) most = fmax(most, fabs(trace->values[k]));
+    for (int k = 0; k < BLOCK_STEPS; k++) most = fmax(most, fabs(values[k]));
     return most;
 }
 
@@ -183,22 +198,22 @@ static void widen(Trace *trace) {
 }
 
 /* Nudges that move an output by less than a few levels show only its rounding. */
-static void adjust_dither(Output *output, double share) {
+static void adjust_dither(Output *output, const double *added, double share) {
     double squares = 0;
-    for (int k = 0; k < BLOCK_STEPS; k++) squares += output->trace.values[k] * output->trace.values[k];
+    for (int k = 0; k < BLOCK_STEPS; k++) squares += added[k] * added[k];
     double wanted = fmax(output->dither, share) * fmin(DITHER_LEVELS * output->trace.quantum / sqrt(squares / BLOCK_STEPS), 2);
     output->dither = fmin(wanted, MOST_DITHER);
 }
 
-/* A Float64 that stands still is left alone: it is a setting, or lies at a limit, where a nudge would mislead. */
+/* A Float64 that has long stood still is left alone, as it may be a setting. A stepped one stands for many blocks. */
 static double nudge_size(const Probe *probe, const Pin *pin, double share) {
     const Trace *trace = &pin->trace;
-    double most = largest(trace), range = trace->high - trace->low;
+    double most = largest(trace->values), range = trace->high - trace->low;
     if (trace->is_whole) return !probe->spares_integers && !pin->feed->inside && is_measured(trace) ? fmax(share * range, 1.5) : 0;
-    double size = share * fmax(fmin(range, most), 1e-4 * most);
+    double size = share * fmax(fmin(range, fmax(most, LEAST_SIZE * range)), 1e-4 * most);
     for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
         if (output->unit == pin->unit && output->is_measured) size = fmax(size, output->dither * range);
-    return is_moving(trace) ? size : 0;
+    return pin->live_probes && !(pin->unheard_probes && size < FAINTER * pin->unheard_nudge) ? size : 0;
 }
 
 /* An integer keeps within the values that it has had. */
@@ -209,16 +224,34 @@ static int64_t whole_nudge(const Trace *trace, int k, double nudge) {
 static void prepare(Probe *probe, double share) {
     for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
         widen(&output->trace);
-        output->size = largest(&output->trace), output->is_moving = is_moving(&output->trace), output->heard_finely = false;
+        output->size = largest(output->trace.values), output->is_moving = is_moving(&output->trace);
         output->is_measured = output->trace.quantum && is_measured(&output->trace);
     }
-    for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
+    for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++) {
+        const double *values = pin->trace.values;
+        bool has_moved = probe->fit.probes && values[0] != pin->last_value;
+        pin->live_probes = has_moved || is_moving(&pin->trace) ? LIVE_PROBES : fmax(pin->live_probes - 1, 0), pin->last_value = values[0];
+        pin->unheard_probes -= pin->unheard_probes > 0;
         widen(&pin->trace), pin->nudge = nudge_size(probe, pin, share);
+    }
 }
 
-/* Takes the block again from its start. A test only notes which outputs heard its fine nudges. */
-static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
+static double roll(Probe *probe) {
+    probe->dice ^= probe->dice << 13, probe->dice ^= probe->dice >> 7, probe->dice ^= probe->dice << 17;
+    return (probe->dice >> 11) * 0x1p-52 - 1;
+}
+
+/* Part of it stays for some steps, so that slow responses show. It keeps to the side of 0 that the pin has kept to. */
+static double next_nudge(Probe *probe, Pin *pin, int k) {
+    if (!k || fabs(roll(probe)) < DRIFT_CHANGES) pin->drift = roll(probe);
+    double nudge = pin->nudge * (DRIFT * pin->drift + (1 - DRIFT) * roll(probe)), sum = pin->trace.values[k] + nudge;
+    return (sum < 0 && pin->trace.low >= 0) || (sum > 0 && pin->trace.high <= 0) ? -nudge : nudge;
+}
+
+/* Takes the block again from its start. A test nudges `finely`, or one pin `alone`, and only notes how far outputs move. */
+static bool take_nudged_block(Probe *probe, const Scout *scout, bool finely, const Pin *alone) {
     Loop *loop = scout->loop;
+    bool is_test = finely || alone;
     size_t row_bytes = loop->input_cells * sizeof(Cell);
     rewind_back(BLOCK_START);
     loop->nudges = probe->nudges, loop->nudge_count = probe->pin_count; /* until the next rewind */
@@ -226,9 +259,8 @@ static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
         const Cell *plain = scout_inputs(scout, loop->step + 1);
         memcpy(probe->inputs, plain, row_bytes);
         for (size_t i = 0; i < probe->pin_count; i++) {
-            const Pin *pin = probe->pins + i;
-            probe->dice ^= probe->dice << 13, probe->dice ^= probe->dice >> 7, probe->dice ^= probe->dice << 17;
-            double nudge = pin->nudge * (is_test ? FINER : 1) * ((probe->dice >> 11) * 0x1p-52 - 1);
+            Pin *pin = probe->pins + i;
+            double nudge = alone && pin != alone ? 0 : next_nudge(probe, pin, k) * (finely ? FINER : 1);
             probe->nudges[i] = (Nudge){pin->unit, pin->staged_cell, pin->trace.is_whole ? 0 : nudge};
             if (pin->trace.is_whole && nudge) probe->inputs[pin->number] += whole_nudge(&pin->trace, k, nudge);
         }
@@ -238,11 +270,11 @@ static bool take_nudged_block(Probe *probe, const Scout *scout, bool is_test) {
             return false;
         }
         for (Pin *pin = probe->pins; pin < probe->pins + probe->pin_count && !is_test; pin++)
-            pin->trace.values[k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole) - pin->trace.values[k];
+            pin->trace.added[slot_of(probe)][k] = value_in(loop->staged[pin->staged_cell], pin->trace.is_whole) - pin->trace.values[k];
         for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
             double change = value_in(loop->reading[output->cell], output->trace.is_whole) - output->trace.values[k];
-            if (is_test) output->heard_finely |= change != 0;
-            else output->trace.values[k] = change;
+            if (is_test) output->tested = fmax(k ? output->tested : 0, fabs(change));
+            else output->trace.added[slot_of(probe)][k] = change;
         }
     }
     return true;
@@ -253,39 +285,63 @@ static void judge_test(Probe *probe) {
     probe->untested_probes = TEST_PROBES;
     for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
         if (output->trace.is_whole) continue;
-        if (output->heard_finely) output->deaf_tests = 0, output->trace.quantum = 0;
-        else if (output->is_moving && FINER * largest(&output->trace) > 1e-13 * output->size && ++output->deaf_tests < DEAF_TESTS)
+        if (output->tested) output->deaf_tests = 0, output->trace.quantum = 0;
+        else if (output->is_moving && FINER * largest(output->trace.added[slot_of(probe)]) > 1e-13 * output->size && ++output->deaf_tests < DEAF_TESTS)
             probe->untested_probes = 0;
     }
 }
 
 /* Rounding twice leaves a noise of a quantum over the root of 6. */
-static void note_noise(Output *output, double noise, double share) {
+static void note_noise(Output *output, double noise) {
     Trace *trace = &output->trace;
     if (output->deaf_tests >= DEAF_TESTS && noise) trace->quantum = fmin(sqrt(6) * noise, trace->quantum ? 2 * trace->quantum : INFINITY);
-    if (output->is_measured) adjust_dither(output, share);
 }
 
-static void send_models(Probe *probe, const Scout *scout, double share) {
-    int unit = -1;
+static Pin *first_pin(Probe *probe, int unit) {
+    Pin *pin = probe->pins;
+    while (pin < probe->pins + probe->pin_count && pin->unit != unit) pin++;
+    return pin;
+}
+
+static void fit_models(Probe *probe, double share) {
+    Fit *fit = &probe->fit;
+    fit->blocks[slot_of(probe)] = probe->block;
     for (Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++) {
-        Beat beat = beat_of(output->trace.values);
-        if (output->unit != unit || beat.period != probe->fit.beat.period || beat.first != probe->fit.beat.first) {
-            unit = output->unit;
-            fit_begin(&probe->fit, beat);
-            for (const Pin *pin = probe->pins; pin < probe->pins + probe->pin_count; pin++)
-                if (pin->unit == unit && largest(&pin->trace))
-                    fit_add_pin(&probe->fit, pin->number, pin->feed->converts ? pin->feed->conversion.factor : 1,
-                                pin->trace.values);
-        }
-        Model model = {probe->block, output->cell, .is_whole = output->trace.is_whole, .period = beat.period,
-                       .phase = (probe->block * BLOCK_STEPS + 1 + beat.first) % beat.period};
+        fit->pin_count = 0, output->model = (Model){0};
+        for (const Pin *pin = first_pin(probe, output->unit); pin < probe->pins + probe->pin_count && pin->unit == output->unit; pin++)
+            fit->pins[fit->pin_count++] = &pin->trace.added;
         if (!output->trace.is_whole || output->is_measured) /* a mode gets no terms */
-            note_noise(output, fit_output(&probe->fit, output->trace.values, output->size, &model), share);
-        model.quantum = output->trace.quantum;
-        memcpy(scout->models + scout->board->model_bytes, &model, MODEL_BYTES(model.term_count));
-        scout->board->model_bytes += MODEL_BYTES(model.term_count);
+            note_noise(output, fit_output(fit, &output->trace.added, output->size, &output->lore, &output->model));
+        if (output->is_measured) adjust_dither(output, output->trace.added[slot_of(probe)], share);
     }
+}
+
+/* A nudge that nobody hears, as on rounding residue, can get a huge weight by explaining a little of what the others
+ * leave. So a pin that has got a term must once show its effect alone. */
+static void confirm_pin(Probe *probe, const Scout *scout, Pin *pin) {
+    if (!pin->nudge || pin->unheard_probes == LIVE_PROBES || (pin->heard_nudge && pin->heard_nudge < FAINTER * pin->nudge)) return;
+    bool is_heard = !take_nudged_block(probe, scout, false, pin);
+    for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
+        is_heard |= output->unit == pin->unit && output->tested > UNHEARD * largest(output->trace.added[slot_of(probe)]);
+    if (is_heard) pin->heard_nudge = pin->nudge, pin->unheard_probes = 0;
+    else pin->unheard_nudge = pin->nudge, pin->unheard_probes = LIVE_PROBES, memset(pin->trace.added, 0, sizeof(Added));
+}
+
+static void send_model(Probe *probe, const Scout *scout, const Output *output) {
+    Model model = output->model;
+    model.term_count = 0;
+    for (int i = 0; i < output->model.term_count; i++) {
+        Term term = output->model.terms[i];
+        Pin *pin = first_pin(probe, output->unit) + term.pin;
+        confirm_pin(probe, scout, pin);
+        /* Its unit gets a multiple of the change that the master knows of. */
+        for (int j = 0; j <= model.order && pin->feed->converts; j++) term.weights[j] *= pin->feed->conversion.factor;
+        term.pin = pin->number;
+        if (!pin->unheard_probes) model.terms[model.term_count++] = term;
+    }
+    model.block = probe->block, model.cell = output->cell, model.is_whole = output->trace.is_whole, model.quantum = output->trace.quantum;
+    memcpy(scout->models + scout->board->model_bytes, &model, MODEL_BYTES(model.term_count));
+    scout->board->model_bytes += MODEL_BYTES(model.term_count);
 }
 
 void probe_note_step(Probe *probe, const Scout *scout, const Request *request) {
@@ -300,9 +356,12 @@ void probe_note_step(Probe *probe, const Scout *scout, const Request *request) {
     rewind_checkpoint(BLOCK_END);
     prepare(probe, request->nudge);
     bool tests = probe->untested_probes-- <= 0;
-    bool whole = (!tests || take_nudged_block(probe, scout, true)) && take_nudged_block(probe, scout, false);
+    if ((!tests || take_nudged_block(probe, scout, true, NULL)) && take_nudged_block(probe, scout, false, NULL)) {
+        if (tests) judge_test(probe);
+        fit_models(probe, request->nudge);
+        for (size_t i = 0; i < probe->output_count; i++) send_model(probe, scout, probe->outputs + i);
+        probe->fit.probes++;
+    }
     rewind_back(BLOCK_END);
-    if (whole && tests) judge_test(probe);
-    if (whole) send_models(probe, scout, request->nudge);
     probe_abandon(probe);
 }

@@ -39,6 +39,8 @@ static bool is_sticky(const Model *model) {
     return sticky;
 }
 
+static bool is_stepped(const Solver *solver, int s) { return solver->current[s]->quantum || hunts(solver, solver->signals + s); }
+
 static uint64_t supplier_bit(const Member *member) { return 2ull << Py_MIN(member->supplier, 62); }
 
 /* A `deaf` member does not answer. Most surprises are last bits, which flip no stepped signal and no slow state, so an
@@ -48,7 +50,7 @@ static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
     memset(push->ways, 0, solver->signal_count * sizeof *push->ways);
     memset(push->wanted, 0, solver->signal_count * sizeof *push->wanted);
     push->ways[push->pushed = pushed] = 1;
-    finely &= !solver->current[pushed]->quantum;
+    finely &= !is_stepped(solver, pushed);
     for (bool grew = true; grew;) {
         grew = false, push->work += solver->signal_count;
         for (int s = 0; s < solver->signal_count; s++) {
@@ -57,7 +59,7 @@ static void find_ways(Push *push, int pushed, const Member *deaf, bool finely) {
             uint64_t ways = 0;
             EACH_TERM(model) ways |= push->ways[solver->pins[term->pin].signal];
             if (!ways || solver->members + member == deaf) continue;
-            if (finely && (model->quantum || is_sticky(model))) continue;
+            if (finely && (is_stepped(solver, s) || is_sticky(model))) continue;
             ways |= push->ways[s] | supplier_bit(solver->members + member);
             grew |= ways != push->ways[s], push->ways[s] = ways;
         }
@@ -109,6 +111,8 @@ double strength_of(Solver *solver, const Member *member) {
     for (int s = member->first_signal; ready && s < member->first_signal + member->sent_signals; s++) {
         if (push.work > MOST_WORK) break;
         find_ways(&push, s, NULL, false);
+        for (int p = member->first_pin; hunts(solver, solver->signals + s) && p < member->first_pin + member->crossing_pins; p++)
+            if (push.ways[solver->pins[p].signal] > 1) most = 1;
         push.wanted[s] = true;
         follow(&push, STRENGTH_STEPS);
         for (Size step = 1; step <= STRENGTH_STEPS; step++)
@@ -130,7 +134,8 @@ typedef struct {
 static void consider(Choice *choice, const Push *push, const Member *member, const Pin *pin) {
     const Solver *solver = push->solver;
     int s = push->pushed, faintest = 0;
-    Echo echo = {s - member->first_signal, solver->current[s]->is_whole, pin->number, 2 * range_of(solver, pin->signal)};
+    Echo echo = {s - member->first_signal, solver->current[s]->is_whole, pin->number, 2 * range_of(solver, pin->signal),
+                 floor_of(solver->signals + pin->signal), ceiling_of(solver->signals + pin->signal)};
     double most = 0, before = 0;
     for (int span = 0; span < ECHO_SPANS; span++) {
         double response = arriving(push, pin, ECHO_LAGS[span + 1]);
@@ -178,10 +183,11 @@ int find_echoes(Solver *solver, const Member *member, const char *allowed, Echo 
         if ((push.work += member->crossing_pins) > MOST_WORK / solver->member_count) break;
         for (int p = 0; p < member->crossing_pins; p++) {
             const Pin *pin = solver->pins + member->first_pin + p; /* a scout knows only the rounded value of some */
-            open[p] = *allowed++ && solver->signals[pin->signal].is_float && !solver->current[pin->signal]->quantum &&
+            open[p] = *allowed++ && solver->signals[pin->signal].is_float && !is_stepped(solver, pin->signal) &&
                       !pin->tap->conversion.resolution;
         }
-        if (solver->signals[s].is_float == solver->current[s]->is_whole || !solver->current[s]->term_count) continue;
+        const Model *model = solver->current[s];
+        if (solver->signals[s].is_float == model->is_whole || !(model->term_count || is_stepped(solver, s))) continue;
         if (memchr(open, 1, member->crossing_pins) && hear(&choice, &push, member, s, open, true))
             hear(&choice, &push, member, s, open, false);
     }

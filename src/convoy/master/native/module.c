@@ -7,7 +7,7 @@ enum { RING_GAP = 8 }; /* or one step of all the rings would compete for one pla
 enum { FIRST_CAPACITY = 512, WILD_MARGIN_STEPS = 32 }; /* the rows just before a wild one are on their way there */
 
 static void free_rings(Solver *solver) {
-    PyMem_Free(solver->rings), PyMem_Free(solver->changes), PyMem_Free(solver->models);
+    PyMem_Free(solver->rings), PyMem_Free(solver->changes), PyMem_Free(solver->models), PyMem_Free(solver->trusts);
 }
 
 /* Moves a ring's window to the next place in the new memory. */
@@ -26,12 +26,13 @@ static bool make_room(Solver *solver, Size end) {
     Number *place = solver->rings = PyMem_Calloc((capacity + RING_GAP) * (2 * signals + pins), sizeof(Number));
     solver->changes = PyMem_Calloc(Py_MIN(capacity, solver->lookback) * signals, sizeof(double));
     solver->models = PyMem_Calloc(capacity / BLOCK_STEPS * signals, sizeof(Model));
-    if (!(solver->rings && solver->changes && solver->models)) {
+    solver->trusts = PyMem_Calloc(capacity / BLOCK_STEPS * signals, sizeof(double));
+    if (!(solver->rings && solver->changes && solver->models && solver->trusts)) {
         free_rings(solver);
         *solver = old;
         return PyErr_NoMemory(), false;
     }
-    for (Size i = 0; i < capacity / BLOCK_STEPS * signals; i++) solver->models[i].block = -1;
+    for (Size i = 0; i < capacity / BLOCK_STEPS * signals; i++) solver->models[i].block = -1, solver->trusts[i] = 1;
     for (Size step = old.front + 1; step <= old.end; step++) {
         Size block = (step - 1) / BLOCK_STEPS;
         if (step == old.end || step % BLOCK_STEPS == 0)
@@ -223,6 +224,7 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
     const Number *given = (const Number *)signals, *taken = (const Number *)inputs + skip * cells;
     count = tame_rows(solver, member, given, count);
     Size from = Py_MAX(first, solver->front + 1), last = Py_MIN(first + count - 1, solver->end);
+    if (member->asked_solves == solver->solves) judge_models(solver, member, first, from, Py_MIN(last, member->truly_answered), given);
     watch_noise(solver, member, first, last, taken, given);
     const Solver fixed = *solver; /* copies like this one need not be read again after each store */
     for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {
@@ -238,6 +240,7 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
         for (Size step = from; step <= last; step++)
             widen(&is_float, answers[slot_of(&fixed, step)] = given[(step - first) * sent + i], &low, &high);
         signal->is_float = is_float;
+        watch_levels(solver, signal, from, last);
         signal->low = low, signal->high = high + 1e-6 * fabs(high); /* rounding alone is no range */
     }
     member->answered = last;
@@ -247,9 +250,10 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
 /* Puts the indexes of pins in place of their numbers, and leaves out terms that have none. False if it is unsound. */
 static bool adopt(const Solver *solver, const Member *member, Model *model) {
     int kept = 0;
-    bool sound = isfinite(model->decay[0] + model->decay[1] + model->quantum);
+    bool sound = isfinite(model->quantum);
+    for (int j = 0; j < MODEL_ORDER; j++) sound &= isfinite(model->decay[j]);
     for (Term *term = model->terms; term < model->terms + model->term_count; term++) {
-        sound &= isfinite(term->weights[0] + term->weights[1] + term->weights[2]);
+        for (int j = 0; j <= MODEL_ORDER; j++) sound &= isfinite(term->weights[j]);
         for (int p = member->first_pin; p < member->first_pin + member->pins; p++)
             if (solver->pins[p].number == term->pin) {
                 model->terms[kept] = *term, model->terms[kept++].pin = p;
@@ -281,7 +285,7 @@ static PyObject *solver_learn(Solver *solver, PyObject *args) {
                 Model *oldest = &solver->signals[s].oldest;
                 Size front_block = solver->front / BLOCK_STEPS;
                 if (model.block < front_block || (oldest->block > front_block && model.block <= oldest->block)) *oldest = model;
-                if (model.block >= front_block) models_at(solver, model.block)[s] = model;
+                if (model.block >= front_block) models_at(solver, model.block)[s] = model, trusts_at(solver, model.block)[s] = first_trust(solver->signals + s);
             }
     }
     Py_RETURN_NONE;
@@ -291,8 +295,9 @@ static PyObject *solver_inputs(Solver *solver, PyObject *args) {
     int index;
     Size first, count;
     if (!PyArg_ParseTuple(args, "inn", &index, &first, &count)) return NULL;
-    const Member *member = member_at(solver, index);
+    Member *member = member_at(solver, index);
     if (!member) return NULL;
+    member->asked_solves = solver->solves;
     if (!can_tap(member->wiring, first, count)) return refuse(NULL, "those rows are not held");
     Size cells = member->wiring->cells, last = first + count - 1;
     if (last > solver->end) return refuse(NULL, "those steps are not guessed");

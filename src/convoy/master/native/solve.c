@@ -13,6 +13,7 @@ enum { MOST_ORDER = 2, SAMPLES = MOST_ORDER + 3, LEAST_STRIDE = 8 };
 
 void use_models_of(Solver *solver, Size block) {
     const Model *models = models_at(solver, block);
+    solver->trusted = trusts_at(solver, block);
     for (int s = 0; s < solver->signal_count; s++)
         if (models[s].block == block) solver->current[s] = models + s;
 }
@@ -21,7 +22,7 @@ void use_models_of(Solver *solver, Size block) {
 static inline Number corrected(const Signal *signal, Number answer, double change) {
     double sum = value_of(signal, answer) + change, margin = 2 * (signal->high - signal->low);
     if (!(sum >= signal->low - margin && sum <= signal->high + margin)) return answer;
-    return signal->is_float ? (Number){.value = sum} : (Number){(int64_t)fmin(fmax(sum, signal->low), signal->high)};
+    return signal->is_float ? (Number){.value = on_its_side(signal, sum)} : (Number){(int64_t)fmin(fmax(sum, signal->low), signal->high)};
 }
 
 static inline double crossing_deviation(const Solver *solver, const Pin *pin, Size step, Number input) {
@@ -66,7 +67,7 @@ static inline __attribute__((always_inline)) void guess_signal(const Solver *sol
     const Model *model = solver->current[s];
     double change = 0;
     Signal *signal = solver->signals + s;
-    if (model->term_count) change = respond(model, solver->states + s, solver->deviations, step);
+    if (model->term_count) change = solver->trusted[s] * respond(model, solver->states + s, solver->deviations, step);
     else if (signal->spare.model.term_count) change = change_at_limit(solver, signal, step);
     if (model->quantum) change = model->is_whole ? rint(change) : fabs(change) < model->quantum / 2 ? 0 : change;
     if (!solver->is_newton && signal->is_float && fabs(change) < COARSE * (signal->high - signal->low)) change = 0;
@@ -125,10 +126,13 @@ static inline __attribute__((always_inline)) void solve_step(Solver *solver, Siz
     else for (int s = 0; s < fixed.signal_count; s++) guess_signal(&fixed, s, step, is_new);
 }
 
+/* A signal without a model is not heard. Modes, counters and rounding residue leap over their whole range, and if that
+ * matters, others move too. */
 static bool is_calm(Solver *solver) {
     bool calm = true;
     for (int s = 0; s < solver->signal_count; s++) {
-        calm &= !(solver->moved[s] > CALM * BLOCK_STEPS * (solver->signals[s].high - solver->signals[s].low));
+        const Signal *signal = solver->signals + s;
+        calm &= !(solver->current[s]->term_count && solver->moved[s] > CALM * BLOCK_STEPS * (signal->high - signal->low));
         solver->moved[s] = 0;
     }
     return calm;
@@ -160,14 +164,16 @@ static void extrapolate(Solver *solver, int s, Size last, Size end) {
     for (Size step = last + 1; step <= end; step++) {
         double strides = (double)(step - last) / (best ? stride : 1), change = 0;
         for (int term = best; term > 0; term--) change = (change + differences[term]) * ((strides + term - 1) / term);
-        Number guess = change && isfinite(change) ? (Number){.value = held.value + change} : held;
+        Number guess = change && isfinite(change) ? (Number){.value = on_its_side(solver->signals + s, held.value + change)} : held;
         solver->signals[s].guesses[slot_of(solver, step)] = guess;
     }
 }
 
 /* A state that decays would become subnormal, and slow. */
 static void flush(State *state) {
-    if (!(fabs(state->x0) + fabs(state->x1) + fabs(state->y) > 1e-60)) *state = (State){0};
+    double size = fabs(state->y);
+    for (int j = 0; j < MODEL_ORDER; j++) size += fabs(state->x[j]);
+    if (!(size > 1e-60)) *state = (State){0};
 }
 
 void solve(Solver *solver, Size wanted_end, Size reach) {
@@ -195,6 +201,9 @@ void solve(Solver *solver, Size wanted_end, Size reach) {
         for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++)
             extrapolate(solver, s, old_end, solver->end);
     }
+    for (Size block = (old_end + BLOCK_STEPS - 1) / BLOCK_STEPS; block * BLOCK_STEPS < solver->end; block++)
+        for (int s = 0; s < solver->signal_count; s++) trusts_at(solver, block)[s] = first_trust(solver->signals + s);
+    solver->solves++;
     for (Size step = old_end + 1; step <= solver->end; step++) solve_step(solver, step, true);
     for (int m = 0; m < solver->member_count; m++) solver->members[m].answered = solver->end;
 }

@@ -10,9 +10,6 @@
 
 typedef union { Cell bits; double value; } Number;
 
-/* A model's, as in linear.h, and its last output. */
-typedef struct { double x0, x1, y; } State;
-
 /* A signal's last clean model. Its terms have their own indexes, and `pins` those of their pins. */
 typedef struct {
     Model model;
@@ -43,6 +40,9 @@ typedef struct {
     Spare spare;
     Rest rest;
     Seen seen;
+    double doubt;      /* 1 less the usual trust in its models */
+    Size changed_step; /* the first at which its last answer differs from the true one before */
+    Size hunted_step;  /* the last at which it went straight back to its previous level, or 0 */
     int first_at_once; /* a pin that reads it with no delay, or -1 */
 } Signal;
 
@@ -68,12 +68,14 @@ typedef struct {
     Size proven;
     Size answered; /* it has an answer, true or made up, for the steps up to here */
     Size truly_answered, answers;
+    Size asked_solves; /* the solver's count when it was last given inputs */
 } Member;
 
 typedef struct {
     PyObject_HEAD
     int is_newton; /* or plain relaxation, which makes only the coarse corrections */
     int member_count, signal_count, pin_count;
+    Size solves;
     Member *members;
     Signal *signals;
     Pin *pins;
@@ -84,13 +86,27 @@ typedef struct {
     Size lookback;   /* no pin inside a group reads so many steps back; a power of 2 */
     double *changes; /* a row of signals for each of those steps: what its model adds to its answer */
     Model *models;   /* a row of signals for each block; their terms have indexes of pins */
+    double *trusts;  /* the same: how far each has foretold its signal's last answers, from 0 to 1 */
     /* For one pass, by signal and by pin: */
     const Model **current;
+    const double *trusted;
     State *states;
     double *moved, *offsets, *deviations;
 } Solver;
 
 static inline double value_of(const Signal *signal, Number number) { return value_in(number.bits, !signal->is_float); }
+
+/* Guesses keep to the side of 0 that a signal has kept to, as its readers may take a root of it. */
+static inline double floor_of(const Signal *signal) { return signal->low >= 0 && signal->proven_low >= 0 ? 0 : -INFINITY; }
+static inline double ceiling_of(const Signal *signal) { return signal->high <= 0 && signal->proven_high <= 0 && floor_of(signal) ? 0 : INFINITY; }
+static inline double on_its_side(const Signal *signal, double value) {
+    return value < floor_of(signal) ? 0 : value > ceiling_of(signal) ? 0 : value;
+}
+
+/* Only a stepped signal hunts between two levels. Its scout cannot tell, as coarse steps seldom answer a nudge. */
+static inline bool hunts(const Solver *solver, const Signal *signal) {
+    return signal->hunted_step && signal->hunted_step + 1024 > solver->front;
+}
 
 static inline Size slot_of(const Solver *solver, Size step) { return step & (solver->capacity - 1); }
 
@@ -101,6 +117,8 @@ static inline double *changes_at(const Solver *solver, Size step) {
 static inline Model *models_at(const Solver *solver, Size block) {
     return solver->models + (block & (solver->capacity / BLOCK_STEPS - 1)) * solver->signal_count;
 }
+
+static inline double *trusts_at(const Solver *solver, Size block) { return solver->trusts + (models_at(solver, block) - solver->models); }
 
 static inline bool reads_a_plain_guess(const Solver *solver, const Pin *pin, Size step) {
     return pin->is_plain && step - pin->schedule.delay > solver->front;
@@ -118,29 +136,22 @@ static inline __attribute__((always_inline)) Number guessed_input(const Solver *
         DELIVERED(pin->tap, step, row, row <= solver->front ? cell_in(pin->tap, row) : guesses[slot_of(solver, row)].bits)};
 }
 
-/* One step of a model. */
-static inline double respond(const Model *model, State *state, const double *deviations, Size step) {
-    if (model->period > 1 && step % model->period != model->phase) return state->y;
-    double x1 = model->order > 1 ? state->x1 : 0, x0 = model->order ? state->x0 : 0, y = x0;
-    x0 += x1;
-    for (const Term *term = model->terms; term < model->terms + model->term_count; term++) {
-        double deviation = deviations[term->pin];
-        y += term->weights[0] * deviation, x0 += term->weights[1] * deviation, x1 += term->weights[2] * deviation;
-    }
-    *state = (State){x0 - model->decay[0] * y, x1 - model->decay[1] * y, y};
-    return y;
-}
-
 /* solve.c */
 void keep_as_spare(Signal *, const Model *);
 void use_models_of(Solver *, Size block);
 void solve(Solver *, Size wanted_end, Size reach);
+
+/* trust.c */
+/* A signal whose models have mostly been wrong gets little credit for a new one. */
+static inline double first_trust(const Signal *signal) { return signal->doubt > 0.5 ? 1 - signal->doubt : 1; }
+void judge_models(Solver *, const Member *, Size first, Size from, Size last, const Number *signals);
 
 /* rest.c */
 void hold_at_rest(Solver *, Signal *);
 
 /* stops.c */
 void watch_stops(Solver *, Size round, Size near_steps);
+void watch_levels(Solver *, Signal *, Size first, Size last);
 void watch_noise(Solver *, Member *, Size first, Size last, const Number *inputs, const Number *signals);
 PyObject *take_seen(Signal *);
 

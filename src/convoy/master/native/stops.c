@@ -1,4 +1,4 @@
-/* Where a loop's proof stops, and what its groups make of a last bit. It is only reported. */
+/* Where a loop's proof stops, and what its groups make of a last bit. Also which signals hunt. */
 #include "solver.h"
 
 enum { WATCHED_STEPS = 128 };
@@ -42,14 +42,30 @@ void watch_stops(Solver *solver, Size round, Size near_steps) {
         if (change_of(signal, consumed_at(solver, p, step), guessed_input(solver, pin, step)) < JUMP)
             count(&signal->seen.slips, round);
         /* What follows from a jump stays changed. A stepped signal soon has an old value again. */
-        else if (!signal->is_float || first_step(solver, p, step, last, false) <= last)
+        else if (signal->changed_step <= step && (!signal->is_float || first_step(solver, p, step, last, false) <= last))
             count(&signal->seen.jumps, round);
+    }
+}
+
+void watch_levels(Solver *solver, Signal *signal, Size first, Size last) {
+    Number level = signal->answers[slot_of(solver, first)], before = level;
+    for (Size step = first + 1, changes = 0; step <= last && changes < WATCHED_STEPS; step++) {
+        Number now = signal->answers[slot_of(solver, step)];
+        if (now.bits == level.bits) continue;
+        if (now.bits == before.bits && change_of(signal, level, now) > JUMP) signal->hunted_step = step;
+        before = level, level = now, changes++;
     }
 }
 
 /* Compares a member's new answer with its last, for as long as their inputs differ only finely. */
 void watch_noise(Solver *solver, Member *member, Size first, Size last, const Number *inputs, const Number *signals) {
     Size from = Py_MAX(first, solver->front + 1), end = Py_MIN(Py_MIN(last, member->truly_answered), from + WATCHED_STEPS);
+    for (int i = 0, s = member->first_signal; i < member->sent_signals; i++, s++) {
+        Signal *signal = solver->signals + s;
+        Size step = from, known = Py_MIN(last, member->truly_answered);
+        while (step <= known && signal->answers[slot_of(solver, step)].bits == signals[(step - first) * member->sent_signals + i].bits) step++;
+        signal->changed_step = step <= known ? step : MAX_STEP;
+    }
     member->truly_answered = last, member->answers++;
     double given = 0;
     for (Size step = from; step <= end; step++) {
@@ -64,7 +80,7 @@ void watch_noise(Solver *solver, Member *member, Size first, Size last, const Nu
             Signal *signal = solver->signals + s;
             Number answer = signals[(step - first) * member->sent_signals + i];
             double change = change_of(signal, signal->answers[slot_of(solver, step)], answer);
-            if (signal->is_float && change > NOISY * fmax(given, LAST_BIT)) count(&signal->seen.noises, member->answers);
+            if (signal->is_float && !hunts(solver, signal) && change > NOISY * fmax(given, LAST_BIT)) count(&signal->seen.noises, member->answers);
         }
     }
 }

@@ -7,6 +7,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
+from heapq import nlargest
 from math import frexp
 
 from convoy.master._native import Solver
@@ -21,6 +22,7 @@ _LOOK_ROUNDS = 16
 _RECENT = 0.75  # what is kept of the recent waits at each look
 _NEAR_ROUNDS = 6  # a jump within so many rounds' worth of steps has the proof waiting behind it
 _OFTEN, _LEAST_ROUNDS = 0.1, 24  # of the rounds, and at least
+_NAMED_STOPS = 6
 _LONG_WAIT_TRIPS = 3.0  # a wait that outweighs even noise and jumps
 
 _Waits = defaultdict[tuple[WaitCause, Member], float]  # in seconds, summed over looks
@@ -111,15 +113,24 @@ class Diagnosis:
         if noisy := [each for each in signals if min(each.noises, each.newton_stops) >= newton_often]:
             signal = max(noisy, key=lambda each: each.noises)
             return "noise", signal, signal.newton_stops / self._newton_rounds
+        most = max(signals, key=lambda each: each.stops)
+        name = self._names.get((most.marks.index, most.cell))
+        # No last bits trail behind a jump in a rounded loop, so it counts only where it stops the proof.
+        if any(each.resolution for each in self._plan.connections if each.source == name):
+            return "resolution" if most.stops >= often else None, most, most.stops / rounds
         if stepped := [each for each in signals if each.jumps >= often and each.slips < _OFTEN * each.jumps]:
             signal = max(stepped, key=lambda each: (not each.size, each.jumps))  # a true integer first
             return "integer", signal, signal.jumps / rounds
-        signal = max(signals, key=lambda each: each.stops)
-        if min(signal.stops, signal.slips) >= often:
-            return "last bits", signal, signal.stops / rounds
-        name = self._names.get((signal.marks.index, signal.cell))
-        rounded = any(each.resolution for each in self._plan.connections if each.source == name)
-        return "resolution" if rounded and signal.stops >= often else None, signal, signal.stops / rounds
+        return "last bits" if min(most.stops, most.slips) >= often else None, most, most.stops / rounds
+
+    def stops(self) -> dict[str, float]:
+        """The signals at which the proof most often stands, with their shares of the rounds."""
+        most = nlargest(_NAMED_STOPS, self._signals, key=lambda each: each.stops)
+        return {
+            name: round(signal.stops / self._looked_rounds, 2)
+            for signal in reversed(most)
+            if signal.stops and (name := self._names.get((signal.marks.index, signal.cell)))
+        }
 
     def exponents(self) -> dict[str, int]:
         """By floating-point signal between suppliers: the power of 2 that it has stayed below."""

@@ -4,7 +4,7 @@ from math import inf
 from typing import NamedTuple
 
 from convoy.master.scouts.account import Account, Timing
-from convoy.master.scouts.tuning import Tuning
+from convoy.master.scouts.tuning import Setting, Tuning
 
 _FIRST_STEPS, _LEAST_STEPS = 1024, 8
 _MOST_SHARE = 0.75  # of a round, that may grow with the window; past that, a longer one only takes longer
@@ -77,7 +77,7 @@ class Window:
         which is no gain where scouts wait for cores or links.
         """
         rounds = _LONG_REACH + (_SHORT_REACH - _LONG_REACH) * min(max(strength, self._crowding), 1.0)
-        return round(_REACH_STEPS + rounds * self._pace)
+        return round(_REACH_STEPS + rounds * self._pace * self.tuning.setting.depth / Setting().depth)
 
     @property
     def is_wary(self) -> bool:
