@@ -58,6 +58,7 @@ def loop_after(monkeypatch, scenario, twist=None, seconds=20):
 def test_a_smooth_loop_stops_at_last_bits_and_tells_its_signals_sizes(monkeypatch):
     loop = loop_after(monkeypatch, ring())
     assert (loop.limit.cause, loop.limit.stop.signal) == ("last bits", f"{loop.limit.units[0]}.x")
+    assert max(loop.stops.values()) == loop.stops[loop.limit.stop.signal] == loop.limit.stop.share
     assert loop.exponents == {"u0.x": 4, "u1.x": 4, "u2.x": 4}
 
 

@@ -359,4 +359,5 @@ class Scouting:
             "newton" if self.window.tuning.setting.newton else "plain",
             self._diagnosis.limit(lately),
             self._diagnosis.exponents(),
+            self._diagnosis.stops(),
         )

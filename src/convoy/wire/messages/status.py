@@ -77,6 +77,7 @@ class LoopStatus(Struct):
     method: Literal["newton", "plain"] = "plain"  # by which its guesses are corrected
     limit: LoopLimit | None = None
     exponents: dict[str, int] = {}  # by Float64 signal between suppliers: its size has stayed below 2 to this
+    stops: dict[str, float] = {}  # the signals that most often stop the proof, by their shares of the rounds
 
 
 class RunStatus(Struct):
