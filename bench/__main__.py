@@ -17,6 +17,7 @@ BENCHMARKS = {
     "instances": "what it costs to confine an instance, with 300 that bind one port",
     "exchange": "what a host spends on each guess and its answer, apart from its models",
     "brokers": "the steps that brokers save each second when they are the limit",
+    "idle": "the CPU and bytes of an idle broker, among many brokers and hosts",
     "balance": "how evenly hosts share uneven units, and how runs leave a slow host",
     "standstill": "how long runs save nothing on overloaded hosts",
     "recovery": "how long runs pause when a host or a link fails, and what snapshots cost",

@@ -6,8 +6,8 @@ as one machine has no room for every link of a large cluster. The other brokers 
 """
 
 import asyncio
+import random
 import resource
-import socket
 import subprocess
 import tempfile
 import time
@@ -67,13 +67,11 @@ class StandIn:
 
 
 def locations(count: int) -> dict[str, Location]:
-    with ExitStack() as held:
-        ports = [
-            held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)
-        ]
+    """All of 127/8 is this machine, so these ports are free."""
+    host = ".".join(["127", *(str(random.randint(2, 254)) for _ in range(3))])
     return {
-        f"broker-{n + 1}": Location(f"127.0.0.1:{port}", f"m{n % 3}", site=f"site-{n % 3}")
-        for n, port in enumerate(ports)
+        f"broker-{n + 1}": Location(f"{host}:{20_000 + n}", f"m{n % 3}", site=f"site-{n % 3}")
+        for n in range(count)
     }
 
 
@@ -99,6 +97,8 @@ async def measure(
     hosts: list[StandIn], dialers: list[Dialer], brokers: list[psutil.Process], options
 ) -> None:
     beating = asyncio.create_task(beat(hosts))
+    while not all(any(c.status == "LISTEN" for c in each.net_connections()) for each in brokers):
+        await asyncio.sleep(0.5)
     for dialer in dialers:
         dialer.start()
         await asyncio.sleep(0.01)
@@ -152,6 +152,7 @@ def main() -> None:
             log = held.enter_context((folder / name / "log").open("w"))
             brokers.append(held.enter_context(psutil.Popen(command, stderr=log)))
             held.callback(brokers[-1].kill)
+            time.sleep(0.5)  # or few cores could not finish all the handshakes in time
         hosts, dialers = [], []
         for number in range(options.hosts):
             supplier = f"supplier{number % SUPPLIERS}"

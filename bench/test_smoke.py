@@ -33,6 +33,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "standstill": ("--runs 5 --costly 1 --substeps 50 --seconds 2", "every saved row equals"),
     "morning": ("--runs 2 --steps 100", "equal the rows"),
     "exchange": ("--copies 2 --brokers 2 --seconds 1.5", "exchanges a second"),
+    "idle": ("--brokers 3 --hosts 5 --settle-s 0 --spans 1 --span-s 1", "0 links lost"),
     "gainless": ("10", "10 steps, crash"),
     "instances": ("--count 3", "3 instances on one port, forwarding"),
     "models": ("", "cells_finest"),
