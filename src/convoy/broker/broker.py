@@ -420,6 +420,8 @@ class Broker:
                 return self.held.reader.read_job(question)
             case peer_wire.Judge():
                 return await self.verdicts.judge(question.case)
+            case peer_wire.Recall():
+                return await self.verdicts.recall(question.cases)
             case peer_wire.ReadTable():
                 return self.held.tables.read(question)
             case peer_wire.ReadUndone():

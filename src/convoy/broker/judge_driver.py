@@ -4,6 +4,9 @@ import asyncio
 import contextlib
 import shutil
 from pathlib import Path
+from typing import Any
+
+from msgspec import Raw
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.directory.state import Directory
@@ -20,19 +23,26 @@ class JudgeDriver:
 
     def __init__(self, name: str, data: Path, ask: AskBroker) -> None:
         self._folder = data / "notes"
-        self._liaison = Liaison(["convoy.judge", str(self._folder)], ask, Judgement)
+        answers: Any = Judgement | list[Raw]
+        self._liaison: Liaison[Any] = Liaison(["convoy.judge", str(self._folder)], ask, answers)
         # It may read any run: whoever wants a verdict has been checked by then.
         self._who = Identity(role="operator", company="", name=name)
         self._errands = Background()
 
     def judge(self, case: Case) -> Future[Judgement]:
-        async def run() -> None:
-            judgement = None
-            with contextlib.suppress(OSError):  # no process can be started just now
-                judgement = await self._liaison.run(self._who, case)
-            answer.set(judgement or Judgement(error="its judge failed; the broker's log has the details"))
+        return self._ask(case, Judgement(error="its judge failed; the broker's log has the details"))
 
-        answer: Future[Judgement] = Future()
+    def recall(self, cases: list[Case]) -> Future[list[Raw]]:
+        return self._ask(cases, [])
+
+    def _ask(self, task: Case | list[Case], otherwise: Any) -> Future[Any]:
+        async def run() -> None:
+            outcome = None
+            with contextlib.suppress(OSError):  # no process can be started just now
+                outcome = await self._liaison.run(self._who, task)
+            answer.set(outcome or otherwise)
+
+        answer: Future[Any] = Future()
         self._errands.start(run())
         return answer
 

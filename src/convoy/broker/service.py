@@ -123,7 +123,7 @@ class Service:
         self._publish_code()
         self._monitor = Monitor(broker)
         self._judge = JudgeDriver(config.name, config.data, self._ask)
-        broker.verdicts.judge = self._judge.judge
+        broker.verdicts.judge, broker.verdicts.recall = self._judge.judge, self._judge.recall
         self._dashboard = dashboard(
             self._credentials,
             self._ask,

@@ -123,6 +123,8 @@ def _prepare_process(asked: str | None) -> None:
         import_module(f"convoy.cli.{COMMANDS[asked].module}")
         gc.freeze()
         gc.enable()
+        if COMMANDS[asked].module.startswith("customer."):
+            gc.set_threshold(200_000)  # or collecting takes two thirds of a command on 100,000 runs
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # a name may not fit the locale
     if asked in COMMANDS and asked not in _HAVE_OWN_SIGNALS:

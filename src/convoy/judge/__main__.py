@@ -30,8 +30,11 @@ class _Judge:
         self._locks: WeakValueDictionary[str, threading.Lock] = WeakValueDictionary()
         self._locking = threading.Lock()
 
-    def answer(self, session: Session, task: Raw) -> Judgement:
-        case = msgspec.msgpack.decode(task, type=Case)
+    def answer(self, session: Session, task: Raw) -> Judgement | list[Judgement | None]:
+        """To a list of cases, the judgements that it has at hand."""
+        case = msgspec.msgpack.decode(task, type=Case | list[Case])
+        if isinstance(case, list):
+            return [each if isinstance(each, Judgement) else None for each in map(self._shelf.load, case)]
         with self._locking:
             lock = self._locks.setdefault(case.run, threading.Lock())
         try:

@@ -8,6 +8,9 @@ so that checks which come later find notes too.
 
 import itertools
 from collections.abc import Callable
+from typing import Any
+
+from msgspec import Raw
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
@@ -16,11 +19,12 @@ from convoy.scenario.model import limits
 from convoy.scenario.resolve import checks
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import requests as rq
-from convoy.wire.messages.peers import Judge
+from convoy.wire.messages.peers import Judge, Recall
 from convoy.wire.messages.verdicts import Case, Judgement
 
 FOLLOW_S = 0.5
 _JUDGING_S = 140.0  # a client waits a little longer
+_RECALLING_S = 10.0
 _FOLLOWED_S = 3 * 86_400  # older batches, which a broker meets when it starts, are judged only on request
 _STRIDE_ROWS = 8192  # a whole number of the judge's chunks
 _MOST_STRIDES = 64
@@ -35,30 +39,60 @@ def _nobody(case: Case) -> Future[Judgement]:
     return answer
 
 
+def _nothing(cases: list[Case]) -> Future[list[Raw]]:
+    answer: Future[list[Raw]] = Future()
+    answer.set([])
+    return answer
+
+
 class Verdicts:
     """One broker's share of judging runs against their checks."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.judge: Callable[[Case], Future[Judgement]] = _nobody  # this broker's, which its shell sets
+        self.recall: Callable[[list[Case]], Future[list[Raw]]] = _nothing
         self._cluster = cluster
         self._known_batches: set[str] = set()
         self._followed: dict[str, int] = {}  # the runs to judge here, and how many of their rows have been
 
     async def answer(self, request: rq.GetVerdicts) -> rq.Verdicts:
         """For runs that the asker may read."""
-        limits.require(len(request.last_steps), rq.MAX_JUDGED_RUNS, "runs in one request")
+        most = rq.MAX_RECALLED_RUNS if request.at_hand else rq.MAX_JUDGED_RUNS
+        limits.require(len(request.last_steps), most, "runs in one request")
         if request.rules:
             checks.require_few(request.rules)
         cases = [
             Case(run, max(-1, min(last_step, limits.STEPS)), request.rules, request.plots)
             for run, last_step in request.last_steps.items()
         ]
+        if request.at_hand:
+            return rq.Verdicts(await self._at_hand(cases, request.brief))
         judged = [self._cluster.tasks.spawn(self._ask(case, request.brief)) for case in cases]
         judgements = [await each for each in judged]
         for case, judgement in zip(cases, judgements, strict=True):
             if judgement.error and not judgement.refused:
                 raise Unavailable(f"run {case.run} cannot be judged now: {judgement.error}")
-        return rq.Verdicts(judgements)
+        return rq.Verdicts([*judgements])
+
+    async def _at_hand(self, cases: list[Case], brief: bool) -> list[Judgement | None]:
+        cluster, willing = self._cluster, self._cluster.peers.willing()
+        found: dict[str, Any] = {}  # Raw is sent as it is, and the client decodes a Judgement
+        by_judge: dict[str, list[Case]] = {}
+        for case in (each for each in cases if cluster.directory.fate(each.run) == "committed"):
+            _, slot = cluster.directory.slot(case.run)
+            if brief and not (slot.has_rules or case.rules):
+                found[case.run] = Judgement()
+            else:
+                by_judge.setdefault(
+                    next(filter(willing.__contains__, slot.members), cluster.name), []
+                ).append(case)
+        asked = [
+            (own, cluster.tasks.spawn(cluster.peers.ask(peer, Recall(own), list[Raw], _RECALLING_S)))
+            for peer, own in by_judge.items()
+        ]
+        for own, answer in asked:
+            found.update(zip((case.run for case in own), await answer or (), strict=False))
+        return [found.get(case.run) for case in cases]
 
     async def _ask(self, case: Case, brief: bool) -> Judgement:
         cluster, answer = self._cluster, None

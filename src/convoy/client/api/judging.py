@@ -136,13 +136,19 @@ class Judging(Reading):
     ) -> dict[str, Judgement]:
         """By id, what the rows that these statuses show come to. Those without a majority are left out."""
         known = [(run.id, run.served_step) for run in runs if run.served_step is not None]
-        pages = [dict(known[first : first + _JUDGED_RUNS]) for first in range(0, len(known), _JUDGED_RUNS)]
+        found: dict[str, Judgement] = {}
 
-        def ask(page: dict[str, int]) -> Iterable[tuple[str, Judgement]]:
-            reply = self.session.ask(requests.GetVerdicts(page, rules, plots, brief), requests.Verdicts)
-            return zip(page, reply.judgements, strict=True)
+        def ask(page: dict[str, int], at_hand: bool) -> None:
+            request = requests.GetVerdicts(page, rules, plots, brief, at_hand)
+            judgements = self.session.ask(request, requests.Verdicts).judgements
+            found.update((id, each) for id, each in zip(page, judgements, strict=True) if each)
 
-        return dict(itertools.chain(*in_parallel(ask, pages, at_once=_JUDGED_REQUESTS)))
+        rounds = [(requests.MAX_RECALLED_RUNS, True)] * (len(known) > requests.MAX_RECALLED_RUNS)
+        for count, at_hand in *rounds, (_JUDGED_RUNS, False):
+            lacking = [pair for pair in known if pair[0] not in found]
+            pages = [dict(lacking[first : first + count]) for first in range(0, len(lacking), count)]
+            in_parallel(ask, pages, [at_hand] * len(pages), at_once=_JUDGED_REQUESTS)
+        return {id: found[id] for id, _ in known}
 
     def compare(
         self,

@@ -134,6 +134,12 @@ class Judge(Part):
     case: Case
 
 
+class Recall(Part):
+    """Answer: for each case, the Judgement if the broker's judge has it at hand, or None."""
+
+    cases: list[Case]
+
+
 class AtRisk(Part):
     """Answer: Risks."""
 
@@ -252,6 +258,7 @@ Question = (
     | ReadTable
     | ReadRows
     | Judge
+    | Recall
     | AtRisk
     | FindDoomed
     | Census

@@ -24,6 +24,7 @@ MAX_PAGE_BYTES = 8 << 20
 PAGE_RUNS = 5000  # the most statuses in one reply
 MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
 MAX_JUDGED_RUNS = 50  # in one request
+MAX_RECALLED_RUNS = 500
 MAX_OPEN_REQUESTS = 64  # on one connection
 
 
@@ -340,12 +341,13 @@ class GetVerdicts(Request):
     rules: Rules | None = None  # instead of each run's own
     plots: bool = False
     brief: bool = False  # a run with no rules needs no settings either, and so no judge
+    at_hand: bool = False  # read no rows, and give None where that would take any. It is quick for many runs
 
 
 class Verdicts(Reply):
     """What some runs' checks and figures came to."""
 
-    judgements: list[Judgement]  # in the order of the runs
+    judgements: list[Judgement | None]  # in the order of the runs
 
 
 # Ending

@@ -1,0 +1,64 @@
+# Late admission of a large batch's runs
+
+## The problem
+
+Every accepted run was a replicated log and a live master from the start. On 0.5.0 a tiny run cost the brokers 41 ms with 400 queued, and 281 ms with 30,000, when `submit` began to fail.
+Studies need 100,000. And one run waited until 99% of another company's batch had started. [The manual](../docs/admission.md) has the result.
+
+## Where admission is ordered
+
+| Option | Outcome |
+| --- | --- |
+| A log for each batch, or each part of one | The first plan. Cancelling, deleting, removing a broker and settling an override are all decided in the directory, so each would need a protocol between two logs. And shares need one view of all batches anyway. |
+| **The directory** | Chosen. A round is one entry, however many runs it moves, so at most 10 a second. Receipts, generations, sites and backups hold with no new code. |
+| Save the job in the run's log first, and then commit it, as a submission does | Rejected on paper. A submission draws a new id for each try. A run's id is fixed, so a second try with other members would make two logs of one name. |
+| One entry, and the run starts as soon as it has its job | Rejected. An empty log would be either new or lost, and nobody could tell which. |
+| **Two entries: admitted, then open** | Chosen. They are pipelined, and cost a queued run about 0.2 s that it spends waiting anyway. |
+
+The price is a cluster-wide leader on the way to a start, though on no step's, and about 45 bytes of directory for each run, for ever. While the directory has no master, nothing is admitted.
+Whether one master can admit for 96 brokers was not measured.
+
+## One path, and no migration
+
+The submission itself admits the first 512 runs, as it did all of them before. So a night takes the same steps as in 0.5.0, and a stored batch of 0.5.0 is simply one in which no run waits.
+We had expected to delete the old path. It is what stores the tables and the parts, so nothing was left to delete.
+
+## What is stored
+
+| Option | Outcome |
+| --- | --- |
+| The scenarios, resolved at admission | Rejected: the models on offer may have changed by then, and a batch is accepted whole. |
+| A plan and a table of parameters | Only for cases that differ in parameters, so it needs a second format for all others. |
+| **Whole encoded jobs, 1,024 compressed together** | Chosen. The campaign's 100,000 take 7.0 MB, or 70 bytes each. Admission copies bytes, and cannot get a plan wrong. |
+
+Resolving is the cost. A case that differs from an earlier one only in the numbers of plain parameters gets a copy of that plan. A property test compares the two ways byte for byte, refusals too.
+The first form called `assign` for the changed parameters: 5.1 s for 10,000 under the profiler, against 2.3 s with each parameter's variable looked up once and a smaller compression window.
+
+## Shares
+
+Hosts get a short queue, and whoever has used least fills it. The first form counted only the runs that were asking hosts for places. With a weight of 3, two companies still finished 85 and 86 runs:
+in the 0.3 s that admitted runs take to get a master, the queue looked empty to the other. Those runs now count too, and the test wants a ratio from 2 to 4.5.
+
+A run that has asked for over 30 s holds nobody back, as it may lack a seat that others do not need. Then the hosts' own shares decide. Use is kept in the master's memory, and begins afresh with a new one.
+
+## Restores
+
+A restored directory may call a run waiting whose log exists. Admitting it again could choose other members. So nothing is admitted until an override is settled, and settling now asks every broker about waiting runs too, and takes in what it finds.
+Outside an override such a log is a loss, which a sweep finds within 30 s. The directory's copy of runs' ends is void after any override.
+
+## Measured
+
+`python -m bench backlog` measures it.
+
+## Tried and dropped
+
+Most of a tiny run's cost is commits and wake-ups, which runs share only when many come at once. Holding commits 20 ms apart under load took it from 25 to 21 ms, once each. That is within the noise of a shared machine, and delays every save, so it was dropped.
+
+## Left to do
+
+- An ended run keeps its log's head in memory, and is named in every merge after a reboot. Packing a part's ended runs into one log would end both.
+- Sweeps over `[constants]`, tables or text are resolved in full for each case, so they fit into the 135 s only up to some tens of thousands.
+- Batches of up to 512 runs bypass the shares, unless the brokers are crowded.
+- `pause` does not hold runs under way. `status` gives no forecast for a batch with waiting runs. `explain`, `compare` and `status --json` fetch every status.
+- Waiting runs' disk is reserved evenly over the brokers, though uneven sites fill unevenly. A run that then finds no room waits.
+- Suppliers' hosts get a receipt for every entry, so up to 10 a second while a campaign runs.
