@@ -194,7 +194,7 @@ class Fault(Event, kw_only=True):
     held_s: float
     lifted_s: float
     ended_s: float
-    shared: bool = False  # of a worker's fault: it hit the process that starts them all, or the preparer
+    shared: bool = False  # of a worker's fault: it hit a driver, the workers' parent or the preparer
 
 
 class Inspection(Event, kw_only=True):

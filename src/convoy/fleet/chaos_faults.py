@@ -381,7 +381,8 @@ class Faults:
                 return
             process, pause = dice.choice(found), dice.random() < 0.3
             what = f"{'pause' if pause else 'kill'} {'scout' if scout else 'worker'} {process.pid}"
-            with self._recorded(effect, what, names, shared=process.ppid() == pids[0]) as hold:
+            shared = process.ppid() == pids[0] or process.name() == "convoy-driver"
+            with self._recorded(effect, what, names, shared=shared) as hold:
                 process.send_signal(signal.SIGSTOP if pause else signal.SIGKILL)
                 hold(seconds if pause else 0.0)
                 if pause:

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+from contextlib import ExitStack
 
 import psutil
 import pytest
@@ -13,6 +15,7 @@ from support.fmi import STEP_S, floats, pack, unit
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.runner import process
 from convoy.host.base.worker_messages import Create, Opened
+from convoy.host.workers import driver as drivers
 from convoy.host.workers.supervisor import Nursery
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.formats.row_deltas import Changes, pack_rows, unpack_rows
@@ -169,3 +172,26 @@ def test_a_stopped_driver_is_noticed_gets_no_copy_and_ends_at_a_kill(play):
         assert await first.exit_code is None
 
     play(scene)
+
+
+def test_a_few_drivers_share_many_copies_and_the_spare_ones_end(monkeypatch):
+    with ExitStack() as stack:
+        children = []
+
+        def fork(line):
+            children.append(stack.enter_context(subprocess.Popen(["sleep", "60"])))
+            stack.callback(children[-1].kill)
+            return children[-1].pid
+
+        pool = drivers.Drivers(fork)
+        for number in range(300):
+            pool.choose().numbers.add(number)
+        first, busy, *spare = pool.living
+        assert len(children) == 9 and max(len(each.numbers) for each in pool.living) <= 36
+        for each in first, *spare:
+            each.numbers.clear()
+        monkeypatch.setattr(drivers, "IDLE_S", 0)
+        pool.end_spare()
+        assert pool.living == [first, busy] and {each.wait() for each in children[2:]} == {-signal.SIGKILL}
+        for each in pool.by_pid.values():
+            each.line.close()

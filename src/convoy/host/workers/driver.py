@@ -18,26 +18,31 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi.run import progress
+from convoy.fmi.run.unit_process import Household
 from convoy.fmi.runner.owner import Owner
 from convoy.fmi.sandbox import isolate
 from convoy.host.workers import worker
 from convoy.host.workers.orders import Ending, Order, receive
 
 IDLE_S = 30.0  # then a spare driver ends
-_COPIES_PER_SIBLING = 2  # so 300 copies have 13 drivers, and 3,000 have 39
+_COPIES_PER_SIBLING = 4  # so 300 copies have 9 drivers, and 3,000 have 28
+_HEAD_START_S = 0.01  # of each copy over the next. Threads that start together fight for the interpreter
 _OF_THIS_THREAD = 0x60000000  # __WALL and __WNOTHREAD
 
 
 def serve(line: socket.socket) -> None:
     """A driver's life."""
+    with suppress(OSError):
+        Path("/proc/self/comm").write_text("convoy-driver")  # for `ps`
     isolate.dedicate_process()
     owners: dict[int, Owner] = {}
 
-    def drive(order: Order, fds: list[int]) -> None:
+    def drive(order: Order, fds: list[int], started: threading.Event) -> None:
         exit_code = None
         try:
-            exit_code = _drive(owners[order.number], Path(order.folder), *fds)
+            exit_code = _drive(owners[order.number], Path(order.folder), started.set, *fds)
         finally:
+            started.set()
             del owners[order.number]
             line.send(msgspec.msgpack.encode(Ending(order.number, exit_code)))
 
@@ -49,9 +54,10 @@ def serve(line: socket.socket) -> None:
         if not order.folder:
             owners.get(order.number, Owner()).kill()
             continue
-        owners[order.number] = Owner()
+        owners[order.number], started = Owner(), threading.Event()
         try:
-            threading.Thread(target=drive, args=received, daemon=True).start()
+            threading.Thread(target=drive, args=(order, fds, started), daemon=True).start()
+            started.wait(_HEAD_START_S)
         except RuntimeError:  # a limit on processes must not cost the other copies
             for fd in fds:
                 os.close(fd)
@@ -59,7 +65,7 @@ def serve(line: socket.socket) -> None:
             line.send(msgspec.msgpack.encode(Ending(order.number, None)))
 
 
-def _drive(owner: Owner, folder: Path, *fds: int) -> int:
+def _drive(owner: Owner, folder: Path, started: Callable[[], None], *fds: int) -> int:
     """Gives the exit code that a worker of its own would have had."""
     with ExitStack() as stack:
         for fd in fds[1:]:
@@ -71,7 +77,7 @@ def _drive(owner: Owner, folder: Path, *fds: int) -> int:
             return 1
         try:
             with owner.owning(output.fileno()):
-                return worker.run(agent, progress_fd, folder, output, is_driven=True)
+                return worker.run(agent, progress_fd, folder, output, Household(is_driven=True), started)
         except Exception:
             with suppress(OSError):
                 traceback.print_exc(file=output)

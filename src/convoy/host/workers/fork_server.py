@@ -20,7 +20,7 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi.run.unit_process import end_with
+from convoy.fmi.run.unit_process import Household, end_with
 from convoy.fmi.sandbox import child_programs, isolate, namespaces
 from convoy.host.workers import driver, worker
 from convoy.host.workers.orders import Ending, Order, receive
@@ -60,7 +60,9 @@ def _work(folder: Path, socket_fd: int, progress_fd: int) -> int:
     os.dup2(output, 1)
     os.dup2(output, 2)
     isolate.dedicate_process()
-    return worker.run(socket.socket(fileno=socket_fd), progress_fd, folder, sys.stderr)
+    return worker.run(
+        socket.socket(fileno=socket_fd), progress_fd, folder, sys.stderr, Household(), lambda: None
+    )
 
 
 class _Server:

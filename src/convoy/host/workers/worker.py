@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -61,12 +62,18 @@ def make_folder(folder: Path, progress_fd: int) -> int:
         return os.open(folder / OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
 
 
-def run(agent: socket.socket, progress_fd: int, folder: Path, output: TextIO, is_driven: bool = False) -> int:
+def run(
+    agent: socket.socket,
+    progress_fd: int,
+    folder: Path,
+    output: TextIO,
+    household: Household,
+    started: Callable[[], None],
+) -> int:
     """Gives an exit code. Trouble with its files is no fault of a model's, and counts as being killed."""
-    household = Household(is_driven)
     try:
         try:
-            _serve(agent, progress_fd, folder, household)
+            _serve(agent, progress_fd, folder, household, started)
         finally:
             household.bury_scouts()
     except Died as died:
@@ -122,7 +129,9 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
     return Group(message.spec, models, work_dir, progress_fd, care)
 
 
-def _serve(agent: socket.socket, progress_fd: int, folder: Path, household: Household) -> None:
+def _serve(
+    agent: socket.socket, progress_fd: int, folder: Path, household: Household, started: Callable[[], None]
+) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
     outbox = bytearray()
     stepper: Stepper | None = None
@@ -163,6 +172,7 @@ def _serve(agent: socket.socket, progress_fd: int, folder: Path, household: Hous
                     stepper.receive(message)
                 elif isinstance(message, Create):
                     stepper = create(message)
+                    started()
             if stepper and (stepper.idle or not data or len(data) < _READ_BYTES):
                 stepper.work()  # or it reads the rest first, so that one answer serves it all
     if stepper:
