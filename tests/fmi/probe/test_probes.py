@@ -24,11 +24,11 @@ def last_model(bench, model, code, passes):
         answer = group._scouts.answer(wait=True)
     group.close()
     assert not answer.failed
-    models, head = answer.models, struct.Struct("<ii4BHH3f")
+    models, head = answer.models, struct.Struct("<ii4BHH3f8x")
     while models:
         _, _, order, terms, is_whole, is_clean, period, phase, quantum, decay, _ = head.unpack_from(models)
         gain = struct.unpack_from("<if", models, head.size)[1] if terms else None
-        models = models[head.size + 16 * terms :]
+        models = models[head.size + 24 * terms :]
     return SimpleNamespace(
         order=order,
         is_whole=is_whole,
