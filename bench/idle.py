@@ -2,7 +2,8 @@
 
 The brokers are real processes in three sites, with no relay. The hosts are stand-ins in this process: each
 has a real agent and a real link, but no FMU, disk or worker. They dial only the first `--dialled` brokers,
-as one machine has no room for every link of a large cluster. The other brokers show what peers alone cost.
+as one machine has no room for every link of a large cluster. Those share a core of their own. The other
+brokers show what peers alone cost.
 """
 
 import asyncio
@@ -141,6 +142,8 @@ def main() -> None:
     options = parser.parse_args()
     print(machine())
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cores = psutil.Process().cpu_affinity()
+    psutil.Process().cpu_affinity(cores[1:] or cores)
     with ExitStack() as held:
         folder = Path(held.enter_context(tempfile.TemporaryDirectory()))
         authority, founders, brokers = Authority.create(folder / "authority"), locations(options.brokers), []
@@ -152,6 +155,7 @@ def main() -> None:
             log = held.enter_context((folder / name / "log").open("w"))
             brokers.append(held.enter_context(psutil.Popen(command, stderr=log)))
             held.callback(brokers[-1].kill)
+            brokers[-1].cpu_affinity(cores[:1] if len(brokers) <= options.dialled else cores[1:] or cores)
             time.sleep(0.5)  # or few cores could not finish all the handshakes in time
         hosts, dialers = [], []
         for number in range(options.hosts):

@@ -189,10 +189,31 @@ def test_a_run_is_refused_if_and_only_if_no_packing_holds_it(seats, loops, fits)
     assert reason is None if fits else "must share a host" in reason
 
 
+class Owning(story.Story):
+    """Also holds the directory's record to the limit, and to every run that steps."""
+
+    def tend(self):
+        for name in self.cluster.live():
+            cluster = self.brokers[name].broker.cluster
+            owned = Counter()
+            for seats in cluster.directory.seats.values():
+                owned.update({supplier: counts["toy"] for supplier, counts in seats.counts.items()})
+            assert max(owned.values(), default=0) <= story.MOST_UNITS
+            if cluster.directory_log.epoch:
+                stepping = {run for run, each in cluster.masters._runs.items() if not each.opening}
+                assert stepping & set(self.unended()) <= cluster.directory.seats.keys()
+        super().tend()
+
+    def check_tidy(self):
+        super().check_tidy()
+        records = [self.brokers[name].broker.cluster.directory.seats for name in self.staying()]
+        self.wait(lambda: not any(records), lambda: records)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_runs_with_few_seats_end_rightly_under_every_fault(seed, monkeypatch):
     monkeypatch.setattr(story, "Host", partial(story.Host, defaults=Policy(seats=story.MOST_UNITS)))
-    story.Story(seed).run()
+    Owning(seed).run()
 
 
 @pytest.mark.parametrize("limit", [{"defaults": Policy(seats=1)}, {"seats": 1}])

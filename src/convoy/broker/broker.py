@@ -47,6 +47,7 @@ from convoy.log.logs import Logs
 from convoy.log.model import DIRECTORY, Origin
 from convoy.master.masters import Masters
 from convoy.master.placement import seat_owners
+from convoy.master.placement.host import REST_S
 from convoy.wire.messages import peers as peer_wire
 from convoy.wire.messages.hosting import Load, Offer, OfferPart
 from convoy.wire.messages.leaving import Leave
@@ -110,7 +111,7 @@ class Broker:
         self.name = name
         self._logs = logs
         self._shell = shell
-        self._ticks = 0
+        self._ticks = self._pulses = 0
         self._first_members = founding.first_members(founders, replicas, logs.founders(DIRECTORY))
         self._founding = founding.summary(founders, replicas, self._first_members)
         self._hosts: dict[str, str] = {}  # those with a link, and their suppliers
@@ -152,7 +153,7 @@ class Broker:
         self._leaving = leaving_hosts.LeavingHosts(cluster, probation, self.membership.record)
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug = shell.crashed
-        masters.on_pulse = self.receipts.send  # so that the two share a frame
+        masters.on_pulse = self._send_receipts  # so that the two share a frame
 
     def start(self) -> None:
         self._logs.create(DIRECTORY, self._first_members)
@@ -244,6 +245,12 @@ class Broker:
                 hosts.watch(supplier, doubts=True)
             for supplier in self._pinning.suppliers:
                 hosts.watch(supplier)
+
+    def _send_receipts(self) -> None:
+        """One without runs has only the directory's news, which that log's master gives at once."""
+        self._pulses += 1
+        if self._masters.hosts.watches_any or not self._pulses % REST_S:
+            self.receipts.send()
 
     def _tell_closings(self) -> None:
         self.cluster.catalogue.statements.note_generation(self._directory_log.generation)

@@ -277,3 +277,18 @@ async def test_a_message_that_goes_along_keeps_its_place_and_needs_no_other(keys
         sent_bytes = link.sent_bytes
         await until(lambda: link.sent_bytes > sent_bytes)  # an idle link still keeps itself alive
     assert [note.number for note in far.messages] == [0, 1, 2]
+
+
+@on_uvloop
+async def test_a_link_that_rests_is_silent_for_longer_and_still_closes_in_the_end(keys, monkeypatch):
+    monkeypatch.setattr(dialer, "SILENCE_LIMIT_S", 1.0)
+    far = Recorder()
+    async with broker(keys, far) as server:
+        link = await connect(keys, server)
+        await until(lambda: far.links)
+        link.rest(2)
+        far.links[0].rest(60)
+        await until(lambda: link.silent_s >= 2)
+        assert not link.closed
+        await until(lambda: link.closed)
+        assert "nothing arrived" in link.close_reason

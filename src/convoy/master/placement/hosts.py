@@ -100,6 +100,10 @@ class Hosts:
             host.round_trip_s = min(host.trips_s)
             host.late_s += (min(sample_s - host.round_trip_s, 0.25) - host.late_s) / 10
 
+    @property
+    def watches_any(self) -> bool:
+        return bool(self._watched_until_s)
+
     def is_watched(self, supplier: str) -> bool:
         return supplier in self._watched_until_s
 

@@ -44,6 +44,7 @@ _UNSENT_LIMIT_BYTES = 2 * PIECE_BYTES
 _TCP_NOTSENT_LOWAT = 25  # of linux/tcp.h: Pythons built against an old glibc, as conda's are, lack the name
 _TCP_INFO = struct.Struct("52xI")  # of linux/tcp.h, up to tcpi_last_data_recv, which is in milliseconds
 _PASS_LIMIT_BYTES = MIB  # in one pass of the event loop, so that other links are served too
+_RESTING_TICKS = 8  # a link that rests is looked at so seldom
 _LINGER_S = 2.0
 _PATIENT_TICKS = 5  # longer than the gap between any two heartbeats
 _PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE, _WRITE_OFFS = 0, 1, 2, 4, 5, 6  # _MORE is added to a lane
@@ -218,6 +219,8 @@ class Link(WSListener):
 
     def rest(self, rest_s: float) -> None:
         """Both ends have agreed to stay silent for so much longer. 0 ends that."""
+        if rest_s != self._rest_s and (ticker := _tickers.get(self._loop)):
+            ticker.place(self, rests=rest_s > 0)
         self._rest_s = rest_s
 
     @property
@@ -310,7 +313,7 @@ class Link(WSListener):
         self._socket: socket.socket = stream.get_extra_info("socket")
         self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES)
         stream.set_write_buffer_limits(high=PIECE_BYTES // 2, low=0)
-        _watch(self, self._loop)
+        (_tickers.get(self._loop) or _Ticker(self._loop)).place(self, rests=False)
         self._call(self._handler.connected)
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
@@ -341,16 +344,14 @@ class Link(WSListener):
         self._socket_full = False
         self._flush_soon()
 
-    def tick(self) -> None:
-        if self._rest_s and self._is_resting():
-            return
+    def tick(self, ticks: int = 1) -> None:
         if self._proven and self.received_bytes != self._received_by_tick:
             self._received_by_tick = self.received_bytes
             self.silent_s = 0.0
-        elif self._proven and not self._had_frame and self._is_receiving():
+        elif self._proven and not self._had_frame and self.silent_s >= self._rest_s and self._is_receiving():
             self._note_arriving()
         else:
-            self.silent_s += TICK_S  # for a stranger, noise does not put off the limit
+            self.silent_s += TICK_S * ticks  # for a stranger, noise does not put off the limit
         self._had_frame = False
         if self.silent_s > self._silence_limit_s + self._rest_s:
             self._mark_closed(f"nothing arrived for {self._silence_limit_s:g} s")
@@ -359,19 +360,11 @@ class Link(WSListener):
         self._answer_ping()
         if self.sent_bytes == self._sent_by_tick and not self._due:
             self.flush()
-        self._idle_ticks = self._idle_ticks + 1 if self.sent_bytes == self._sent_by_tick else 0
+        self._idle_ticks = self._idle_ticks + ticks if self.sent_bytes == self._sent_by_tick else 0
         self._sent_by_tick = self.sent_bytes
         is_due = self._idle_ticks >= self._keepalive_ticks + self._rest_s / TICK_S
         if is_due and self._proven and not self._socket_full:
             self._write(bytes([_KEEPALIVE]))
-
-    def _is_resting(self) -> bool:
-        """Counts a tick in which nothing has happened and nothing is due, as most of a broker's are."""
-        is_still = self.received_bytes == self._received_by_tick and self.sent_bytes == self._sent_by_tick
-        if is_resting := is_still and self.silent_s < self._rest_s and not (self._prompt.count or self._ping):
-            self.silent_s += TICK_S
-            self._idle_ticks += 1
-        return is_resting
 
     def _is_receiving(self) -> bool:
         """On a line that many share, one frame can take seconds. Only the kernel sees its bytes come."""
@@ -491,26 +484,30 @@ class Link(WSListener):
         self._finished.set()
 
 
-_watched: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.WeakSet[Link]]
-_watched = weakref.WeakKeyDictionary()
-
-
-def _watch(link: Link, loop: asyncio.AbstractEventLoop) -> None:
+class _Ticker:
     """One timer serves all of a loop's links. A late tick counts as one, however late it is."""
 
-    def tick() -> None:
-        for each in list(links):
-            if each.closed:
-                links.discard(each)
-            else:
-                each.tick()
-        if links:
-            loop.call_later(TICK_S, tick)
-        else:
-            del _watched[loop]
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._busy: weakref.WeakSet[Link] = weakref.WeakSet()
+        self._resting: weakref.WeakSet[Link] = weakref.WeakSet()
+        _tickers[loop] = self
+        loop.call_later(TICK_S, self._tick, loop, 1)
 
-    if loop not in _watched:
-        _watched[loop] = weakref.WeakSet()
-        loop.call_later(TICK_S, tick)
-    links = _watched[loop]
-    links.add(link)
+    def place(self, link: Link, rests: bool) -> None:
+        (self._busy if rests else self._resting).discard(link)
+        (self._resting if rests else self._busy).add(link)
+
+    def _tick(self, loop: asyncio.AbstractEventLoop, number: int) -> None:
+        for links, ticks in (self._busy, 1), (self._resting, _RESTING_TICKS):
+            for each in () if number % ticks else list(links):
+                if each.closed:
+                    links.discard(each)
+                else:
+                    each.tick(ticks)
+        if self._busy or self._resting:
+            loop.call_later(TICK_S, self._tick, loop, number + 1)
+        else:
+            del _tickers[loop]
+
+
+_tickers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Ticker] = weakref.WeakKeyDictionary()
