@@ -21,7 +21,7 @@ from sim.disk import Image
 PATIENCE_S = 90.0
 LOST_S = 20.0  # in place of the five minutes after which a dead broker's logs are copied
 DAY_S = 86_400
-STEPS, LONG_STEPS = 3, 600
+STEPS, TRICKLE_STEPS, LONG_STEPS = 3, 10, 600
 
 
 class Backup(NamedTuple):
@@ -54,6 +54,7 @@ class Operations:
         self.finished, self.deleted = [], []  # runs, and batches
         self.unended_at_s = {}  # by batch: the last time at which it is known not to have ended
         self.lost = []  # the brokers that have last died for good
+        self.trickle = []  # the runs of a batch that are admitted one after another meanwhile
         self.long_run = None  # one that goes on throughout
 
     def run(self):
@@ -62,6 +63,8 @@ class Operations:
                 stack.enter_context(patch(name, value))
             if self.random.random() < 0.3:
                 [self.long_run] = self.cluster.submit([ring(LONG_STEPS)])
+            if self.limits:
+                self.trickle = self.cluster.submit([ring(TRICKLE_STEPS)] * 30)
             for act in self.acts:
                 self.work()
                 self.note(act.__name__)
@@ -520,7 +523,23 @@ class Operations:
                     self.insist(rq.Delete(run))
                     self.finished.remove(run)
 
+    def check_trickle(self):
+        """Only an accepted loss may cost one of them, and none has two logs."""
+        runs, self.trickle = self.trickle, []
+        self.wait(lambda: {"finished", "failed"} >= set(self.states(runs).values() or [""]), "the trickle")
+        for status in self.insist(rq.GetStatus(runs), "its status").runs:
+            if status.state == "failed":
+                require("as an operator accepted" in status.error, f"{status.id}: {status.error}")
+                continue
+            right = toys.lockstep(ring(TRICKLE_STEPS))
+            require(self.cluster.rows(status.id, self.up()) == right, f"{status.id} has other rows")
+            copies = (self.records(name, status.id) for name in self.names)
+            ends = {record.data for copy in copies for record, _ in copy if record.kind == Kind.END}
+            require(len(ends) == 1, f"{status.id} has ended twice")
+
     def check_long_run(self):
+        if self.trickle:
+            self.check_trickle()
         if run := self.long_run:
             self.wait(lambda: self.states([run]) == {run: "finished"}, f"the end of {run}")
             require(self.cluster.rows(run, self.up()) == toys.lockstep(ring(LONG_STEPS)), "other rows")

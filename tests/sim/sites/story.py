@@ -16,6 +16,7 @@ from convoy.log.model import DIRECTORY, Members, OwnKind
 from convoy.log.replication import Replication
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages import requests as rq
+from sim import admission
 from sim.checker import require
 from sim.disk import Image
 from sim.operations.story import LOST_S, STEPS, Operations
@@ -31,6 +32,7 @@ SIZES = {
 class Sites(Operations):
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
+        self.limits = admission.limits(seed).items()
         self.trace, self.replicas = trace, random.choice([3, 3, 5])
         sizes, witness = random.choice(SIZES[self.replicas]), random.random() < 0.7
         sites = [f"s{number}" for number, size in enumerate(sizes, 1) for _ in range(size)]

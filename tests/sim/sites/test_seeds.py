@@ -6,6 +6,7 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.runs import survival
 from convoy.broker.upkeep.rereplication import Rehoming
 from convoy.wire.messages.peers import Exposure
+from sim.admission import WAITING_FROM
 from sim.seeds import failure
 from sim.sites.story import Sites
 
@@ -13,6 +14,10 @@ from sim.sites.story import Sites
 @pytest.mark.parametrize("first", range(0, 12, 4))
 def test_seeds(first):
     assert [line for seed in range(first, first + 4) if (line := failure(Sites, seed))] == []
+
+
+def test_a_seed_in_which_runs_wait_for_admission():
+    assert not failure(Sites, WAITING_FROM)
 
 
 def test_a_move_is_counted_before_its_newcomer_has_the_log():
