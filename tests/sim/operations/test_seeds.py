@@ -13,6 +13,11 @@ def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Operations, seed))] == []
 
 
+@pytest.mark.parametrize("seed", [WAITING_FROM + 12, WAITING_FROM + 41])
+def test_an_admitted_run_gets_one_log_and_members_that_can_elect(seed):
+    assert not failure(Operations, seed)
+
+
 @pytest.mark.parametrize("seed", [546011, 546089])
 def test_one_override_covers_the_losses_of_many_sets_of_brokers(seed):  # bug 564
     assert not failure(Operations, seed)

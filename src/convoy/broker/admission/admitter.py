@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from convoy.broker.admission.shares import Claim, Shares
+from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Moves, Stage
 from convoy.broker.directory.batches import run_id, split
@@ -174,4 +175,12 @@ class Admitter:
             with suppress(Refused):  # smaller runs of another batch may still fit
                 for index in islice(directory.backlogs[batch_id].at(Stage.WAITING), count):
                     members = placer.place(run_id(batch_id, index), batch.kind(index).size_bytes)
-                    moves[batch_id].admitted[index] = members
+                    if self._would_work(members):
+                        moves[batch_id].admitted[index] = members
+
+    def _would_work(self, members: tuple[str, ...]) -> bool:
+        """The choice is final. Beside a dead member, brokers that have not caught up may never get a vote."""
+        peers = self._cluster.peers
+        if peers.willing().keys() >= set(members) or len(peers.ready().keys() & members) >= majority(members):
+            return True
+        return self._cluster.logs.could_begin(members)
