@@ -331,9 +331,13 @@ class Broker:
             elif isinstance(entry, entries.Admitted):
                 for batch_id, moves in entry.moves.items():
                     live = backlog.live if (backlog := directory.backlogs.get(batch_id)) else ()
-                    indexes = [index for index in (*moves.admitted, *moves.opened) if index in live]
-                    self.held.moved_on(runs := [batches.run_id(batch_id, index) for index in indexes])
-                    for run in runs:
+                    # Even one that has ended since: a member that lacks the log must not found it later.
+                    own = [
+                        batches.run_id(batch_id, i) for i, each in moves.admitted.items() if self.name in each
+                    ]
+                    opened = [batches.run_id(batch_id, index) for index in moves.opened if index in live]
+                    self.held.moved_on(own + opened)
+                    for run in opened:
                         self.verdicts.take(run)
             elif isinstance(entry, entries.LogsFound):
                 self.held.moved_on(entry.runs)

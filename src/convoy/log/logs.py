@@ -232,7 +232,9 @@ class Logs(Engine):
 
     def could_begin(self, members: Sequence[str]) -> bool:
         """Whether most of these brokers are known to have a vote in a new log of theirs. It asks them."""
-        return self._state.majority(Members(tuple(members)), self.alive() - self._merge.unready(tuple(members)))
+        return self._state.majority(
+            Members(tuple(members)), self.alive() - self._merge.unready(tuple(members))
+        )
 
     def copy_of(self, log: str) -> Copy:
         state, replica = self._state, self._held(log)
