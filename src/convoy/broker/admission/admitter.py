@@ -180,7 +180,8 @@ class Admitter:
 
     def _would_work(self, members: tuple[str, ...]) -> bool:
         """The choice is final. Beside a dead member, brokers that have not caught up may never get a vote."""
-        peers = self._cluster.peers
-        if peers.willing().keys() >= set(members) or len(peers.ready().keys() & members) >= majority(members):
+        peers, names = self._cluster.peers, set(members)
+        caught_up = [name for name, beat in peers.ready().items() if name in names <= beat.brokers.keys()]
+        if names <= peers.willing().keys() or len(caught_up) >= majority(members):
             return True
         return self._cluster.logs.could_begin(members)
