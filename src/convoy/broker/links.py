@@ -65,6 +65,7 @@ class PeerLinks:
         self._links: dict[str, list[Link]] = {}
         self._received_bytes: dict[Link, int] = {}  # by the last tick
         self._told: dict[Link, State] = {}  # in the last beat
+        self._waiting_beats: dict[Link, BriefBeat | None] = {}  # for the next envelope, on links that rest
         self._envelopes: dict[Link, Abridging[Envelope, BriefEnvelope]] = {}
         self._beats: dict[Link, Abridging[Beat, BriefBeat]] = {}
 
@@ -85,11 +86,19 @@ class PeerLinks:
             return
         link = links[-1]
         if type(message) is Envelope:
+            if beat := self._waiting_beats.pop(link, None):
+                link.send(beat)
+            if message.rests:
+                self._waiting_beats[link] = None
             link.send(self._envelopes[link].abridged(message))
         elif type(message) is Beat:
             routine = self._told.get(link) == message.state == "up"  # it goes with the log's next heartbeat
             self._told[link] = message.state
-            (link.send_along if routine else link.send)(self._beats[link].abridged(message))
+            abridged = self._beats[link].abridged(message)
+            if link in self._waiting_beats:
+                self._waiting_beats[link] = abridged if isinstance(abridged, BriefBeat) else None
+            if not self._waiting_beats.get(link):
+                (link.send_along if routine else link.send)(abridged)
         else:
             (link.send_bulk if bulk else link.send)(message)
 
@@ -133,6 +142,7 @@ class PeerLinks:
         links = self._links[link.peer.name]
         links.remove(link)
         self._told.pop(link, None)
+        self._waiting_beats.pop(link, None)
         del self._envelopes[link], self._beats[link]
         if not links:
             del self._links[link.peer.name]

@@ -28,6 +28,7 @@ HUNG_DISK_S = 10.0
 LONE_HUNG_DISK_S = 3.0  # if it was quick until now, and the others' still are
 _SLOW_DISK_S, _SLOW_MEMORY_S = 1.0, 60.0
 _STORE_CLAIMS_S = 1.0
+_NEEDS_S = 0.5
 _PARTED_S = 6.0  # a broker that is up has dialled again by then, even if it is refused
 _CHOOSING_S = 2.0  # for which an operator's choice is told to the peers
 
@@ -73,7 +74,7 @@ class Engine:
         self._keeps, self._keeps_until_s = "", 0.0
         self.is_undone = False
         self._ticked_at_s: float | None = None
-        self._writing_since_s = self._store_claims_at_s = 0.0
+        self._writing_since_s = self._store_claims_at_s = self._needs_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
         self._was_slow = False  # as the present write began
         if not (stored.current and name in ledger.lives):  # it may not be the disk that it last wrote
@@ -219,6 +220,8 @@ class Engine:
         roomy = envelope.hears and not (envelope.full or state.peers.full)
         if (envelope.hears, roomy) != (peer in state.peers.alive, peer in state.peers.roomy):
             self._review_all()
+        if envelope.messages:
+            state.peers.need([peer], state.now_s)
         for message in envelope.messages:
             self._handle(peer, message)
 
@@ -232,6 +235,7 @@ class Engine:
             self.is_undone |= self._keeps in self._parted_at_s
             self._keeps = self._keeps if self.is_undone else ""
         self._judge_disk()
+        self._note_needed_peers()
         if state.peers.judge(state.now_s):
             self._review_all()
         self._confirmations.poll()
@@ -242,6 +246,13 @@ class Engine:
                 if not state.ledger.losses:
                     part.poll()
         state.outbox.wake()
+
+    def _note_needed_peers(self) -> None:
+        state = self._state
+        if state.peers.may_rest and state.now_s >= self._needs_at_s:
+            self._needs_at_s = state.now_s + _NEEDS_S
+            groups = {replica.head.involved for replica in state.active.values()}
+            state.peers.need({name for group in groups for name in group}, state.now_s)
 
     def _store_claims(self) -> None:
         state = self._state

@@ -206,6 +206,8 @@ class Envelope(Struct, frozen=True, array_like=True, tag="log"):
     implied: tuple[str, ...] = ()  # these three are as in the sender's ledger
     harmless_eras: tuple[int, ...] = ()
     sparing_eras: tuple[int, ...] = ()
+    needs: bool = True  # the sender must learn quickly of the receiver's death
+    rests: bool = False  # the receiver has said that it need not, so the next heartbeat is far off
 
 
 class BriefEnvelope(Struct, frozen=True, array_like=True, tag="l"):

@@ -11,6 +11,9 @@ from convoy.log.messages import Envelope, Message, payload_bytes
 from convoy.log.model import Ledger, Origin
 
 HEARTBEAT_S = 0.15
+REST_S = 1.0  # between the heartbeats to a broker that has no unfinished log with us
+RESTS_FROM_PEERS = 10  # fewer cost too little for it to matter
+_NEEDED_S = 3.0  # after the last reason
 LEAST_SILENCE_S, MOST_SILENCE_S = 0.8, 3.0
 CLOSED_SILENCE_S = 0.3
 ENVELOPE_BYTES = 4 << 20
@@ -60,7 +63,10 @@ class _Peer:
     hears_us: bool = False
     full: bool = False
     slow: bool = False
-    told: tuple[bool, bool] = (False, False)  # that we hear it, and that we are full
+    needed_until_s: float = 0.0
+    needs_us: bool = True
+    rests: bool = False
+    told: tuple[bool, ...] = ()  # that we hear it, are full, need it, and rest
     heartbeat_at_s: float = 0.0
     claimed: tuple[int, int] = (0, 0)  # its newest life, and the most commits that it has claimed in that
     written_off: tuple[str, ...] = ()
@@ -131,11 +137,11 @@ class Peers:
             return Arrival.LATE
         else:
             arrival = Arrival.NEXT if envelope.serial == peer.received + 1 else Arrival.AFTER_LOSS
-        if arrival is not Arrival.AFTER_RESTART and peer.heard_at_s > self._alone_s:
+        if arrival is not Arrival.AFTER_RESTART and peer.heard_at_s > self._alone_s and not peer.rests:
             peer.gaps.note(now_s - peer.heard_at_s, now_s)
         peer.boot, peer.received = envelope.boot, envelope.serial
         peer.hears_us, peer.full, peer.slow = envelope.hears, envelope.full, envelope.slow
-        peer.written_off = envelope.written_off
+        peer.written_off, peer.needs_us, peer.rests = envelope.written_off, envelope.needs, envelope.rests
         peer.claimed = max(peer.claimed, (envelope.lives[name], envelope.commits))
         self._prolong(peer, now_s)
         return arrival
@@ -146,7 +152,22 @@ class Peers:
 
     def _prolong(self, peer: _Peer, now_s: float) -> None:
         peer.heard_at_s = now_s
-        peer.heard_until_s = now_s + max(peer.gaps.silence_s(now_s), self._own_gaps.silence_s(now_s))
+        rest_s = REST_S if peer.rests and now_s >= peer.needed_until_s else 0.0
+        peer.heard_until_s = now_s + self._silence_s(peer, now_s) + rest_s
+
+    def _silence_s(self, peer: _Peer, now_s: float) -> float:
+        return max(peer.gaps.silence_s(now_s), self._own_gaps.silence_s(now_s))
+
+    @property
+    def may_rest(self) -> bool:
+        return len(self._peers) >= RESTS_FROM_PEERS and not self.mute
+
+    def need(self, names: Iterable[str], now_s: float) -> None:
+        """Their silence counts from now on. Repeat it every second for as long as that holds."""
+        for peer in filter(None, map(self._peers.get, names)):
+            if peer.rests and now_s >= peer.needed_until_s:
+                peer.heard_until_s = min(peer.heard_until_s, now_s + self._silence_s(peer, now_s))
+            peer.needed_until_s = now_s + _NEEDED_S
 
     def ticked(self, gap_s: float, now_s: float) -> None:
         """Load that holds us up is likely to hold up the others. A pause of ours is not."""
@@ -182,12 +203,18 @@ class Peers:
         by_peer: dict[str, list[Message]] = {}
         for name, message in messages:
             by_peer.setdefault(name, []).append(message)
+        self.need(by_peer, now_s)
+        may_rest = self.may_rest
         for name, peer in self._peers.items():
             hears = not self.mute and now_s < peer.heard_until_s
-            due = name in by_peer or now_s >= peer.heartbeat_at_s or (hears, self.full) != peer.told
+            needs = not (may_rest and hears) or now_s < peer.needed_until_s
+            # A peer that rests although we need it may have missed that envelope.
+            rests = may_rest and hears and peer.hears_us and not (peer.needs_us or (needs and peer.rests))
+            news = hears, self.full, needs, rests
+            due = name in by_peer or now_s >= peer.heartbeat_at_s or news != peer.told
             if not due or name in ledger.written_off:
                 continue
-            peer.heartbeat_at_s, peer.told = now_s + HEARTBEAT_S, (hears, self.full)
+            peer.heartbeat_at_s, peer.told = now_s + (REST_S if rests else HEARTBEAT_S), news
             # Or new commits could make up for lost ones before this peer has spoken. And those that were
             # read at the start are synced only with the next.
             if hears and self._claimable > self._commits_at_start:
@@ -204,6 +231,7 @@ class Peers:
                     claims=claims, origin=origin, implied=ledger.implied,
                     harmless_eras=ledger.harmless_eras, sparing_eras=ledger.sparing_eras,
                     spared=None if peer.written_off == ledger.written_off else ledger.spared,
+                    needs=needs, rests=rests,
                 )  # fmt: skip
                 self._send(name, envelope)
 

@@ -3,9 +3,12 @@
 from collections import Counter
 
 import pytest
+from sim.system.story import Story
 from support import toys
 from support.front import SUPPLIERS, Cluster
 
+from convoy.log import peers
+from convoy.log.model import DIRECTORY
 from convoy.master.placement.host import REST_S
 
 
@@ -75,3 +78,29 @@ def test_hosts_at_rest_do_not_vouch_for_a_broker_that_is_cut_off_from_all():
         silence(host)
     cluster.run(4)
     assert cluster["b1"].broker._probation.footing == "absent"
+
+
+def resting_peers(cluster, broker):
+    return {name for name, peer in cluster[broker].logs._state.peers._peers.items() if peer.rests}
+
+
+def test_brokers_rest_with_all_but_those_that_share_a_log_and_miss_those_as_soon_as_ever():
+    cluster = Cluster(brokers=12)
+    cluster.run(20)
+    (run,) = cluster.submit([toys.ring(SUPPLIERS, 10_000)])
+    cluster.run(8)
+    master = cluster.status([run])[0].master
+    members, directory = (set(cluster[master].logs.members(log)) for log in (run, DIRECTORY))
+    idle = min(set(cluster.live()) - members - directory)
+    assert resting_peers(cluster, idle) == set(cluster.live()) - directory - {idle}
+    assert not any(resting_peers(cluster, name) & members for name in members)
+    for name in master, idle:
+        cluster[name].process.pause()
+    cluster.until(lambda: all(master not in cluster[name].logs.alive() for name in members - {master}), 1.0)
+    cluster.until(lambda: all(idle not in cluster[name].logs.alive() for name in members - {master}), 1.2)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_brokers_that_rest_survive_every_fault(seed, monkeypatch):
+    monkeypatch.setattr(peers, "RESTS_FROM_PEERS", 0)
+    Story(seed).run()
