@@ -36,7 +36,7 @@ def test_a_busy_licence_stalls_a_run_and_a_bad_parameter_fails_one(lab):
 
 def test_a_model_that_closes_its_workers_descriptors_ends_its_run(lab):
     lab.fmu("m", [Y], step="if (m->s.k == 2) for (int fd = 3; fd < 64; fd++) close(fd);")
-    lab.up()
+    lab.up(more="defaults.images = false")  # a runner's own have higher numbers
     status = lab.wait(lab.submit(lab.scenario("run", {"a": "m"}, stop=0.4)))
     assert status["state"] == "failed" and "keeps crashing its worker" in status["error"]
 

@@ -105,6 +105,8 @@ class Worker:
         if isinstance(message, Create):
             group = self.host.make_group(message.spec)
             group.has_images = message.models[0].is_contained
+            if group.has_images and message.models[0].is_pure:
+                group.purity_problem = None
 
             def caught_up():
                 self.caught_up_step = group.step
@@ -151,7 +153,7 @@ class Host:
     """The agent's shell, and its library."""
 
     worker_type = Worker
-    has_images = False
+    has_images = is_pure = False
     successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
     goodbye_s = 0.0  # that a worker's models take to end
     slice_s = 0.002  # the time that a worker takes between two slices of a block
@@ -276,7 +278,7 @@ class Host:
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
     def model(self, name, sha256, customer=None):
-        return toys.ToyModel(self.has_images)
+        return toys.ToyModel(self.has_images, self.is_pure)
 
     def hang_timeout_s(self, name):
         return 3.0

@@ -201,6 +201,7 @@ class Crash(BaseException):
 
 class ToyModel(msgspec.Struct):
     is_contained: bool
+    is_pure: bool = False
 
 
 class ToyGroup:
@@ -210,6 +211,7 @@ class ToyGroup:
     awaited_scout = None
     has_ended = has_images = False
     input_sum = 0
+    purity_problem = "it is open"
 
     def __init__(self, spec, files, flaw=lambda what, step: False):
         self.spec, self.files, self.flaw = spec, files, flaw
@@ -310,11 +312,17 @@ class ToyGroup:
         return self._answer
 
     def save(self, path):
-        self.files[path] = pickle.dumps((self.toys, self.rows, self.step, self.input_sum))
+        self.files[path] = pickle.dumps(
+            (self.toys, self.rows, self.step, self.input_sum, self.purity_problem)
+        )
         return len(self.files[path])
 
+    def memory_sum(self):
+        return hash(tuple(toy.x for toy in self.toys)) % 2**63 + self.flaw("memory", self.step)
+
     def restore(self, path):
-        self.toys, self.rows, self.step, self.input_sum = pickle.loads(self.files[path])
+        self.toys, self.rows, self.step, self.input_sum, problem = pickle.loads(self.files[path])
+        self.purity_problem = self.purity_problem or problem
         self.toys[0].x += 10**12 * self.flaw("restore", self.step)
 
     def close(self):

@@ -231,8 +231,8 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         """One is in the vault as soon as its step is saved, and so some steps before it may be restored."""
         run = status()[0]
         names = [series_name(f"{run['id']}/{group}") for group in range(len(run["units"]))]
-        files = [file for name in names for file in inside.glob(f"vault/ash/snapshots/{name}/*.whole")]
-        steps = [int(file.name.partition("-")[0]) for file in files]
+        files = [file for name in names for file in inside.glob(f"vault/ash/snapshots/{name}/*")]
+        steps = [int(file.name.partition("-")[0]) for file in files if file.suffix in (".whole", ".done")]
         return steps and min(steps) + SNAPSHOT_MARGIN_STEPS <= run["saved_step"]
 
     wait_for(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
@@ -263,7 +263,7 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
 
 def found_in_vault(vault):
     with suppress(FileNotFoundError):  # an older snapshot was deleted meanwhile
-        return set().union(*map(found_in, vault.glob("**/snapshots")))
+        return set().union(*map(found_in, vault.glob("*/snapshots*")))
     return set()
 
 

@@ -421,6 +421,8 @@ class Agent:
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)
                 tenant.snapshotting.forget()
+                if tenant.sample and (message.run_over or tenant.place.second):
+                    tenant.sample.forget()
         elif tenant and isinstance(message, Detach) and tenant.master == broker:
             tenant.master = None
 

@@ -19,6 +19,7 @@ from convoy.host.base.worker_messages import (
     Initialised,
     Opened,
     Restore,
+    Sampled,
     Saved,
     ToWorker,
     WarningText,
@@ -29,6 +30,7 @@ from convoy.host.load.shared_replay_cost import Crowd
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.late_restore import SecondChance
+from convoy.host.snapshots.sample import Sample
 from convoy.host.snapshots.schedule import Snapshotting
 from convoy.host.workers.init_transcript import Transcript
 from convoy.host.workers.pending_replies import Dues
@@ -129,7 +131,14 @@ class Tenant:
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring, place.run)
-        if self._restoring:
+        is_pure = self.has_images and self.has_snapshots and all(model.is_pure for model in models)
+        self.sample = Sample(place, shell) if is_pure else None
+        if self.sample and start.stretch and not start.is_sample:
+            create.sample_path = str(self.sample.file)
+        if self.sample and start.stretch and start.is_sample:
+            self._held, create.restores = [], True
+            self.sample.fetch(start.stretch[0], partial(self._restore, create))
+        elif self._restoring:
             if self.has_images and not start.needs_origin:
                 self.snapshotting.wants_origin = False
             is_bare = self.has_images and not self.snapshotting.wants_origin
@@ -278,6 +287,10 @@ class Tenant:
             elif type(message) is Saved:
                 self.snapshotting.note_written(message)
                 continue
+            elif type(message) is Sampled:
+                assert self.sample
+                self.sample.store(message, self.snapshotting.cost.stepped_s)
+                continue
             elif type(message) is Opened:
                 self._lose("open", f"the group starts again without images, as {message.reason}")
                 return
@@ -347,6 +360,8 @@ class Tenant:
         unit, step, calls = self._worker.progress()
         if self._gives_up(elapsed_s, unit, calls):
             return
+        if self.sample:
+            self.sample.tick()
         if self._second_chance and self._second_chance.is_due(step, self._initialising_s):
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
@@ -414,3 +429,5 @@ class Tenant:
     def close(self, gone: Callable[[], None]) -> None:
         self._worker.stop(gone)
         self.snapshotting.close()
+        if self.sample:
+            self.sample.close()

@@ -1,7 +1,12 @@
 """A contained model recovers from one though it cannot save its state, and others replay."""
 
+import json
+
+import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y
+
+from convoy.fmi.runner import purity
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
 LOGS = """
@@ -34,3 +39,18 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
     assert "without images, as it writes /tmp/convoy-test-state" in next(node.rglob("*.jsonl")).read_text()
     said = lab.convoy("host", "check", "--config", node / "host.toml").stdout
     assert said.count("it has no images") == said.count("it has no images: it calls clone") == 1
+
+
+@pytest.mark.skipif(not purity.can_watch(), reason="this CPU cannot trap cpuid")
+def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
+    step = "R[2] += h; for (volatile int i = 0; i < 100000; i++) {} if (R[3] > 1 && t > 30) R[2] = clock();"
+    lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
+    lab.up(hosts=2, more="defaults.compute_once = true")
+    if "fixed addresses" in lab.convoy("host", "check", "--config", lab.dir / "nodes/s-1/host.toml").stdout:
+        pytest.skip("no runner is pure here")
+    assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
+    entries = [json.loads(line) for file in lab.dir.rglob("*-s-?.jsonl") for line in file.open()]
+    sample_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")
+    assert sample_s < first_s / 3
+    late = lab.scenario("late", {"a": ("m", "parameters = { gain = 2 }")}, step=0.01, stop=30.1)
+    assert "does not repeat itself" in lab.wait(lab.submit(late))["error"]

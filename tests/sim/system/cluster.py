@@ -216,7 +216,8 @@ class Host(stepping.Host):
 
     def store(self, run, group, step, file, origin, done):
         name, is_second, _ = run.partition("/second/")
-        self.world.checker.snapshot_stored(name, step)
+        if not run.endswith("/sample"):  # no copy goes on from that
+            self.world.checker.snapshot_stored(name, step)
         if not is_second:
             self.world.first_ancestors.add(self._ancestor(file))
         if self.world.vault_is_down:

@@ -133,7 +133,7 @@ class WatchedGroup(toys.ToyGroup):
         return super().advance(inputs, count, budget_s, what)
 
     def save(self, path):
-        if self._chance("crash in saving"):
+        if self.purity_problem and self._chance("crash in saving"):  # no model is asked for an image
             raise toys.Crash(0, self.step, self._cluster.random.random() < 0.3)
         if self._chance("full disk"):
             raise OSError("no space left on device")

@@ -22,6 +22,7 @@ PATIENCE_S = 60.0  # after healing, some run must save a step or end this often
 TIDY_S = 20.0
 MIXED_FROM = 1_000_000  # seeds from here on have units' own steps, same-step connections, means and events
 IMAGES_FROM = 2_000_000  # and from here on, most hosts have images
+PURE_FROM = 6_000_000  # and from here on, most of those watch for purity
 
 # Short runs reach the code behind these limits only if the limits are small.
 SMALL_LIMITS = {
@@ -76,6 +77,7 @@ class Story(Faults):
         self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
         self.mixes, self.has_images = seed >= MIXED_FROM, seed >= IMAGES_FROM
+        self.has_pure = seed >= PURE_FROM
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
         aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
         self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
@@ -132,6 +134,7 @@ class Story(Faults):
             self.clock.run(random.random() * 0.1)
             self.hosts[name] = host = Host(self.cluster, name, interface, round_trip_s, **settings)
             host.has_images = self.has_images and interface.exact_state and random.random() < 0.85
+            host.is_pure = self.has_pure and random.random() < 0.9
             host.slice_steps, host.slice_s = random.choice([(200, 0.002), (20, 0.2), (5, 0.1), (5, 0.2)])
             self.note(f"{name}: {settings}, scouts {interface.scouts}, exact_state {interface.exact_state}")
 

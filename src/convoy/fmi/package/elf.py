@@ -109,7 +109,10 @@ def _relocations(elf: bytes) -> Iterator[tuple[int, ...]]:
 
 def may_call_kernel(elf: bytes) -> bool:
     """Whether its code holds the bytes of a system call, though they may be part of another instruction."""
-    pattern = _SYSTEM_CALL[machine(elf) or 0]
+    return code_has(elf, _SYSTEM_CALL[machine(elf) or 0])
+
+
+def code_has(elf: bytes, pattern: re.Pattern[bytes]) -> bool:
     code = (elf[start : start + size] for _, flags, start, size, _ in _sections(elf) if flags & _EXECUTABLE)
     return any(map(pattern.search, code))
 

@@ -59,6 +59,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     network: Network | None = None  # None is "own", but its owner has not said so
     unconfined: bool = False  # it may run where namespaces are refused
     images: bool = True  # it lives in a runner if it is contained
+    compute_once: bool = False  # if it is pure
 
 
 class Model(Struct, frozen=True, omit_defaults=True):
@@ -86,6 +87,7 @@ class Model(Struct, frozen=True, omit_defaults=True):
     varies_steps: bool = False  # it can take a step in parts
     can_serialize: bool = False  # as declared; see qualify
     is_contained: bool = False  # it is to live in a runner, where its probe continued from an image
+    is_pure: bool = False  # so far as its probe showed. Its runner is then watched
     needs_tool: bool = False
     own_process: str | None = None  # why no other unit may be in the process of one of its units
     uses_events: bool = False

@@ -17,6 +17,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.probe import clock_seeds
 from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.probe.trial_processes import Processes
+from convoy.fmi.runner import purity
 from convoy.fmi.sandbox import confinement
 from convoy.fmi.sandbox.host_libraries import Conduct
 from convoy.fmi.sandbox.python_models import is_python_model
@@ -42,6 +43,7 @@ class Probe(Struct, frozen=True):
     conduct: Conduct | None = None  # only what any probe on a like host would find
     missed_server: str | None = None  # what it did with sockets that its owner has not declared
     images_problem: str | None = "its probe did not get that far"  # why it can have none
+    purity_problem: str | None = "it is open"
 
 
 class Restore(Struct, frozen=True):
@@ -160,7 +162,9 @@ class _Trials:
     """Runs one model's trials, each in a new process."""
 
     def __init__(self, model: Model, step_s: float, processes: Processes) -> None:
-        self._model = replace(model, is_contained=False)  # as an earlier probe may have found it
+        self._model = replace(
+            model, is_contained=False, is_pure=False
+        )  # as an earlier probe may have found it
         self._step_s = step_s
         self._processes = processes
         self.varies = bool(model.inputs)
@@ -226,9 +230,15 @@ class _Trials:
             return verdict
         if is_python_model(Path(self._model.folder, "resources")):
             return replace(verdict, images_problem="it runs in Python")
-        self._model = replace(self._model, is_contained=True)
-        (saving,) = self.run(Pass(max(first.rows), save_at=(50,), scouts=True))
-        problem = _difference(first, saving)
+        one = Pass(max(first.rows), save_at=(50,), scouts=True)
+        impurity = purity.obstacle(self._model) if self._model.access.compute_once else "it is not watched"
+        self._model = replace(self._model, is_contained=True, is_pure=not impurity)
+        (saving,) = self.run(one)
+        if (problem := _difference(first, saving)) and not impurity:  # it may only have met a trap
+            self._model, impurity = replace(self._model, is_pure=False), problem
+            (saving,) = self.run(one)
+            problem = _difference(first, saving)
+        verdict = replace(verdict, purity_problem=impurity or problem or saving.purity_problem)
         scouts_problem = verdict.scouts_problem if problem else saving.scouts_off
         return replace(verdict, images_problem=problem, scouts_problem=scouts_problem)
 

@@ -72,6 +72,7 @@ class Outcome(Struct):
     step_cost_s: float = 0.0
     memory_bytes: int = 0
     scouts_off: str | None = None
+    purity_problem: str | None = None
     values: list[list[float]] = []  # the Float64 outputs of each step from 1 on
     missed_server: str | None = None
     conduct: host_libraries.Conduct | None = None
@@ -191,8 +192,10 @@ class _Life:
         outcome.memory_bytes = max(_resident_bytes() - self._resident_before, 0)
         outcome.scouts_off = outcome.scouts_off or group.scouts_off
         group.end_scout()
+        purity_problem = group.purity_problem
         for step in outcome.saved if group.has_images else ():
             self._repeat_from_image(step)
+        outcome.purity_problem = purity_problem or group.purity_problem
 
     def _repeat_from_image(self, step: int) -> None:
         """That takes no other trial, as a restore makes a new runner in a new folder."""

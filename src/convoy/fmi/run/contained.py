@@ -12,6 +12,7 @@ from convoy.fmi.run import state
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.homes import InRunner
 from convoy.fmi.run.loop import DONE
+from convoy.fmi.runner import image
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.image import Contents, NoImage
 from convoy.scenario.model.plan import GroupSpec
@@ -48,7 +49,8 @@ class ContainedGroup(Group):
     ) -> None:
         """A bare one has its files laid out, but loads no model. It can only `restore`."""
         self._progress_fd = -1 if progress_fd is None else progress_fd
-        self._home = (_Bare if is_bare else InRunner)(work_dir, self._progress_fd)
+        is_watched = all(model.is_pure for model in models)
+        self._home = (_Bare if is_bare else InRunner)(work_dir, self._progress_fd, is_watched)
         try:
             super().__init__(spec, models, self._home, progress_fd, care, first_index)
         except BaseException:
@@ -59,6 +61,15 @@ class ContainedGroup(Group):
     def pid(self) -> int:
         """Of its runner, or 0 once that has ended. A restore changes it."""
         return self._home.runner.pid
+
+    @property
+    def purity_problem(self) -> str | None:
+        return self._home.runner.purity.problem
+
+    def memory_sum(self) -> int | None:
+        with suppress(NoImage, OSError):
+            return image.memory_sum(self._home.runner)
+        return None
 
     def save(self, path: Path) -> int:
         try:

@@ -154,6 +154,15 @@ class Group:
             self._scouts.drop()
         return done, rows
 
+    @property
+    def purity_problem(self) -> str | None:
+        """What but its inputs may have reached it. It is for its models' owner."""
+        return "it is open"
+
+    def memory_sum(self) -> int | None:
+        """Only a pure group has one."""
+        return None
+
     def begin_scouting(self, window: Window) -> None:
         """Sets a sealed copy to work. The real units may take steps meanwhile."""
         self._scouts.begin(window)

@@ -56,12 +56,12 @@ class InRunner:
 
     progress_address = script.PROGRESS_AT
 
-    def __init__(self, work_dir: Path, progress_fd: int) -> None:
+    def __init__(self, work_dir: Path, progress_fd: int, is_watched: bool = False) -> None:
         self._work_dir = work_dir
         self._progress_fd = progress_fd
         self._checksums = Checksums()
         self._models: list[Model] = []
-        self.runner = ready.start(self._new_folder())
+        self.runner = ready.start(self._new_folder(), is_watched)
 
     @property
     def pid(self) -> int:

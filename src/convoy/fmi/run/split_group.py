@@ -75,6 +75,7 @@ class Ensemble:
 
     scouts_off = "its models need a process each, and a scout is a copy of one"
     awaited_scout = untroubled_scout = None
+    purity_problem = "its models need a process each"
 
     def __init__(
         self,
@@ -109,6 +110,9 @@ class Ensemble:
     @property
     def has_ended(self) -> bool:
         return any(player.group.has_ended for player in self._players)
+
+    def memory_sum(self) -> None:
+        """It is never pure."""
 
     def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         unread: list[int] = []

@@ -20,7 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi.runner import script
+from convoy.fmi.runner import purity, script
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK, name_of
 from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
@@ -46,8 +46,10 @@ _NOT_THE_HOSTS = ("/proc/", "/dev/")  # what lies here tells of this process, or
 _ABOVE_ITS_FOLDER = {str(each) for each in Path(script.FOLDER).parents[:-1]}  # `realpath` must find no link
 _OF_THE_MACHINE = ("/proc/cpuinfo/", "/proc/meminfo/", "/proc/stat/", "/proc/sys/")
 
-_NOTE, _RESPONSE = struct.Struct("QI4xi12x6q"), struct.Struct("QqiI")
+_NOTE, _RESPONSE = struct.Struct("QI4xi4xQ6q"), struct.Struct("QqiI")
 _STAT = struct.Struct("3Q3I4x4q6q24x")
+# What a pure runner learns of where it prints. The true log's size and time would be a clock.
+_OUTPUT = _STAT.pack(1, 0, 1, stat.S_IFIFO | 0o600, 0, 0, 0, 0, script.PAGE_BYTES, *[0] * 7)
 _UNAME = struct.Struct("65s" * 6)
 _RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 0x40082104
 _ADD_FD, _IN_ITS_PLACE, _ADDED_FD = 0x40182103, 1, struct.Struct("Q4I")
@@ -84,6 +86,7 @@ class Identity(Struct, array_like=True):
     uname: bytes
     file_numbers: SavedNumbers
     readings: Readings | None = None  # only in an image
+    is_pure: bool = False  # likewise
 
 
 def identity_here(pid: int) -> Identity:
@@ -122,6 +125,7 @@ class Guard:
         self._identity = identity
         self.numbers = FileNumbers(pid)
         self._continuity = Continuity(pid, identity.readings)
+        self.purity = purity.Purity()
         self.is_hidden: Callable[[str], bool] = lambda path: False  # from a confined instance
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
@@ -134,15 +138,21 @@ class Guard:
 
     def identity(self) -> Identity:
         """For an image. Legal between two commands."""
-        return replace(self._identity, file_numbers=self.numbers.save(), readings=self._continuity.readings())
+        numbers, readings = self.numbers.save(), self._continuity.readings()
+        return replace(
+            self._identity, file_numbers=numbers, readings=readings, is_pure=not self.purity.problem
+        )
 
     def answer(self) -> None:
         """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
         with suppress(FileNotFoundError):  # it has been killed, or stopped
             fcntl.ioctl(self.listener, _RECEIVE, note := bytearray(_NOTE.size))
-            self._key, self._caller, number, *arguments = _NOTE.unpack(note)
+            self._key, self._caller, number, address, *arguments = _NOTE.unpack(note)
             name, result = name_of(number), None
             self.numbers.settle()
+            self.purity.note_call(
+                name, address, is_models=self._caller == self._pid and not self.shares_memory
+            )
             if self._caller != self._pid and name == "tuxcall":  # Linux has no such call; see scout_folder.c
                 result = self._tell_numbers(*arguments[:2])
             elif self._caller == self._pid or name in (
@@ -214,6 +224,8 @@ class Guard:
             case "tgkill" if (a, b, c) == (self._identity.pid, self._identity.pid, signal.SIGABRT):
                 os.kill(self._pid, signal.SIGABRT)
                 return 0
+            case _ if name in purity.CALLS:
+                pass
             case "prlimit64" if a == c == 0:  # it only asks
                 pass
             case "mmap" if self.shares_memory:
@@ -283,6 +295,8 @@ class Guard:
 
     def _readable(self, address: int) -> str:
         path, is_own = self._find(address)
+        if not is_own:
+            self.purity.note_hosts_file(path)
         if not is_own and path not in (script.PROGRAM, *_DEVICES):
             spellings = {f"{os.path.normpath(path)}/", f"{os.path.realpath(path)}/"}
             if any(map(self.is_hidden, spellings)):
@@ -297,6 +311,7 @@ class Guard:
         if flags & os.O_TMPFILE == os.O_TMPFILE:
             raise Uncontained("it makes a file with no name")
         if flags & _CHANGES:
+            self.purity.fall("it writes a file")
             path, is_own = self._find(address)
             if is_own:
                 self._require_unmapped(path)
@@ -321,6 +336,9 @@ class Guard:
         except OSError:
             return None
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
+        if not self.purity.problem and path in (f"/proc/{self._pid}/fd/1", f"/proc/{self._pid}/fd/2"):
+            return 0 if self._write(address, _OUTPUT) else None
+        self.purity.note_described(name, found)
         if f"{name}/".startswith(self._folder):
             inode = self.numbers.of(found.st_ino)
         else:

@@ -10,7 +10,7 @@ import re
 import signal
 import stat
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import cache
 from pathlib import Path
 
@@ -19,7 +19,7 @@ import xxhash
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.runner import continuity, guard, own_folder, script
+from convoy.fmi.runner import continuity, guard, own_folder, purity, script
 from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
 from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
@@ -28,7 +28,6 @@ _MAGIC = b"convoy-image-3\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
 _ACTION_BYTES = 32
-_PR_SET_TSC, _PR_TSC_SIGSEGV = 26, 2
 _MOST_RUN_PAGES = 4096
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
 _DELETED = " (deleted)"
@@ -103,7 +102,7 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         out = Writer(file)
         out.add(_MAGIC)
         out.fill_page()
-        kernel, regions = runner.ask(b""), list(_regions(runner, process, out))
+        kernel, regions = runner.ask(b""), list(_regions(runner, process, lambda _, data: out.add(data)))
         numbers = sorted(map(int, os.listdir(process / "fd")))
         deleted: dict[int, Entry] = {}  # by inode
         descriptors = list(_descriptors(runner, process, numbers, deleted, out))
@@ -135,6 +134,20 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         file.write(out.checksum.intdigest().to_bytes(8, "little"))
 
 
+def memory_sum(runner: Runner) -> int:
+    """Of the pages that an image would hold. Those of zeros count as absent. Raises NoImage and OSError."""
+    checksum, zeros = xxhash.xxh3_64(), bytes(PAGE_BYTES)
+
+    def add(address: int, data: bytes) -> Span:
+        for at in range(0, len(data), PAGE_BYTES):
+            if (page := data[at : at + PAGE_BYTES]) != zeros:
+                checksum.update((address + at).to_bytes(8) + page)
+        return 0, len(data)
+
+    list(_regions(runner, Path(f"/proc/{runner.pid}"), add))
+    return checksum.intdigest()
+
+
 def _name(runner: Runner, path: str) -> str:
     if path.endswith(_DELETED) or not path.isprintable() or "\\" in path:  # /proc escapes some characters
         raise NoImage(f"it uses {path!a}")
@@ -158,7 +171,8 @@ def _read(memory_fd: int, size: int, address: int) -> bytes:
     return data
 
 
-def _regions(runner: Runner, process: Path, out: Writer) -> Iterator[Region]:
+def _regions(runner: Runner, process: Path, add: Callable[[int, bytes], Span]) -> Iterator[Region]:
+    """`add` gets their private pages, with their addresses."""
     with open(process / "mem", "rb", 0) as memory, open(process / "pagemap", "rb", 0) as page_map:
         for line in os.fsdecode((process / "maps").read_bytes()).split("\n")[:-1]:
             span, rights, offset, _, inode, *path = line.split(maxsplit=5)
@@ -172,7 +186,7 @@ def _regions(runner: Runner, process: Path, out: Writer) -> Iterator[Region]:
             for run in re.finditer(b"\1{1,%d}" % _MOST_RUN_PAGES, entries[7::8].translate(_IS_PRIVATE)):
                 at, size = start + run.start() * PAGE_BYTES, len(run[0]) * PAGE_BYTES
                 offsets = [
-                    out.add(_read(memory.fileno(), min(_READ_BYTES, at + size - first), first))[0]
+                    add(first, _read(memory.fileno(), min(_READ_BYTES, at + size - first), first))[0]
                     for first in range(at, at + size, _READ_BYTES)
                 ]
                 pages.append((at, (offsets[0], size)))
@@ -225,20 +239,23 @@ def read(path: Path, checksums: Checksums) -> Contents:
 
 def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
     """In an empty `folder`, which gets its unchanged files from `pristine`. Raises Refused and OSError."""
-    plan, entries = Script(continuity.FILTER + guard.FILTER), contents.folder + contents.deleted
+    is_watched, entries = contents.identity.is_pure and purity.can_watch(), contents.folder + contents.deleted
+    plan = Script(continuity.FILTER + purity.FILTER * is_watched + guard.FILTER)
     with path.open("rb") as file:
         own_folder.unpack_folder(entries, file, pristine, checksums, folder)
     _plan_memory(plan, contents.regions, path.resolve())
     _plan_kernel(plan, contents.kernel)
     plan.call("chdir", contents.working_folder)
     plan.call("umask", contents.umask)
-    plan.call("prctl", _PR_SET_TSC, _PR_TSC_SIGSEGV)  # that counter cannot go on from the image's
+    plan.trap_cycle_counter()  # it cannot go on from the image's
+    if is_watched:
+        purity.set_traps(plan)
     # Each is opened as the first free one, and then moved. So that one comes last.
     for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
         _plan_descriptor(plan, each)
     for number in contents.closed:
         plan.call("close", number)
-    runner = Runner(folder, plan.finish(contents.entry), contents.identity)
+    runner = Runner(folder, plan.finish(contents.entry), contents.identity, is_watched)
     with runner.ending_on_error():
         own_folder.set_modes_and_times(entries, folder)
         for entry in contents.deleted:

@@ -68,10 +68,13 @@ def start(folder: Path) -> "Runner":
 class Runner:
     """A child of this process. Whatever waits for it can raise Died or guard.Uncontained, which end it."""
 
-    def __init__(self, folder: Path, planned: bytes, identity: guard.Identity | None = None) -> None:
+    def __init__(
+        self, folder: Path, planned: bytes, identity: guard.Identity | None = None, is_watched: bool = False
+    ) -> None:
         """`planned` is a finished script. Raises OSError if the kernel refuses a line of it."""
         self.folder = folder.resolve()
         self.pid = 0
+        self._is_watched = is_watched  # see purity.py
         self._owner = owner.CURRENT.get()
         self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
         self._guard: guard.Guard | None = None
@@ -91,6 +94,9 @@ class Runner:
             (self.entry,) = _WORD.unpack(self._reply(b"" if listeners else first))  # for a restore
             assert self._guard
             self._guard.numbers.restore(identity.file_numbers)
+            self.purity = self._guard.purity
+            if is_watched:
+                self.purity.begin(self.pid)
 
     def _spawn(self, planned: bytes, control: socket.socket) -> None:
         with ExitStack() as stack:
@@ -172,7 +178,10 @@ class Runner:
             if part := self._socket.recv(most_bytes):
                 return part
         pid, self.pid = self.pid, 0
-        raise Died(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+        exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        if self._is_watched and exit_code == -signal.SIGSEGV:  # if that is its own fault, it shows again
+            raise guard.Uncontained("it uses rdtsc or cpuid, or crashes")
+        raise Died(exit_code)
 
     @contextmanager
     def ending_on_error(self) -> Iterator[None]:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from convoy.errors import Refused
-from convoy.fmi.runner import guard, image, process, script
+from convoy.fmi.runner import guard, image, process, purity, script
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.runner.process import Runner
 
@@ -30,20 +30,26 @@ class _Blank:
         self._states = self._present_states()
         if b" (deleted)\n" in Path(f"/proc/{runner.pid}/maps").read_bytes():
             raise image.NoImage("a library has just been replaced")
-        plan = script.Script(guard.FILTER)
+        self._planned = [self._plan(contents, path, is_watched) for is_watched in (False, True)]
+
+    @staticmethod
+    def _plan(contents: image.Contents, path: Path, is_watched: bool) -> bytes:
+        plan = script.Script(purity.FILTER * is_watched + guard.FILTER)
         image._plan_memory(plan, contents.regions, path)
         image._plan_kernel(plan, contents.kernel)
         plan.call("chdir", script.FOLDER)
-        self._planned = plan.finish(contents.entry)
+        if is_watched:
+            purity.set_traps(plan)
+        return plan.finish(contents.entry)
 
     def _present_states(self) -> list[tuple[int, int]]:
         return [(each.st_ino, each.st_ctime_ns) for each in map(os.stat, self._libraries)]
 
-    def start(self, folder: Path) -> Runner | None:
+    def start(self, folder: Path, is_watched: bool) -> Runner | None:
         """None if a runner that began afresh would now be another, as after an update of libc."""
         with suppress(OSError, process.Died):
             if self._setting == _setting() and self._states == self._present_states():
-                runner = Runner(folder, self._planned)
+                runner = Runner(folder, self._planned[is_watched], is_watched=is_watched)
                 with runner.ending_on_error():
                     if self._states == self._present_states():
                         return runner
@@ -54,13 +60,16 @@ class _Blank:
 _newest: _Blank | None = None
 
 
-def start(folder: Path) -> Runner:
+def start(folder: Path, is_watched: bool = False) -> Runner:
     """As `process.start` does. Any thread may call it."""
     global _newest
     blank = _newest  # which keeps its file open, should another thread replace it
-    if blank and (runner := blank.start(folder)):
+    if blank and (runner := blank.start(folder, is_watched)):
         return runner
     runner = process.start(folder)
     with runner.ending_on_error(), suppress(image.NoImage, Refused, OSError):
         _newest = _Blank(runner)
+        if is_watched and (watched := _newest.start(folder, is_watched)):
+            runner.close()
+            return watched
     return runner

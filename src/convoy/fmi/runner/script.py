@@ -22,13 +22,14 @@ READ, WRITE, EXECUTE = 1, 2, 4
 _LOADER = range(0x200000, 0x400000)
 _OWN = range(1 << 36, 7 << 36)  # see layout.h
 PROGRESS_AT = 6 << 36
-_STACK_TOP, _INTERPRETER_AT, _HEAP_AT, _CEILING = 15 << 40, 16 << 40, 17 << 40, (1 << 47) - PAGE_BYTES
+_STACK_TOP, INTERPRETER_AT, _HEAP_AT, _CEILING = 15 << 40, 16 << 40, 17 << 40, (1 << 47) - PAGE_BYTES
 
 _INTERPRETER = "/lib64/ld-linux-x86-64.so.2"  # as the ABI has it
 _STACK_BYTES = range(8 << 20, 1 << 30)
 _PRIVATE_AND_FIXED, _ANONYMOUS_AND_UNRESERVED = 0x12, 0x4020
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_NO_NEW_PRIVS = 1, 15, 35, 14, 38
 _SET_MODE_FILTER, _NEW_LISTENER, _KEEP_SPECULATION = 1, 8, 4
+_PR_SET_TSC, _PR_TSC_SIGSEGV = 26, 2
 _LOADABLE = 1
 
 Argument = int | str | bytes | Path
@@ -85,9 +86,12 @@ class Script:
             self.call("mmap", start, end - start, protection, _PRIVATE_AND_FIXED, FIRST_FREE_FD, offset)
             self.call("close", FIRST_FREE_FD)
 
+    def trap_cycle_counter(self) -> None:
+        self.call("prctl", _PR_SET_TSC, _PR_TSC_SIGSEGV)
+
     def end_heap_at(self, end: int) -> None:
         """Or `brk` would move the loader's heap. This form of the call needs no privilege."""
-        code, data, heap = (_INTERPRETER_AT, _INTERPRETER_AT + 1), (_HEAP_AT, _HEAP_AT), (_HEAP_AT, end)
+        code, data, heap = (INTERPRETER_AT, INTERPRETER_AT + 1), (_HEAP_AT, _HEAP_AT), (_HEAP_AT, end)
         layout = _words(*code, *data, *heap, *[_STACK_TOP - 8] * 5, 0) + struct.pack("Ii", 0, -1)
         self.call("prctl", _PR_SET_MM, _PR_SET_MM_MAP, layout, len(layout))
 
@@ -122,18 +126,18 @@ def to_start(seccomp_filter: bytes, arguments: list[str], environment: Mapping[s
     entry, table, count = struct.unpack_from("24xQQ16xH", head)
     for kind, flags, offset, at, _, stored, size, _ in struct.iter_unpack("II6Q", head[table:][: 56 * count]):
         if kind == _LOADABLE:
-            at, protection = _INTERPRETER_AT + at, READ | flags & WRITE | EXECUTE * (flags & 1)
+            at, protection = INTERPRETER_AT + at, READ | flags & WRITE | EXECUTE * (flags & 1)
             script.map(at & -PAGE_BYTES, at + size, protection)
             script.map(at & -PAGE_BYTES, at + stored, protection, _INTERPRETER, offset & -PAGE_BYTES)
             if size > stored:
                 script.write(at + stored, bytes(-(at + stored) % PAGE_BYTES))
     # AT_PHDR, AT_PHENT, AT_PHNUM, AT_PAGESZ, AT_ENTRY, AT_CLKTCK and AT_SECURE
     facts = {
-        3: _INTERPRETER_AT + table,
+        3: INTERPRETER_AT + table,
         4: 56,
         5: count,
         6: PAGE_BYTES,
-        9: _INTERPRETER_AT + entry,
+        9: INTERPRETER_AT + entry,
         17: 100,
         23: 0,
     }
@@ -143,7 +147,7 @@ def to_start(seccomp_filter: bytes, arguments: list[str], environment: Mapping[s
     script.write(_STACK_TOP - len(stack), stack)
     script.end_heap_at(_HEAP_AT)
     script.call("chdir", FOLDER)
-    return script.finish(_INTERPRETER_AT + entry, _STACK_TOP - len(stack))
+    return script.finish(INTERPRETER_AT + entry, _STACK_TOP - len(stack))
 
 
 def _first_stack(arguments: list[str], environment: Mapping[str, str], facts: dict[int, int]) -> bytes:

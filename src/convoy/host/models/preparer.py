@@ -83,7 +83,10 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     except ValueError as error:
         raise Refused(str(error)) from None
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
-    model, facts = replace(model, is_contained=not found.images_problem), asdict(found)
+    model, facts = (
+        replace(model, is_contained=not found.images_problem, is_pure=not found.purity_problem),
+        asdict(found),
+    )
     del facts["conduct"], facts["missed_server"]
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
 

@@ -43,6 +43,7 @@ class Prepared(Struct):
     scouts_problem: str | None
     start: ProbedStart
     images_problem: str | None = None
+    purity_problem: str | None = None
     fmu_checksum: int = 0
     loadable: bool = True
 

@@ -61,13 +61,21 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
+    # A pure model is then computed once, but for a sample. Off, as nobody else has yet tried to make one give
+    # other rows. Turn it on where CPU is short. See journal/pure.md, which has what it gains.
+    compute_once: bool | None = None
 
     def access(self) -> Access:
         if len(self.forward or ()) > _MOST_FORWARDED:
             raise ValueError(f"forward: list at most {_MOST_FORWARDED} addresses")
         forward = tuple(map(_server, self.forward or ()))
         return Access(
-            self.shared_paths or (), forward, self.network, bool(self.unconfined), self.images is not False
+            self.shared_paths or (),
+            forward,
+            self.network,
+            bool(self.unconfined),
+            self.images is not False,
+            bool(self.compute_once),
         )
 
     def __post_init__(self) -> None:

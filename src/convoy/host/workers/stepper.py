@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import zip_longest
 from pathlib import Path
 from zlib import crc32
@@ -17,6 +17,7 @@ from convoy.host.base.worker_messages import (
     FromWorker,
     Initialised,
     Restore,
+    Sampled,
     Save,
     Saved,
     ToWorker,
@@ -67,6 +68,8 @@ class Stepper:
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._input_sum, self._logs_sum = 0, create.start.input_sum
         self._tells_sum = False
+        self._stretch, self._sample_path = create.start.stretch or (), create.sample_path
+        self._memory_sum: int | None = None
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
@@ -212,10 +215,30 @@ class Stepper:
             consumed = digest(first, self._inputs.get(first, count))
             rows = pack_rows(count, self._outputs.get(first, count))
             warned = pack(self._warned.get(first, count))
-            self._send(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False, warned))
+            self._send_rows(Outputs(self._copy, turn, first, count, rows, consumed, 0.0, False, warned))
             first += count
         if self._broke:
             self._send(self._broke)
+
+    def _send_rows(self, outputs: Outputs) -> None:
+        if not self.group.purity_problem:
+            outputs.is_pure, outputs.memory_sum = True, self._memory_sum
+        self._send(outputs)
+
+    def _steps_to_stretch(self) -> list[int]:
+        """A pure group stops at both its ends."""
+        ends = () if self.group.purity_problem else self._stretch
+        return [step - self.group.step for step in ends if step > self.group.step]
+
+    def _keep_sample(self) -> None:
+        group = self.group
+        if group.step not in self._stretch or group.purity_problem or group.failure or group.has_ended:
+            return
+        if group.step == max(self._stretch):
+            self._memory_sum = group.memory_sum()
+        elif self._sample_path:
+            with suppress(Unsaved, OSError):
+                self._send(Sampled(group.step, group.save(Path(self._sample_path))))
 
     def _save(self, path: Path) -> None:
         """Copies of this process are asked for the states, so a failure costs only the snapshot."""
@@ -274,7 +297,9 @@ class Stepper:
         block.rows = unpack_rows(self._spec.input_cells, block.count, block.rows)  # at its first slice
         inputs = memoryview(block.rows)[taken * row_bytes :]
         began_s = self._cpu_s()
-        count, rows = self.group.advance(inputs, block.count - taken, _SLICE_S)
+        count, rows = self.group.advance(
+            inputs, min([block.count - taken, *self._steps_to_stretch()]), _SLICE_S
+        )
         cpu_s = self._cpu_s() - began_s
         if missed := self._missed_server(first):  # in any step of this slice, so none of its rows counts
             self._fail(missed, bytes(inputs[:row_bytes]))
@@ -295,7 +320,8 @@ class Stepper:
                 self._send_warning_texts()
                 warned = pack(bits)
             rows = rows if block.bulk else pack_rows(count, rows)  # the agent takes a fingerprint of those
-            self._send(
+            self._keep_sample()
+            self._send_rows(
                 Outputs(
                     self._copy,
                     self._turn,

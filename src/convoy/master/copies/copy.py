@@ -6,6 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from convoy.master.copies.ageing import Ageing
+from convoy.master.copies.samples import Purity
 from convoy.master.copies.table import Role
 from convoy.master.exact.marks import UNLIMITED, Marks
 from convoy.master.exact.sheet import Past
@@ -48,6 +49,8 @@ class Copy:
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
     has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
     is_awaited: bool = False  # of a second copy: it was started to audit a restore
+    is_sample: bool = False  # of a second copy: it takes only its group's stretch
+    memory_sum: int | None = None  # of such a copy, at that stretch's end
     is_queued: bool = False  # of a second copy: its host has not granted its place yet
     moved: Group | None = None  # of a second copy on other platforms than its run's: its group on those
 
@@ -154,6 +157,7 @@ class Slot:
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows
     cpu_s: float = 0.0
     timed_steps: int = 0
+    purity: Purity = field(default_factory=Purity)
     step_bytes: int = field(init=False)  # of an input row and an output row
 
     def __post_init__(self) -> None:

@@ -113,6 +113,7 @@ class Crew:
         """The places, if they must be saved before any more rows are."""
         record, unconfirmed, slots = self._record, self._exact.unconfirmed(), self._roster.slots
         started = (s.second for s in slots if s.second and not (s.second.is_queued or s.second.moved))
+        started = (copy for copy in started if not copy.is_sample)  # the next master would count it in full
         seconds = {copy.slot.marks.index: Place(copy.name, copy.host.name, None) for copy in started}
         whole = slots if self._exact.is_complete else []
         repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]

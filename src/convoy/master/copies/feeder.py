@@ -105,6 +105,10 @@ class Feeder:
             if not copy.from_snapshot:
                 exact.confirm(marks, last)
         stream.done = last
+        if copy.is_sample:
+            copy.memory_sum = outputs.memory_sum
+        elif copy is slot.working:
+            slot.purity.note(outputs, copy.host.name)
         self._note_repeated(copy)
 
     def _aged_limit(self, copy: Copy, limit: int) -> int:

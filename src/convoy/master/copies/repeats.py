@@ -157,7 +157,7 @@ class Repeats:
             return False
         replay_s = max(slot.step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
         group = slot.marks.group
-        if replay_s < _EARLY_FROM_S:
+        if replay_s < _EARLY_FROM_S or (slot.purity.holds and len(self._hosts.candidates(group)) > 1):
             return False
         if copy.host.rations(group):  # with images, it loses little if it must give its seats up again
             has_images = self.may_restore(slot) and self._roster.image_step(slot) > 0
@@ -273,10 +273,34 @@ class Repeats:
             snapshots = self.may_restore(slot)
             start = Start(copy.name, copy.stream.turn, snapshots, beginning, moving=not copy.is_awaited)
             start.held_step = slot.marks.real * copy.is_awaited
-            if snapshots and not copy.moved:
+            if snapshots and not copy.moved and self._may_sample(copy):
+                copy.is_sample = copy.may_restore = slot.purity.has_fallen = True
+                copy.repeats = False
+            elif snapshots and not copy.moved:
                 start.line, start.image_step = slot.repeating.line, self._roster.image_step(slot)
                 copy.may_restore = start.image_step > 0
             self._roster.send(copy, start)
+
+    def _may_sample(self, copy: Copy) -> bool:
+        stretch, exact = self._roster.stretch(copy.slot), self._exact
+        return bool(
+            stretch
+            and exact.is_complete
+            and copy.slot.purity.allows_sample(copy.host.name, stretch[1], exact.end_step)
+        )
+
+    def _follow_sample(self, copy: Copy) -> None:
+        slot, stretch = copy.slot, self._roster.stretch(copy.slot)
+        assert stretch
+        if copy.restored_step == 0:  # it found no image, so it takes all the steps
+            copy.is_sample, copy.repeats = False, True
+        elif copy.restored_step == stretch[0] and copy.stream.done < stretch[1]:
+            self._feeder.feed(copy, stretch[1])
+        elif copy.restored_step == stretch[0] and copy.memory_sum == slot.purity.memory_sum:
+            self._exact.note_repeated(slot.marks, self._exact.end_step)
+        else:
+            self._roster.release(copy)
+            self._reserve(slot, self._candidates(slot))
 
     def _tend(self, copy: Copy) -> None:
         slot, host, exact = copy.slot, copy.host, self._exact
@@ -355,7 +379,9 @@ class Repeats:
                 copy.stream.past = self._cohort
 
     def _awaits_cohort(self, copy: Copy) -> bool:
-        return self._cohort is None and copy.stream.sent == 0 and self._exact.is_complete
+        return (
+            self._cohort is None and copy.stream.sent == 0 and self._exact.is_complete and not copy.is_sample
+        )
 
     def note_repeated(self, copy: Copy) -> None:
         state, past = copy.slot.repeating, copy.stream.past
@@ -370,7 +396,10 @@ class Repeats:
 
     def feed(self, copy: Copy) -> None:
         exact, stream = self._exact, copy.stream
-        if not self._awaits_cohort(copy):
+        if copy.is_sample:
+            if stream.attached:
+                self._follow_sample(copy)
+        elif not self._awaits_cohort(copy):
             saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
             if copy.placed_s < self._complete_s or copy.placed_s == self._begun_s:
                 saved = min(saved, self._ageing.step)

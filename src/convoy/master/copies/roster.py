@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Callable, Iterator
 
+from convoy.master.copies import samples
 from convoy.master.copies.copy import Copy, Slot, Stream
 from convoy.master.copies.input_sums import InputSums
 from convoy.master.copies.table import Role
@@ -72,6 +73,8 @@ class Roster:
     def send(self, copy: Copy, message: Message) -> None:
         if isinstance(message, Start):
             message.is_open = copy.slot.history.is_open
+            if copy.is_sample or copy.role is not Role.SECOND:
+                message.stretch, message.is_sample = self.stretch(copy.slot), copy.is_sample
             message.needs_origin = not copy.slot.outlook or copy.slot.outlook.needs_origin
             if message.snapshot_step or message.image_step:
                 message.input_sum = self.input_sums.written.get(copy.slot.marks.index)
@@ -182,6 +185,9 @@ class Roster:
         return (
             0 if slot.history.is_open else max(min(step, self._exact.saved_step - SNAPSHOT_MARGIN_STEPS), 0)
         )
+
+    def stretch(self, slot: Slot) -> tuple[int, int] | None:
+        return samples.stretch(self._job, slot.marks.index)
 
     def release_stray(self, name: str, host: Host) -> None:
         if name not in self._copies:

@@ -106,6 +106,8 @@ class Start(ForCopy):
     image_step: int = 0  # as `snapshot_step`, for a move or a second copy, which restore nothing but images
     line: int | None = None  # of a second copy: it shares images only with the second copies of this number
     needs_origin: bool = True  # as in the group's last Outlook
+    stretch: tuple[int, int] | None = None  # a pure copy takes an image at one step, and sums up at the other
+    is_sample: bool = False  # a second copy that is to begin at that image
 
 
 class StartPart(ForCopy):
@@ -258,6 +260,8 @@ class Outputs(ForCopy):
     brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place
     warned: Warned | None = None
     input_sum: int | None = None  # at its last step, from a copy that has taken or restored an image
+    is_pure: bool = False  # nothing but its inputs has reached it, since step 0
+    memory_sum: int | None = None  # of a pure copy that has been at its stretch's end: its memory there
 
 
 class Scouted(ForCopy):

@@ -1,0 +1,105 @@
+"""A group is pure only while nothing but its inputs has reached it. No model is given a false answer."""
+
+import pytest
+from msgspec.structs import replace
+from support.fmi import pack, take
+
+from convoy.fmi.package.model import Access
+from convoy.fmi.probe.qualify import probe
+from convoy.fmi.runner import ready
+from convoy.fmi.runner.guard import Uncontained
+
+TOP = "#include <sys/random.h>\nstruct stat s; struct timeval at; int fd;"
+TABLE = {"resources/table": b"7"}
+
+
+@pytest.fixture(autouse=True, scope="module")
+def _where_runners_can_be_watched(tmp_path_factory):
+    runner = ready.start(tmp_path_factory.mktemp("runner"), is_watched=True)
+    runner.close()
+    if runner.purity.problem:
+        pytest.skip(f"no runner is pure here: {runner.purity.problem}")
+
+
+@pytest.fixture
+def watched(model, contained):
+    return lambda step, top="", start="": contained(
+        replace(model(TOP + top, start, step, files=TABLE), is_pure=True)
+    )
+
+
+@pytest.mark.parametrize("restores", [False, True])
+@pytest.mark.parametrize(
+    "truth",
+    [
+        "time(0) >= 1700000000",
+        "!gettimeofday(&at, 0) && at.tv_sec >= 1700000000",
+        "clock() > 0",
+        "getpid() > 1",
+        "getrandom(&s, 8, 0) == 8",
+        'read(open("/dev/urandom", 0), &s, 8) == 8',
+        'open("/etc/passwd", 0) > 0',
+        'creat("x", 0600) > 0',  # it has a time
+        '!stat(".", &s)',
+        'getdents64(fd = open(".", 0), &s, 99) > 0 && !close(fd)',  # in its file system's order
+    ],
+)
+def test_the_class_falls_for_good_and_the_answer_is_true(watched, tmp_path, truth, restores):
+    group, image = watched(f"y = u && {truth};"), tmp_path / "image"
+    if restores:
+        group.save(image), group.restore(image)
+    assert take(group, [0]) == [0] and group.purity_problem is None
+    assert take(group, [1]) == [1] and group.purity_problem
+    group.save(image), group.restore(image)
+    assert group.purity_problem
+
+
+@pytest.mark.parametrize(
+    "deed",
+    [
+        '__asm__ volatile("rdtsc" ::: "eax", "edx");',
+        '__asm__ volatile("cpuid" ::: "eax", "ebx", "ecx", "edx");',
+        "mmap(0, 1, PROT_READ | PROT_EXEC, 0x22, -1, 0);",
+        "mprotect(mmap(0, 1, 3, 0x22, -1, 0), 1, PROT_EXEC);",
+    ],
+)
+@pytest.mark.parametrize("restores", [False, True])
+def test_what_cannot_be_watched_is_not_carried_out(watched, tmp_path, deed, restores):
+    group = watched(f"if (u) {{ {deed} }}")
+    if restores:
+        group.save(tmp_path / "image"), group.restore(tmp_path / "image")
+    with pytest.raises(Uncontained):
+        take(group, [1])
+
+
+def test_a_stretch_ends_in_the_same_memory_whatever_else_its_copy_did(watched, tmp_path):
+    start = 'FILE *f = fopen(resource("table"), "r"); y = fgetc(f); fclose(f);'
+    group = watched("free(p), p = malloc(99), *p = u, y += sin(t) + rand();", "double *p;", start)
+    take(group, [1] * 50), group.save(tmp_path / "image")
+    assert group.scout(pack([2] * 20), 20, 60).count == 20
+    take(group, [1] * 7), group.save(tmp_path / "other")
+    rows, memory_sum = take(group, [1] * 3), group.memory_sum()
+    assert group.purity_problem is None
+    for last_input in 1, 2:
+        group.restore(tmp_path / "image")
+        assert take(group, [1] * 9 + [last_input])[7:] == rows
+        assert (group.memory_sum() == memory_sum, group.purity_problem) == (last_input == 1, None)
+
+
+@pytest.mark.parametrize(
+    ("step", "problem"),
+    [
+        ('printf("%g", y += u);', None),
+        ("time(0);", "it calls time"),
+        ('if (t > 1e9) y = !getenv("A");', "it uses getenv"),
+        (
+            'if (t > 1e9) __asm__ volatile("rdrand %%eax" ::: "eax");',
+            "its code may ask the CPU for random numbers",
+        ),
+        ('__asm__ volatile("rdtsc" ::: "eax", "edx");', "it uses rdtsc or cpuid, or crashes"),
+    ],
+)
+def test_a_probe_says_why_a_contained_model_is_not_pure(model, step, problem):
+    found = probe(replace(model(step=step), access=Access(compute_once=True)))
+    assert found.purity_problem == problem
+    assert found.images_problem is None or "rdtsc" in step  # a restored runner has no counter either

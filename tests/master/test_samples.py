@@ -1,0 +1,98 @@
+"""A pure group is computed once, if another host comes to the same rows and memory in one stretch."""
+
+from collections import Counter
+
+import pytest
+from master.test_repeats import LONG, seconds, world_of
+from support import toys
+from support.stepping import Host
+
+from convoy.master.copies import samples
+from convoy.wire.formats.records import Kind
+
+STEPS = 1500
+ONCE, TWICE = STEPS + STEPS // samples.SHARE, 2 * STEPS
+
+
+@pytest.fixture
+def start(monkeypatch):
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr(Host, "is_pure", True)
+
+    def start(hosts=2):
+        world = world_of(hosts=hosts)
+        world.counts = Counter()  # of each unit's steps
+
+        world.slice_steps = STEPS
+
+        def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+            count, rows = advance(group, inputs, min(count, world.slice_steps), *more)
+            world.counts[group.spec.units[0].name] += count
+            return count, rows
+
+        monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+        return world, world.submit(LONG, scouts=False)
+
+    return start
+
+
+def finish(world, log):
+    """Gives the steps that unit u1 has taken in all."""
+    world.finish()
+    world.run(2)
+    assert (log.status().state, log.rows(), world.vault) == ("finished", toys.lockstep(LONG), {})
+    return world.counts["u1"]
+
+
+def groups(world):
+    hosts = (host for name, host in world.hosts.items() if name.startswith("birch") and host.agent)
+    return [tenant._worker.stepper.group for host in hosts for tenant in host.agent.tenants.values()]
+
+
+def test_only_the_stretch_is_taken_again(start):
+    assert finish(*start()) == ONCE
+
+
+def test_with_no_other_host_it_is_computed_twice(start):
+    assert finish(*start(hosts=1)) == TWICE
+
+
+def test_so_it_is_if_its_class_falls_in_the_last_steps(start):
+    world, log = start()
+    world.until(lambda: log.status().computed_step >= STEPS - 5)
+    (group,) = groups(world)
+    assert group.step < STEPS
+    group.purity_problem = "it calls time"
+    assert finish(world, log) == TWICE
+
+
+def test_so_it_is_if_the_image_is_gone(start):
+    world, log = start()
+    world.until(lambda: log.status().computed_step >= STEPS - 5)
+    world.vault.clear()
+    assert finish(world, log) == TWICE
+
+
+def test_so_it_is_if_the_memory_differs(start):
+    world, log = start()
+    world.flaw = lambda what, step: what == "memory" and log.status().saved_step == STEPS
+    assert finish(world, log) == ONCE + STEPS
+
+
+def test_a_new_master_does_not_take_a_sample_for_a_second_computation(start, monkeypatch):
+    world, log = start()
+    world.until(lambda: seconds(world))
+    world.slice_steps = 1
+    monkeypatch.setattr(Host, "slice_s", 0.03)
+    world.run(1.5)
+    assert log.status().state == "running"
+    world.fail_over()
+    world.slice_steps = STEPS
+    assert finish(world, log) >= TWICE
+
+
+def test_a_model_whose_sample_gives_other_rows_fails_its_run_if_it_does_not_repeat_itself(start):
+    world, log = start()
+    world.flaw = lambda what, step: what == "step" and log.status().saved_step == STEPS
+    world.until(lambda: log.last(Kind.END), 2000)
+    assert log.status().state == "failed" and "does not repeat itself" in log.status().error
