@@ -498,10 +498,7 @@ def test_a_host_that_hears_its_own_statement_back_has_not_restarted():  # bug 52
     assert not agent.has_restarted
 
 
-SLOW_OFFER = pytest.mark.xfail(strict=True, reason="bug 525: no memory is kept for a model that is not ready")
-
-
-@pytest.mark.parametrize("later_s", [1, pytest.param(6, marks=SLOW_OFFER)])
+@pytest.mark.parametrize("later_s", [1, 6, 100])  # bug 525
 def test_a_host_that_starts_again_keeps_memory_for_a_model_that_it_offers_later(later_s):
     world = World()
     world.supplier("ash", hosts=1, **MEMORY)
@@ -517,7 +514,7 @@ def test_a_host_that_starts_again_keeps_memory_for_a_model_that_it_offers_later(
     queued.units["u0"] = Unit("ash/quick")
     later = world.submit(queued, [quick.interface, world.hosts["birch-1"].interface], scouts=False)
     host.kill()
-    host.offers = lambda: [quick]
+    host.offers, host.pinned_in_preparation = lambda: [quick], lambda: {"toy"}
     host.start()
     world.run(later_s)
     host.offers = lambda: [toy, quick]

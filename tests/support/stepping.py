@@ -256,6 +256,7 @@ class Host:
         self.world.vault.pop((run, group), None)
 
     unready = coming = ()
+    pinned_in_preparation = set
 
     def offers(self):
         shared = least(self.config.defaults.seats, self.config.defaults.instances)

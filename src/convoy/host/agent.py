@@ -45,10 +45,8 @@ from convoy.wire.messages.stepping import (
 TICK_S = 0.5
 _STRAY_TICKS = 4
 _SEAT_PATIENCE_S = 3.0  # a rebuilt copy's seat may still count as its lost host's
-_RECOVERIES_FIRST_S = 3.0  # seats and memory are at first for the runs that lost them with this host
-_RETRY_S = 8.0  # by then a master has asked again for the seat of a copy that it gave up for lost
+_RECOVERIES_FIRST_S = 3.0  # its memory is at first for the runs that lost it with this host
 _LEAVING_S = 6.0  # by then an evicted worker has been killed
-_MASTERLESS_S = 15.0  # for so long, a second copy keeps its place in line until the run's next master asks
 
 
 def _finishes(place: Reserve) -> bool:
@@ -70,6 +68,7 @@ class Agent:
         self.draining = self.disk_failed = self.disk_hangs = False
         self.has_restarted = False  # so runs under way may have lost their places here
         self.awaits_closings = False  # that the brokers may have lost. Meanwhile it runs nothing
+        self.probes_behind_runs: set[str] = set()  # models whose probes may have to wait until a run ends
         self._stuck: dict[str, Stuck] = {}
         self.receipts = KeptReceipts()
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows
@@ -83,12 +82,10 @@ class Agent:
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
         self._start_parts: dict[str, StartParts] = {}  # of those
         self._unseated: dict[str, tuple[Start, float]] = {}  # until when each may wait for a seat to free
-        self._masterless: dict[str, float] = {}  # of those, and until when each is kept
         self._bequests: dict[str, Reserve] = {}  # to those: the ended copy whose seats each will take over
         self._rationed: set[str] = set()  # the models that it has ever offered with seats
         self._offered: set[str] = set()  # all that it has offered, if it `has_restarted`
         self._fresh: dict[str, float] = {}  # by model: until when no queued run gets it
-        self._kept_for_kill_s = float("-inf")
         self._pulses: dict[str, float | None] = {}  # by connected broker: its clock less ours
         self._rests_s: dict[str, float] = {}  # likewise, as in its last Pulse
         self._was_draining = False, False  # with `disk_failed`, at the last tick
@@ -134,12 +131,11 @@ class Agent:
 
     def _offer_to(self, broker: str) -> None:
         config, models = self.config, self.library.offers()
-        fresh = {model.interface.name for model in models if model.seats is not None} - self._rationed
-        self._rationed |= fresh
+        self._rationed |= {model.interface.name for model in models if model.seats is not None}
         if self.has_restarted:
-            fresh |= {model.interface.name for model in models} - self._offered
+            fresh = {model.interface.name for model in models} - self._offered
             self._offered |= fresh
-        self._keep_for_recoveries(fresh, _RECOVERIES_FIRST_S)
+            self._fresh |= dict.fromkeys(fresh, self.shell.now_s() + _RECOVERIES_FIRST_S)
         for index, model in enumerate(models):
             interface = model.interface
             if interface.sha256 in self.unfaithful:
@@ -156,20 +152,6 @@ class Agent:
         unready = sorted(self.library.overruled) if self.awaits_closings else self.library.unready
         awaited = unready, self.library.coming
         self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, *awaited))
-
-    def _keep_for_recoveries(self, models: Iterable[str], for_s: float) -> None:
-        self._fresh |= {name: max(self._fresh.get(name, 0.0), self.shell.now_s() + for_s) for name in models}
-
-    def note_killed(self, lost: Reserve) -> None:
-        """Queued runs get as long a turn between two kills, or one that recurs would starve them."""
-        if self.shell.now_s() >= self._kept_for_kill_s + 2 * _RETRY_S:
-            self._kept_for_kill_s = self.shell.now_s()
-            self._keep_seats(lost)
-
-    def _keep_seats(self, lost: Reserve) -> None:
-        """Those of this host alone, which no broker counts, go to no queued run before its recovery asks."""
-        models = (unit.model for unit in lost.spec.units)
-        self._keep_for_recoveries(filter(self.library.host_seats, models), _RETRY_S)
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""
@@ -225,18 +207,7 @@ class Agent:
                 tenant.master = None
         for place, maker in list(self._reservations.values()):
             if maker == broker:
-                self._lose_master(place)
-
-    def _lose_master(self, place: Reserve) -> None:
-        """A second copy stays in line, or a queued run would get the seats that its run has given up."""
-        if not place.second:
-            self._cancel(place)
-        elif place.copy not in self._masterless:
-            self._masterless[place.copy] = self.shell.now_s() + _MASTERLESS_S
-            self._unseated.pop(place.copy, None)
-            self.places.dequeue(place)
-            self.seats.free(place)
-            self._enqueue(place)
+                self._cancel(place)
 
     def receive(self, broker: str, message: ToHost) -> None:
         # Nearly all messages are of these types, and a `case` would take longer to tell.
@@ -338,7 +309,6 @@ class Agent:
         del self._reservations[place.copy]
         self._unseated.pop(place.copy, None)
         self._start_parts.pop(place.copy, None)
-        self._masterless.pop(place.copy, None)
         if ended := self._bequests.pop(place.copy, None):
             self.free_seats(ended)
         self.places.dequeue(place)
@@ -409,14 +379,10 @@ class Agent:
 
     def _let_go(self, broker: str, message: Detach | Release) -> None:
         place, maker = self._reservations.get(message.copy, (None, None))
-        if place and isinstance(message, Detach) and maker == broker:
-            self._lose_master(place)
-        elif place and isinstance(message, Release) and (maker == broker or place.copy in self._masterless):
+        if place and maker == broker:
             self._cancel(place)
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
-            if tenant.was_cut_off and not (message.run_over or message.rows_saved):
-                self._keep_seats(tenant.place)
             self.evict(tenant, bequeaths=message.rows_saved)
             if (message.run_over or message.rows_saved) and tenant.has_snapshots:
                 self.shell.forget(tenant.place.run, tenant.place.group)
@@ -462,14 +428,11 @@ class Agent:
         if self._review_due:
             self._review_due = False
             for state in self.places.review(self._has_seats, self.config.shares):
-                if state.copy not in self._masterless:
-                    self.shell.send(self._reservations[state.copy][1], state)
+                self.shell.send(self._reservations[state.copy][1], state)
 
     def _has_seats(self, place: Reserve) -> bool:
         if self._fresh and not place.second and any(unit.model in self._fresh for unit in place.spec.units):
             return False
-        if place.copy in self._masterless:
-            return self.seats.is_due_everywhere(place)
         return place.copy in self._bequests or self.seats.is_due(place, self._reservations[place.copy][1])
 
     def tick(self) -> None:
@@ -478,9 +441,7 @@ class Agent:
         self._ticks += 1
         self.meter.tick(elapsed_s)
         crowd = Crowd((tenant.snapshotting.cost.replay_s for tenant in self._firsts()), self._heir_cores)
-        in_reach = self.seats.in_reach()
         for tenant in list(self.tenants.values()):
-            tenant.was_cut_off |= tenant.master not in in_reach
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
         stuck = ((copy, why) for copy, tenant in self.tenants.items() if (why := tenant.standstill.why))
@@ -489,8 +450,11 @@ class Agent:
         take_due([tenant.snapshotting for tenant in self.tenants.values()], crowd, self.config, now_s)
         if self.draining:
             self._turn_away(lambda place: None if _finishes(place) else Lost(place.copy))
-        for copy in [copy for copy, until_s in self._masterless.items() if until_s <= now_s]:
-            self._cancel(self._reservations[copy][0])
+        if (
+            self.has_restarted
+            and self.library.pinned_in_preparation() - self._offered - self.probes_behind_runs
+        ):
+            self._fresh |= dict.fromkeys(self._offered, now_s + _RECOVERIES_FIRST_S)
         for model in [model for model, until_s in self._fresh.items() if until_s <= now_s]:
             del self._fresh[model]
             self._review_due = True
@@ -502,7 +466,6 @@ class Agent:
         strays = {}
         if self._ticks % _STRAY_TICKS == 0:
             strays = {name: tenant.place.run for name, tenant in self.tenants.items() if not tenant.master}
-            strays |= {copy: self._reservations[copy][0].run for copy in self._masterless}
         before, self._was_draining = self._was_draining, (self.draining, self.disk_failed)
         for broker in self._pulses:
             if not self._rests_s.get(broker) or before != self._was_draining:

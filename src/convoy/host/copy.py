@@ -79,8 +79,6 @@ class Landlord(Protocol):
 
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
-    def note_killed(self, lost: Reserve) -> None: ...
-
     def evict(self, tenant: "Tenant") -> None: ...
 
 
@@ -94,7 +92,6 @@ class Tenant:
         self._shell = shell = agent.shell
         self.place = place
         self.master: str | None = master
-        self.was_cut_off = False  # from its master, which may have given it up for lost
         self.epoch = place.epoch
         config = agent.config
         may_use_runner = not start.is_open and (start.beginning is None or start.beginning.may_use_runner)
@@ -351,8 +348,6 @@ class Tenant:
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
         if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"
-        if cause == "killed":
-            self._agent.note_killed(self.place)
         self._tell(lost)
         self._agent.evict(self)
 

@@ -22,7 +22,7 @@ class ProbeSeats:
     """Takes one seat for each probe, among all the supplier's hosts and then on this one."""
 
     def __init__(self, agent: Agent) -> None:
-        self.behind_runs: set[str] = set()  # models whose probes may have to wait until a run ends
+        self.behind_runs = agent.probes_behind_runs
         self._agent = agent
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 

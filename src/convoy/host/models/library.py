@@ -237,6 +237,12 @@ class Library:
     def is_preparing(self) -> bool:
         return bool(self._preparing)
 
+    def pinned_in_preparation(self) -> set[str]:
+        """The models that unfinished runs need, and that it is preparing without having failed to."""
+        return {name for name, _ in self._preparing} & {
+            name for name, _ in self.pinned.builds
+        } - self.problems.keys()
+
     async def refresh(self, patience_s: float | None = None) -> None:
         """Brings the offers up to date with the folder.
 

@@ -31,10 +31,7 @@ from convoy.wire.messages.stepping import (
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 _NO_SESSION = -1
-_AHEAD = {  # of every run's priority. Probes, for which a start may wait, come between these.
-    Role.SECOND: -(1 << 62),  # it gets the place that its own run gives up
-    Role.RETIRED: -(1 << 60),  # see `keep_seats`
-}
+_AHEAD = -(1 << 62)  # of every run's priority: a second copy gets the place that its own run gives up
 
 
 def run_of(copy: str) -> str:
@@ -116,18 +113,14 @@ class Roster:
         job, number, marks = self._job, next(self._numbers), slot.marks
         copy = self.adopt(f"{job.id}.{number:x}", slot, host, role)
         copy.stream.session, copy.stream.turn = host.session, number % _TURNS
-        cores, memory_bytes = (0.0, 0) if role is Role.RETIRED else host.demand(marks.group)
+        cores, memory_bytes = host.demand(marks.group)
         host.promised_cores += cores
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
-        rank = _AHEAD.get(role, self.rank[0]), *self.rank[1:]
-        flags = urgent, role in _AHEAD, urgent and host.load.draining
+        rank = _AHEAD if role is Role.SECOND else self.rank[0], *self.rank[1:]
+        flags = urgent, role is Role.SECOND, urgent and host.load.draining
         person = zlib.crc32(job.submitted_by.encode())
         self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person))
         return copy
-
-    def keep_seats(self, slot: Slot, host: Host) -> Copy:
-        """A reservation that is never started. Being early in line, it keeps queued runs from those seats."""
-        return self.reserve(slot, host, Role.RETIRED, urgent=False)
 
     def attach(self, copy: Copy) -> None:
         self._end_turn(copy)
