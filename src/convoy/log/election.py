@@ -176,7 +176,9 @@ class Elections:
         A position then names one record, even across a restore of every disk.
         """
         state, above = self._state, replica.head.promised
-        if state.ledger.accepted or state.overridden(members) or state.needs_rescue(replica):
+        # An undone time may have had a log of this name, whose epochs hosts still honour.
+        may_repeat = bool(state.ledger.lineage.generations) and not replica.head.length
+        if state.ledger.accepted or may_repeat or state.overridden(members) or state.needs_rescue(replica):
             above = max(above, ERA_EPOCHS * state.overrides)
         stride = LONGEST_STRIDE if above or replica.log != DIRECTORY else _FIRST_STRIDE
         return above + 1 + sum(state.ledger.lives.values()) % stride

@@ -32,7 +32,8 @@ SIZES = {
 class Sites(Operations):
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
-        self.limits = admission.limits(seed).items()
+        # Its endless runs must all be let in, so it keeps the queue's real length.
+        self.limits = [each for each in admission.limits(seed).items() if "QUEUE" not in each[0]]
         self.trace, self.replicas = trace, random.choice([3, 3, 5])
         sizes, witness = random.choice(SIZES[self.replicas]), random.random() < 0.7
         sites = [f"s{number}" for number, size in enumerate(sizes, 1) for _ in range(size)]
