@@ -328,6 +328,7 @@ class Merge:
         if own in self._ledger.veterans and any(r.members == Members((own,)) for r in state.active.values()):
             self._note_loss([own])  # no answer shows a log that has no other member
         self._ledger.forgetful = False
+        self._suspected = {each for each in self._suspected if not self._accepted.issuperset(each[2])}
         self._accepted.clear()
         state.outbox.store_ledger(self._ledger)
 
