@@ -2,6 +2,7 @@
 
 python -m bench campaign --runs 200 --no-scouts
 python -m bench campaign --runs 2000 --steps 100      # little but starts
+python -m bench campaign --runs 100 --colleague 15    # one more run, 15 s behind the batch, against alone
 
 Every run must finish, with the parameters that were drawn for it. `--checked` of them, drawn by lot, are
 compared with `convoy reference`, which is given the parameters that the report shows.
@@ -9,6 +10,7 @@ compared with `convoy reference`, which is given the parameters that the report 
 
 import random
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from statistics import median
 
@@ -43,6 +45,24 @@ def check(fleet: Fleet, reports: list[RunReport], checked: int) -> None:
             raise SystemExit("\n".join(faults))
 
 
+def colleagues_run(fleet: Fleet, scouts: bool) -> Callable[[], str]:
+    """Gives a call that times one of the study's runs as another person's."""
+    operator, profile = Nodes(fleet.directory).operator_profile, fleet.folder / "colleague.toml"
+    invitation = fleet.convoy("invite", "customer", "korvath", "--profile", operator).strip()
+    fleet.convoy("join", invitation, "--name", "colleague", "--output", profile)
+    scenario = load_scenarios(fleet.scenarios[0])[0]
+
+    def timed() -> str:
+        with Client(profile) as client:
+            began_at = time.time()
+            (run,) = client.wait(client.submit(scenario, scouts=scouts))
+        if not (run.state == "finished" and run.started_at and run.ended_at):
+            raise SystemExit(f"the colleague's run is {run.state}: {run.error}")
+        return f"started after {run.started_at - began_at:.1f} s, ended after {run.ended_at - began_at:.1f} s"
+
+    return timed
+
+
 def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("--runs", type=int, default=200)
@@ -50,6 +70,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--checked", type=int, default=12)
     parser.add_argument("--no-scouts", action="store_true")
+    parser.add_argument("--colleague", type=float, metavar="SECONDS")
     add_program(parser)
     options = parser.parse_args()
     example = make("campaign", options.runs, options.steps, options.seed)
@@ -65,10 +86,16 @@ def main() -> None:
             processes.append(sum(len(n.pids) for n in Nodes(fleet.directory).status() if n.role == "host"))
             stalled.update(run.id for run in client.status(batch, brief=True) if run.state == "stalled")
 
+        if options.colleague:
+            one_more = colleagues_run(fleet, not options.no_scouts)
+            print(f"a colleague's run, alone: {one_more()}")
         processes, stalled, before, began_at = [0], set[str](), cpu_by_role(fleet), time.time()
         batch = timed("submit", *fleet.scenarios, "--id", *["--no-scouts"] * options.no_scouts).strip()
         timed("status", batch)
         with every(_LOOK_S, look):
+            if options.colleague:
+                time.sleep(options.colleague)
+                print(f"behind the batch: {one_more()}")
             runs = client.wait(batch)
         cpu, seconds = cpu_by_role(fleet) - before, max(run.ended_at or 0 for run in runs) - began_at
         took_s = [run.ended_at - run.started_at for run in runs if run.ended_at and run.started_at]

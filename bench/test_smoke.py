@@ -30,7 +30,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "vehicles": ("--runs 1 --steps 50 --bits 32", "every result equals"),
     "peers": ("delayed --delayed-steps 500", "with scouts: 500 steps"),
     "night": ("--example exact --runs 2 --steps 50 --alone", "every result equals"),
-    "campaign": ("--runs 4 --steps 50", "4 drawn by lot equal"),
+    "campaign": ("--runs 4 --steps 50 --colleague 0.1", "4 drawn by lot equal"),
     "standstill": ("--runs 5 --costly 1 --substeps 50 --seconds 2", "every saved row equals"),
     "morning": ("--runs 2 --steps 100", "equal the rows"),
     "exchange": ("--copies 2 --brokers 2 --seconds 1.5", "exchanges a second"),
