@@ -25,6 +25,6 @@ Reading the campaign example's 100,000 cases, on one core:
 | --- | --- |
 | Each case built and checked whole, as before | 9.7 |
 | Cases that differ only in parameters share the rest | 5.7 |
-| And with the garbage collector held off | 1.7 |
+| And with the garbage collector held off, as the commands nearly do | 1.7 |
 
 The guess was that drawing would matter. It is under 0.1 s, apart from importing SciPy, which only a file with a sample pays.

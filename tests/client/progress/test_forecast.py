@@ -224,7 +224,7 @@ def test_a_stalled_run_has_no_forecast():
 
 def test_a_batch_is_limited_by_the_cores_that_its_runs_share():
     whole = forecast([job([("a", "b")])] * 400, None, conditions({"b-co/m": 1e-4}))
-    assert whole.remaining_s == pytest.approx(2 * 40)  # every step is computed twice
+    assert whole.remaining_s == pytest.approx(2 * 40 + 400 * 0.05)  # every step twice, and the starts
     assert whole.reason.startswith("b-co has")
 
 

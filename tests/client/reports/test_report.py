@@ -1,4 +1,5 @@
 import csv
+from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import pyarrow.parquet
@@ -6,6 +7,7 @@ import pytest
 from bs4 import BeautifulSoup
 from support.client import status_of
 
+from convoy.client.api.judging import Judging
 from convoy.client.reports.report import assemble
 from convoy.wire.messages.status import Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement, Plot
@@ -101,3 +103,18 @@ def test_every_file_has_the_warnings_of_a_run_that_passed(tmp_path, kind, text):
     report = report_of(judgement(), warnings={"u": Warnings(5, 6)})
     report.write(path := tmp_path / f"r.{kind}")
     assert report.passed and text in path.read_text()
+
+
+@pytest.mark.parametrize(("unstarted", "judged"), [(3, 5), (600, 2)])
+def test_a_report_does_not_fetch_the_settings_of_many_runs_that_never_started(unstarted, judged):
+    runs = [status_of(id=f"b1-{n}") for n in range(2)]
+    runs += [status_of(id=f"b1-{2 + n}", state="cancelled", saved_step=-1) for n in range(unstarted)]
+    asked = []
+
+    def judge(some, rules):
+        asked.extend(some)
+        return {run.id: judgement() for run in some}
+
+    report = Judging.report(SimpleNamespace(status=lambda *_, brief: runs, judge=judge), "b1")
+    assert len(asked) == judged
+    assert [run.verdict for run in report.runs] == ["passed"] * 2 + ["did not finish"] * unstarted

@@ -22,6 +22,7 @@ Basis = Literal["measured", "earlier runs", "model", "guess"]
 # The steps a round trip that scouts gain in a loop that has never run: the least, the likely and the most.
 _THERMAL_GAINS, _OTHER_GAINS = (60.0, 300.0, 600.0), (3.0, 70.0, 250.0)
 _GUESSED_SCOUT_STEPS = 6.0  # of the costliest group, that a step waits for
+_START_CPU_S = 0.05  # of a host, to start and end both copies of a group; see journal/starts-and-shares.md
 _WARM_TRIPS = 50  # before a loop has its pace
 
 
@@ -131,8 +132,9 @@ def _shared_limits(runs: Sequence["_Run"], conditions: Conditions, now_s: float)
     for run in runs:
         for group, cost_s in zip(run.graph.plan.groups, run.graph.step_costs_s, strict=True):
             demand_s[group.supplier] += cost_s * (run.steps_left + run.steps_to_repeat)
+            demand_s[group.supplier] += _START_CPU_S * (not run.status or run.status.state == "queued")
     limits = [
-        (cpu_s / cores, f"{supplier} has {duration(cpu_s)} of stepping to do on {cores:g} cores")
+        (cpu_s / cores, f"{supplier} has {duration(cpu_s)} of starting and stepping to do on {cores:g} cores")
         for supplier, cpu_s in demand_s.items()
         if cpu_s and (cores := conditions.cores.get(supplier))
     ]

@@ -11,7 +11,7 @@ from convoy.master.exact.run import Failure
 from convoy.master.placement.host import Host
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.model.plan import Group
-from convoy.text import printable
+from convoy.text import listed, printable
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.hosting import Offer
 from convoy.wire.messages.stepping import Declined, FromCopy, Lost, Reserved
@@ -61,6 +61,9 @@ class Reserving:
             short |= bool(slot.working and self._around.seating.is_short(supplier, slot.working.name))
             if short or slot in self._seatless:
                 yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
+        asked = self.pending - self._seatless if self.phase == "reserving" and not lacking else ()
+        if (full := sorted({slot.marks.group.supplier for slot in asked if slot.working})) and not stalled:
+            yield f"It waits for its turn on the hosts of {listed(full)}."
         if self._cramped and self.phase == "waiting":
             yield (
                 "No way has been found to fit its groups into the hosts' seats and memory, even with no other"
