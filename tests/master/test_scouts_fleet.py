@@ -22,7 +22,6 @@ count = 1
 hosts = 1
 round_trip_ms = 20
 models = "models/ash"
-defaults.images = false
 scouts = true
 [suppliers.birch]
 hosts = 1

@@ -80,7 +80,9 @@ void watch_noise(Solver *solver, Member *member, Size first, Size last, const Nu
             Signal *signal = solver->signals + s;
             Number answer = signals[(step - first) * member->sent_signals + i];
             double change = change_of(signal, signal->answers[slot_of(solver, step)], answer);
-            if (signal->is_float && !hunts(solver, signal) && change > NOISY * fmax(given, LAST_BIT)) count(&signal->seen.noises, member->answers);
+            /* One that leaps between a few levels at a last bit is rounding residue, and its leaps are last bits too. */
+            if (signal->is_float && change > NOISY * fmax(given, LAST_BIT))
+                count(hunts(solver, signal) ? &signal->seen.slips : &signal->seen.noises, member->answers);
         }
     }
 }

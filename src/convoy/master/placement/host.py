@@ -120,12 +120,16 @@ class Host:
         """Whether the group's models use no files, sockets or programs."""
         return all(each and not each.interface.own_process for each in map(self.offered, group.spec.units))
 
+    def step_cost_s(self, group: Group) -> float:
+        """By its probes, for those of the models that it offers."""
+        return sum(
+            each.step_cost_s / unit.stride for unit in group.spec.units if (each := self.offered(unit))
+        )
+
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
         offers = [self.models[unit.model, unit.sha256] for unit in group.spec.units]
-        cores = PLACE_CORES + PLACE_STEPS_PER_S * sum(
-            o.step_cost_s / u.stride for o, u in zip(offers, group.spec.units, strict=True)
-        )
+        cores = PLACE_CORES + PLACE_STEPS_PER_S * self.step_cost_s(group)
         return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
 
     def could_hold(self, *groups: Group) -> bool:

@@ -16,6 +16,7 @@ from convoy.wire.messages.stepping import Guess, Scouted
 
 # What an exchange costs whatever its window: the broker's, agent's and worker's CPU, and its frames.
 _EXCHANGE_CPU_S, _EXCHANGE_BYTES = 0.0005, 400
+_COLD_STEPS = 64
 _CHEAP_STEPS = 2000  # that cheap models take within a round trip
 # A round is timed by the groups in cycles of some strength. It waits for an answer that takes up to so many
 # times their usual one: from one of them, and from any other group.
@@ -73,9 +74,17 @@ class Member:
         self.answer_s = self.lately.work_s + self.round_trip_s
 
     @property
+    def step_cost_s(self) -> float:
+        """The first real steps run cold, and take many times as long as later ones."""
+        slot = self.slot
+        if slot.timed_steps < _COLD_STEPS and slot.working:
+            return min(slot.step_cost_s, slot.working.host.step_cost_s(self.marks.group))
+        return slot.step_cost_s
+
+    @property
     def is_queued(self) -> bool:
         """Whether its answers mostly wait for a link, or its models are cheap and they wait for a core."""
-        cheap = self.slot.step_cost_s * _CHEAP_STEPS < self.round_trip_s
+        cheap = self.step_cost_s * _CHEAP_STEPS < self.round_trip_s
         return self.lately.link_s + cheap * self.lately.queue_s > self.answer_s / 2
 
     @property

@@ -313,7 +313,7 @@ class Scouting:
         steps, elapsed_s = progress.tick(front, self._window_steps(), now_s)
         remaining_steps = self._exact.end_step - front
         trip_s = sum(copy.host.round_trip_s for copy in copies) / len(copies)
-        step_cost_s = max(member.slot.step_cost_s for member in self._all)
+        step_cost_s = max(member.step_cost_s for member in self._all)
         self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
         self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
