@@ -1,3 +1,4 @@
+# Runs at commit ad88ac53 and later.
 """Real FMUs and real scouts under the real master, agents and steppers, on the tests' fake clock.
 
     python journal/experiments/loop_world.py FILE... [-n STEPS] [-s 'NAME=VALUE ...']... [--stops]

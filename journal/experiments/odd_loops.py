@@ -1,3 +1,4 @@
+# Runs at commit ad88ac53 and later.
 # ruff: noqa: E501
 """Writes control systems with saturations, residues, hysteresis, counters and stops, for loop_world.py.
 
