@@ -68,7 +68,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438, 525, 651 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | **broken**: 201, 245, 352, 438 | their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C). No record broke it at R or S |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K). No record broke it at R or S |
@@ -79,9 +79,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | held | records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | held in part | directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
 | F11 | One-way and partial cuts cost time only. | held | records `links` and `seats-links` (G, J, M, N) |
-| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | **broken**: 567, 651 | their tests (N). In 651, a queued run takes the seat of a worker that crashed. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). Part of that is fixed since M |
+| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | held | 567 and 651 are fixed by [the record of seats](seats.md#one-record), by the project's own tests only. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). That was 567 |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | held | directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118, 651 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only. One start stalled for a moment at S: 901 |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | **broken**: 118 | their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only. One start stalled for a moment at S: 901 |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | **broken**: 158 | test 158. Held in records `seats` and `slow`, and script 107 (H) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | held | records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | held | records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
@@ -136,12 +136,14 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L, M, N) |
 | S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to N): no restore without `exact_state`. The deletion was not checked |
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
-| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | **broken**: 525 | test 525: a queued run takes the memory of one under way. 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
-| S9 | Places go by priority and then by time of submission. | **broken**: 525, 651 | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
+| S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | 525, 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
+| S9 | Places go by priority and then by time of submission. | held | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
 | S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed |
 | S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ |
 | S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system` |
 | S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held by its author's tests | `tests/vault/test_deltas.py` |
+| S14 | A run owns its seats through any failure, until it ends or has been stalled for 60 s while others wait. | not checked yet | only the project's own `tests/master/test_seats.py` |
+| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | not checked yet | only the project's own `tests/broker/cluster/test_resting.py` and `tests/wire/link/test_shared_port.py` |
 
 ## Who sees and may do what
 

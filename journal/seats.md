@@ -18,7 +18,7 @@ Safety does not depend on order: a test lets the brokers grant every claim, and 
 brokers, which sort all hosts' waiting claims by rank. Relaying the claims to every host would have cost brokers × hosts
 messages for each change.
 
-Three cases needed rules of their own:
+Three cases needed rules of their own, of which the second has [since been replaced](#one-record):
 
 | Case | Rule |
 | --- | --- |
@@ -28,6 +28,31 @@ Three cases needed rules of their own:
 
 The whole-system simulator passed 700 seeds with six seats for each supplier. It checks results and progress there, but
 not the count, which `tests/master/test_seats.py` and a test on a fleet do.
+
+## One record
+
+That counted instances, so a seat was free whenever its instance was gone. Each failure was then a race between the recovery and the queue, and each race got a timer: 15 s for a silent host, 3 s after a restart,
+5.5 s after an outage, 8 s after a cut or a kill, 15 s for a second copy without a master, and a reservation that never started. Bugs 525, 567, 601, 651 and 654 were their gaps.
+
+Now the directory records each run's seats, of all its suppliers together (`master/placement/seat_owners.py`). A run asks for no place before that, and stays in the record until it ends.
+The hosts' count is kept as it was. It enforces the limit, and lets probes in first.
+
+| Option | Verdict |
+| --- | --- |
+| In the run's own log | Two masters could both take the last seat. |
+| Hosts keep a seat for its run | A restart or an empty disk forgets it, and a dead host can hand nothing on. |
+| In the directory, with each seat's host | Exact for `host_seats`, but a recovery would wait for the directory. |
+| In the directory, as counts | Chosen. The first table rejected this for its fsync in every recovery, which is wrong once the run and not the instance owns the seat. |
+
+- `host_seats` count as one pool, of the hosts that would take the unit now. So a dead host's run is served before any new one.
+- A run that has places but no entry is given one, whatever the limit. That covers a new limit, the upgrade and an accepted loss, with no migration.
+- Who waits is not saved. Each broker repeats it twice a second, and a new master of the directory listens for a second before it grants anything.
+
+**What failed.** A run that had not started gave its seats up whenever an earlier run waited for one of those models. But an earlier run that waits for another supplier lacks that model only while the later one holds it,
+so the two went round for ever. The directory's master now asks whether the later run would still get its seats if it had none.
+
+**Cost.** A run with seats cannot start while the directory has no master, and adds up to two entries to it. One whose log has no majority keeps its seats.
+The pool does not know where its free seats are. By reasoning, and not shown: a run that owns seats and has yet to be placed can take part of a host that a lost loop of several instances needs whole. That loop then waits for a run's end.
 
 ## Packing
 

@@ -12,6 +12,7 @@ A queued run got the seat, and the first stalled until that one ended. Found by 
 On a fleet with eight queued runs, one of them took an emptied host's memory at its fourth restart. With the broker's word, none did in five.
 Holding back runs at every start would do the same, but cost each new fleet's first run 3 s.
 
-**What remains.** No memory is kept for a model that is offered over 3 s later than the queued run's. Holding back all runs while any model is unready would let one broken file stop a host, and was not tried.
+**Since.** Seats are [owned by their runs](../seats.md#one-record), so only the hold for memory is left. It now lasts for as long as the restarted host prepares a model that an unfinished run pins,
+unless that has failed before or its probe waits for other runs' seats. So one broken file stops no host.
 
-**Tests.** `test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`, and the next three. One case of `test_a_host_that_starts_again_keeps_memory_for_a_model_that_it_offers_later` is expected to fail.
+**Tests.** `test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`, and the next three.

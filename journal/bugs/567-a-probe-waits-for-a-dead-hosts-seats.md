@@ -10,7 +10,7 @@ As soon as a host offers the model they are kept again, which hands them on to t
 
 **Cost.** If the silent host was only cut off, the probe is over the limit beside its idle instances, as the recovery would be (bug 109).
 
-**What remains.** The probe still waits 15 s if some host offers the model but cannot take the units: it has another build than the run's, or it drains.
-Giving every probe those seats would let a slow one keep them from a recovery that could start at once, and was not tried.
+**Since.** The probe still waited 15 s if a host offered another build, or drained. Seats are now [owned by their runs](../seats.md#one-record), so the 15 s are gone.
+A probe gets a silent host's seats after 3 s, or after 5.5 s if another host could rebuild its units at once.
 
-**Tests.** `test_a_probe_gets_a_dead_hosts_seat_as_soon_as_a_recovery_would` in `tests/master/test_seats.py`, and the next two. The case of another build is expected to fail.
+**Tests.** `test_a_probe_gets_a_dead_hosts_seat_as_soon_as_a_recovery_would` in `tests/master/test_seats.py`, and the next two.

@@ -13,3 +13,5 @@ The master could instead keep the silent copy while no other host has a seat. Th
 **Cost.** Queued runs of such a model wait up to 8 s on that host, also if the run has gone on elsewhere.
 
 **Test.** `test_a_host_that_was_cut_off_keeps_its_own_seat_for_the_run_that_had_it` in `tests/master/test_seats.py`. Without the fix, 8 of its 18 cases fail.
+
+**Since.** [One record of seats](../seats.md#one-record) has replaced these timers.

@@ -1,4 +1,4 @@
-# 651. A lost worker's seat went to a queued run (partly open)
+# 651. A lost worker's seat went to a queued run
 
 **How it showed.** Found by a tester (a model) of the fix of 601. With `host_seats = 1` and a queued run, a worker was killed. In 3 of 8 tries the queued run started in its place, and the run under way stalled until another ended. 0.4.0 did the same.
 
@@ -12,5 +12,7 @@
 uses them up too. To count them by model was not tried.
 
 **What failed.** A simulated test that waited for the stall: the recovery always won there. The test looks at what the host sends.
+
+**Since.** Those timers are gone, as seats are [owned by their runs](../seats.md#one-record). That covers crashes and hangs too.
 
 **Test.** `test_a_lost_workers_seat_is_kept_until_its_master_asks` in `tests/master/test_seats.py`.

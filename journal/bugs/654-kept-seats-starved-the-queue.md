@@ -10,3 +10,5 @@ A sound run stayed queued for as long as it was watched, beside three free seats
 **Cost.** Bug 651 remains for a crash, a hang and a second kill. That stall ends by itself, and this one did not.
 
 **Test.** `test_a_worker_that_is_killed_again_and_again_keeps_no_other_seat` in `tests/master/test_seats.py`. The tester's scripts pass on a fleet.
+
+**Since.** [One record of seats](../seats.md#one-record) has replaced these timers.
