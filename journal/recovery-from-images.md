@@ -37,3 +37,47 @@ An image is signed for its run, group and step. That does not show that it came 
 | **The worker keeps a running CRC-32** | A CRC does not depend on block sizes either. The master has checked each block's digest already, so it can believe a working copy's sum once that step is saved. |
 
 The master logs the newest such sums after the rows, once a group has taken an image. A new copy gets one, restores no later image, and compares as it passes that step, which is before any new row.
+
+## No copy begins at step 0
+
+| Copy | How |
+| --- | --- |
+| Rebuilt, or a standby | Its runner loads no model: the files are laid out, and the image follows. A large group is still initialised if its host says that its state at step 0 spares more fetching than that takes. |
+| A move | The same. After a move from an image has been lost, the next replays. |
+| A second copy | It has a *line* of images of its own, taken a tenth as often, since no saving waits for it. |
+
+The two computations must share no ancestor, or a number that one instance drew by chance would pass for the model's. So a line ends when its copy stands in for the first, or differs.
+The line's number is saved with the places, and a copy that has changed its role stores no image until it has saved new rows. The simulator checks each fetch for a shared ancestor.
+
+A second copy with images now starts early on a model with `seats`, while half of those stay free. It gives them up once anyone waits, or three quarters are taken.
+It does not under `host_seats`, since brokers cannot see who waits for those.
+
+## Deltas
+
+The 50 MB model changes 8 words a step. Every chunk and every page had changed between two images, so each went whole, in 20 s.
+
+| Option | Verdict |
+| --- | --- |
+| Changed pages | All 12,800 change within seconds. |
+| zstd with the old image as its dictionary | Not tried. It would pass over 50 MB for each link of a restore. |
+| XOR in numpy | Built first. Importing it in a host agent starts a thread for each core, and the variable that stops that would reach the models. |
+| **XOR in 45 lines of C, with the matching of pages in Python** | 16,000 changed words take 115 kB, 19 ms to make and 8 ms to apply. |
+| Each delta against the base | It grows to 7 MB, and 3 s of the link's share, by step 150,000. |
+| **A chain, with a new base after 64 links** | The base goes up beside the deltas, under the name of a link, so the newest image never ages by 20 s. |
+
+**A wrong guess:** that deltas would do. The pause was still 13.0 s, at step 55,000 on busy cores. Writing an image took 165 ms, and so at 2% of the time there was one in 8 s.
+Most of that was page faults for reading 16 MiB at a time. In pieces of 64 KiB it takes 50 ms.
+
+An image can still be 20 s old while the first base goes up, and a model that changes over a quarter of its bytes between two images still goes whole.
+
+## An open model's restore
+
+Saving waits for the audit either way. The restore was slower than a replay as its audit began only after the restored copy's first new row: at 4.4 s, where a standby's replay begins at 1.2 s.
+
+| Option | Verdict |
+| --- | --- |
+| Never restore without a second copy that is level | Simplest, but the audit then no longer serves as the second computation. |
+| A standby from step 0, recast as the audit at the death | Built. The replay often won, so that nothing was restored; and the restored copy came so late that the audit waited a second for it. |
+| **Start a second copy with the restored one** | It becomes the audit by the way that there was already. With no seats for both, the group just replays. |
+
+A loop still waits up to a second longer than by replay, once, as the audit keeps that far behind to count as the second computation.
