@@ -6,7 +6,7 @@ A signed object is its content, the host's certificate, the signature, and the s
 import hashlib
 import struct
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 from convoy.errors import Refused
 from convoy.wire.trust.identity import Certificate, Credentials
@@ -26,6 +26,8 @@ class Signer:
     def __init__(self, load: Callable[[], Credentials]) -> None:
         self.revoked: frozenset[Revocation] = frozenset()
         self._load = load
+        # A dead host's snapshots are fetched together, and all have its certificate.
+        self._writer = lru_cache(maxsize=64)(lambda der: Certificate(der, self._credentials.ca))
 
     @cached_property
     def _credentials(self) -> Credentials:
@@ -51,7 +53,7 @@ class Signer:
             return None
         content, own = signed[:first], self._credentials
         try:
-            writer = Certificate(signed[first : first + der_bytes], own.ca)
+            writer = self._writer(signed[first : first + der_bytes])
             writer.check_signature(signed[first + der_bytes : end], _statement(key, content))
         except Refused:
             return None
