@@ -63,6 +63,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 | G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | the project's own tests only: `tests/broker/admission`, and `sim.system` and `sim.operations` from seed 5,000,000 |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held | the project's own tests only: `tests/broker/admission` |
+| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md) |
 
 ## Faults
 
@@ -124,6 +125,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | not checked yet | only its author's `test_warning_count.py` and `test_unsound_models_fleet.py` |
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
 | R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | held | [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked). Records `coupling`, `images`, `images-loops` and `sites` (S), without widening or clocks |
+| R22 | A sample's values have the stated distributions, are the same for the same seed, and are stored with each run. | held by its author's tests | `tests/scenario/read/test_sampling.py`; `bench campaign` compares rows with those of the reported values |
 
 ## Scouts, snapshots and seats
 

@@ -47,6 +47,8 @@ Hosts that each sorted by their own view of fairness could deadlock, each granti
 gets a place even if the host is full. That can commit twice the host's cores for a time, and one run more for each person. Memory cannot be overcommitted, so those above their part go last in the queue.
 That depends only on copies that have started, so once those have ended all hosts agree again.
 
+On a fleet with room for four runs, a company with a share of 3 came behind 200 runs of priority 1000. It started its first after 0.8 s, and then 94 to the other's 49.
+
 ## Left open
 
 - **A newcomer starts at once, but gets no more CPU than any other run.** Above it took 2 to 4 times as long as alone, against a target of 1.5. Behind 61 long runs with scouts it started after 3.5 s, and had not

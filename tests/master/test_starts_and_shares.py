@@ -1,0 +1,43 @@
+"""Masters and hosts together: an overload is a queue, and others pass it."""
+
+from support import toys
+from support.stepping import World
+
+from convoy.wire.formats.records import Kind
+
+SUPPLIERS = ["ash", "birch"]
+
+
+def world_of(**settings):
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=1, **settings)
+    world.run(1)
+    return world
+
+
+def test_many_short_runs_start_a_few_at_a_time_and_the_others_say_what_they_wait_for():
+    world, scenario = world_of(cores=1), toys.ring(SUPPLIERS, 3)
+    logs = [world.submit(scenario, scouts=False) for _ in range(60)]
+    began_s, most, states, notes = world.now_s, 0, set(), set()
+    while not all(log.last(Kind.END) for log in logs):
+        world.run(0.05)
+        runs = [log.status() for log in logs]
+        most = max(most, sum(run.state == "running" and run.computed_step < 0 for run in runs))
+        states |= {run.state for run in runs}
+        notes |= {note for run in runs if run.state == "queued" for note in run.notes}
+        assert world.now_s < began_s + 60
+    assert 8 <= most <= 20 and states == {"queued", "running", "finished"}
+    assert "It waits for its turn on the hosts of ash, birch." in notes
+    assert all(log.rows() == toys.lockstep(scenario) for log in logs)
+
+
+def test_a_colleague_starts_at_once_on_full_hosts_and_the_same_person_queues():
+    world, scenario = world_of(cores=0.01), toys.ring(SUPPLIERS, 100_000)
+    batch = [world.submit(scenario, scouts=False, submitted_by="ann") for _ in range(10)]
+    world.run(2)
+    own, others = (world.submit(scenario, scouts=False, submitted_by=name) for name in ("ann", "bob"))
+    world.run(1)
+    assert [log.status().state for log in (batch[0], batch[-1], own, others)] == [
+        "running", "queued", "queued", "running",
+    ]  # fmt: skip
