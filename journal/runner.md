@@ -10,7 +10,7 @@ A prototype showed that an image of a plain C process continues exactly for all 
 
 ## What is built
 
-With the policy key `images`, a model whose probe stays *contained* lives in a **runner**: the block loop, scouts and rebinding, with no Python. Its worker drives it.
+A model whose probe stays *contained* lives in a **runner**: the block loop, scouts and rebinding, with no Python. Its worker drives it.
 
 | Part | Choice | Why |
 | --- | --- | --- |
@@ -66,10 +66,34 @@ Sending changed pages would not help either, as all 12,800 change within seconds
 - **The kernel can write a scout's buffers.** A page that is protected for rewinding gives `EFAULT`. With no vdso that reaches every clock call, so the seal makes those itself.
 - **A runner is cheaper than a worker.** Beside one it is dearer: an `exec`, libc's loading and 38 judged calls.
 
-## Why it is off by default, and what is left
+## Making it the default
 
-- Each exchange has one more hop, and each real step a system call for the clock. One driver for many runners, forked from a ready one, is not built.
-- Pure models are still computed twice.
+| Question | Choice | Not taken |
+| --- | --- | --- |
+| A key | `images = false` stays, as an image puts a model's memory in the vault. | |
+| Runs that 0.5.0 began | They stay in Python's process, so their snapshots serve. Their saved beginning tells. | Restoring such a state in a runner: later images would pass for exact, though they rest on it. |
+| `/tmp` and the like | A runner finds [what a confined instance would](bugs/887-a-search-path-under-tmp-costs-images.md). | |
+| Objects in the order of their addresses | The heap's gaps are used up before each call that starts a model, in every process. | Runners for `convoy reference`: it would need a probe, take four times as long a call, and check the runner no more. |
+
+Six objects of one size, made as initialisation ends, lay in these orders:
+
+| Size | 0.5.0's workers and reference | A runner, before | All, now |
+| --- | --- | --- | --- |
+| Up to 2 kB | Any. Two workers differed, so the run failed. | Falling, or rising | Rising |
+| 10 to 50 kB | Rising | Rising | Rising |
+| 140 to 200 kB | Rising | **Falling** | Rising |
+| From 300 kB | Falling | Falling | Falling |
+
+The third row is glibc's limit for mapping objects apart, which Python's start happens to raise. Objects that are made in later steps can still lie otherwise in a scout, or beside other units.
+
+`journal/experiments/public_images.py` ran the FMUs in the test data of OMSimulator, libcosim, Ecos and Maestro. Of 129 files, 97 step in 0.5.0. **All 97 keep its bits, and go on from an image** with them.
+Four were also killed on a fleet, and recovered from one; two of these restore their own state wrongly. The FMI cross-check was too large to fetch, and no PythonFMU model was among them. All 17 models of `exported` are contained.
+
+The default uncovered three faults. A second probe of a contained model ran wholly in a runner, and so missed the libraries that it opens. A model that only looked into a shared path passed for contained.
+And a runner's first step runs cold, which made scouts' first windows a third as long.
+
+## What is left
+
 - Open models still live in Python. Units that need a process each still exchange their signals through it at every step.
-- Bug 887. A model that orders its objects by address also differs between Python's process, a runner and a scout.
-- The C has grown by an eighth, where the aim was a tenth. `logs.c` and `saver.c` can go only with Python's process.
+- `logs.c` and `saver.c` can go only with Python's process.
+- [Pure groups](pure.md) are computed once only with `compute_once`.

@@ -238,14 +238,15 @@ def alone(source: Path, name: str) -> list[str]:
         except Refused as refusal:
             return [name, "refused: " + str(refusal).split(": ", 1)[1].split(";")[0]]
         probe = qualify.evidence(model, 200, min(model.default_step_s, 0.01), budget_s=1, timeout_s=20).probe
+        has_snapshots = probe.restores or not probe.images_problem
         try:
             said, gain, run = examine_until_hit(
-                with_partner(fmu, model, probe.step_cost_s, folder), source, probe.restores
+                with_partner(fmu, model, probe.step_cost_s, folder), source, has_snapshots
             )
         except Refused as refusal:
             return [name, f"refused: {refusal}"]
     how = recovery(run, "fmu")
-    if not probe.restores and probe.restore_problem != qualify.NOT_DECLARED:
+    if not has_snapshots and probe.restore_problem != qualify.NOT_DECLARED:
         how += f" ({probe.restore_problem})"
     said += "" if model.outputs else "; no outputs"
     return [name, model.tool, model.fmi_version, f"{probe.step_cost_s * 1e6:.1f}", said, *gain, how]
