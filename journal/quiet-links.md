@@ -37,7 +37,21 @@ So does a broker that is in doubt or alone, and one that hears of a seat.
 
 ## Figures
 
-`python -m bench idle`, with 1,000 stand-in hosts: a broker among 12 went from 0.20 cores to 0.05.
+`python -m bench idle`: real brokers in three sites, and 1,000 stand-in hosts that dial the first. That one has a core of its own, and is a member of the directory, which costs most.
+Each range is three spans of 5 s in one run, on a machine with a load of 140 or more. The old version ran twice, and gave 0.20 to 0.22 on a quiet machine.
+
+| Brokers | Version | The first, cores | The others' median, with no hosts | The first sends | A host's link |
+| --- | --- | --- | --- | --- | --- |
+| 12 | before | 0.21 to 0.25 | 0.036 to 0.045 | 730 kB/s | 260 B/s |
+| 12 | before brokers rested, and with a look at each link four times a second | 0.065 to 0.067 | 0.032 | 19 kB/s | 31 B/s |
+| 24 | the same | 0.092 to 0.098 | 0.051 to 0.056 | 25 kB/s | 31 B/s |
+| 12 | now | 0.050 to 0.056 | 0.031 | 18 kB/s | 29 B/s |
+| 30 | now | 0.069 to 0.077 | 0.037 to 0.041 | 27 kB/s | 31 B/s |
+
+The old figure is too kind, as only one broker had hosts to name in its beats.
+
+**96 brokers were not run.** A straight line through the last two rows gives a member of the directory 0.15 cores (0.11 to 0.18 from the ranges' ends), which is at the target and not surely under it.
+Any other broker gets 0.07, and 0.02 more for the hosts. The next step would be for followers to need only the directory's master.
 
 ## Cost
 
