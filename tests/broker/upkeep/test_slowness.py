@@ -51,7 +51,7 @@ def test_no_broker_gives_way_if(delays, case):
     cluster = Cluster(sites="abc" * (case == "one site is further"))
     cluster.run(6)
     if case == "all are busy":
-        for name, most_s in ("b1", 0.1), ("b2", 0.06), ("b3", 0.05):
+        for name, most_s in ("b1", 0.16), ("b2", 0.08), ("b3", 0.07):
             delays[name] = lambda most_s=most_s: cluster.random.uniform(0, most_s)
     elif case == "one pauses":
         delays["b1"] = lambda until_s=cluster.now_s + 2: max(until_s - cluster.now_s, 0)
