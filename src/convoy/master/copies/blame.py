@@ -98,7 +98,8 @@ class Blame:
                 slot.history.image_failed_step = mishap.step  # it may only have been paused, or killed
                 crew.drop(copy)
             case Action.REPLAY:
-                slot.history.suspicion = Suspicion(mishap.step, excused=slot.second is not None)
+                is_excused = slot.second is not None and mishap.kind != "load"  # then the file was refused
+                slot.history.suspicion = Suspicion(mishap.step, is_excused)
                 crew.drop(copy)
             case Action.RECHECK | Action.REWIND if copy.moved:
                 self._repeats.note_unlike(copy)
