@@ -48,7 +48,32 @@ Outside an override such a log is a loss, which a sweep finds within 30 s. The d
 
 ## Measured
 
-`python -m bench backlog` measures it.
+Three brokers, their hosts and the client on 4 cores of a busy machine, once each unless a range is given. "Tiny" is `python -m bench backlog`, and the campaign had one host a supplier.
+
+| With 100,000 runs | Aim | Measured |
+| --- | --- | --- |
+| Accepted | 30 s | The campaign, by `convoy submit`: 16.9 s, and 26.5 s beside 28 brokers and 57 hosts on the same cores. Tiny: 5.3 and 10.3 s |
+| `convoy status` | 1 s | 0.5 to 0.8 s, also just after a broker was killed |
+| `convoy report` | 10 s | 11.9 s with all but 310 waiting. With 100,000 finished: not measured |
+| A tiny run's cost | 15 ms | Missed: 32 and 35 ms at 28 runs a second, where the hosts were the limit. With 20,000 and the brokers on a core of their own: 25 ms at 33 a second, and 16 ms at 50 |
+| A colleague's tiny run behind them | Starts in 3 s | 0.42 and 0.46 s, against 0.4 to 0.9 s alone. Before hosts [paced their starts](starts-and-shares.md): 21 and 47 s |
+| A broker's memory | 1 GB | 110 to 170 MB while they wait. 256 MB with 100,000 ended logs, from 200 cancelled batches |
+| A restart with those ended logs | | `up` after 1.6 s, and 6.8 s without its witness. Idle, the three used 0.28 cores |
+
+No campaign was run to its end, and a night's start was not timed again: up to 512 runs, its path is unchanged.
+
+## What the simulators found
+
+`sim.system`, `sim.operations` and `sim.sites` make every batch wait from seed 5,000,000 on. At first `sim.operations` let each batch finish before its act, and 40 seeds passed.
+With a batch that trickles in throughout, 10 of 260 failed. None lost data, or ran a run twice.
+
+| Seed, after 5,000,000 | What happened | Rule |
+| --- | --- | --- |
+| 12 | A restored member skipped the admission of a run that had ended since. The lost log was begun again elsewhere, the member founded it at its next start, and all halted. | A member takes a log in at its admission, whatever came later. |
+| 41 | A run was admitted on a dead broker and a new one. No member could ever merge with both, so none had a vote, and the dead one could not be removed. | Beside a dead member, most must be known to have a vote. |
+| 193 | A write-off undid an admission. The run's new log had lower epochs than hosts had seen, so it never started. | After a generation has begun, a new log starts in the present era. |
+| 203 | A suspected loss outlived its acceptance, and halted all again. | An old bug, which more sets of members brought out. |
+| 250 | A lost log that was begun again had one replica for up to a minute. | Likewise. It is now copied at once. |
 
 ## Tried and dropped
 
@@ -58,7 +83,8 @@ Most of a tiny run's cost is commits and wake-ups, which runs share only when ma
 
 - An ended run keeps its log's head in memory, and is named in every merge after a reboot. Packing a part's ended runs into one log would end both.
 - Sweeps over `[constants]`, tables or text are resolved in full for each case, so they fit into the 135 s only up to some tens of thousands.
-- Batches of up to 512 runs bypass the shares, unless the brokers are crowded.
+- Batches of up to 512 runs bypass the shares, unless the brokers are crowded. Beyond a company's share of a host, and for a broker's memory, priority still counts across companies.
+- A run whose members lose their majority in the moment of its admission waits for them or for an override, though it has no data yet.
 - `pause` does not hold runs under way. `status` gives no forecast for a batch with waiting runs. `explain`, `compare` and `status --json` fetch every status.
 - Waiting runs' disk is reserved evenly over the brokers, though uneven sites fill unevenly. A run that then finds no room waits.
 - Suppliers' hosts get a receipt for every entry, so up to 10 a second while a campaign runs.
