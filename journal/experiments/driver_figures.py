@@ -87,7 +87,7 @@ def bench(*words):
 
 
 def night(lab):
-    return bench("night", "--runs", "4", "--steps", "4000", "--brokers", "1")
+    return bench("night", "--runs", "4", "--steps", "8000", "--brokers", "1")
 
 
 def exchange(lab):
