@@ -243,8 +243,8 @@ def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums
     plan = Script(continuity.FILTER + purity.FILTER * is_watched + guard.FILTER)
     with path.open("rb") as file:
         own_folder.unpack_folder(entries, file, pristine, checksums, folder)
-    _plan_memory(plan, contents.regions, path.resolve())
-    _plan_kernel(plan, contents.kernel)
+    plan_memory(plan, contents.regions, path.resolve())
+    plan_kernel(plan, contents.kernel)
     plan.call("chdir", contents.working_folder)
     plan.call("umask", contents.umask)
     plan.trap_cycle_counter()  # it cannot go on from the image's
@@ -263,7 +263,7 @@ def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums
     return runner
 
 
-def _plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
+def plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
     for each in regions:
         protection = script.READ | script.WRITE if each.pages else each.protection
         plan.map(each.start, each.end, protection, each.file, each.offset)
@@ -276,7 +276,7 @@ def _plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
     plan.call("close", FIRST_FREE_FD)
 
 
-def _plan_kernel(plan: Script, kernel: bytes) -> None:
+def plan_kernel(plan: Script, kernel: bytes) -> None:
     heap_end, thread_block, *robust_list, blocked, signal_stack = _KERNEL.unpack_from(kernel)
     plan.end_heap_at(heap_end)
     plan.call("arch_prctl", 0x1002, thread_block)  # ARCH_SET_FS

@@ -35,8 +35,8 @@ class _Blank:
     @staticmethod
     def _plan(contents: image.Contents, path: Path, is_watched: bool) -> bytes:
         plan = script.Script(purity.FILTER * is_watched + guard.FILTER)
-        image._plan_memory(plan, contents.regions, path)
-        image._plan_kernel(plan, contents.kernel)
+        image.plan_memory(plan, contents.regions, path)
+        image.plan_kernel(plan, contents.kernel)
         plan.call("chdir", script.FOLDER)
         if is_watched:
             purity.set_traps(plan)
