@@ -256,6 +256,15 @@ def test_guesses_that_keep_leaving_a_signal_at_rest_by_last_bits_are_brought_bac
     assert guesses == [2 + 1e-15] * 8 + [2.0]
 
 
+def test_an_earlier_runs_rows_replace_all_guesses_even_where_a_group_has_answered_only_some():
+    solver, proven = solver_after(range(64), "q")
+    earlier = array("q", [step for step in range(64, 128) for _ in SUPPLIERS]).tobytes()
+    for _ in range(2):
+        assert solver.solve(proven, 127, 1000, 200, True, earlier) == 127
+        assert list(array("q", solver.expected(1, 64, 64))) == list(range(64, 128))
+        solver.take(1, 64, 8, solver.inputs(1, 64, 8), solver.expected(1, 64, 8))
+
+
 def test_a_smooth_signal_is_extrapolated_and_others_are_held():
     smooth = [5 + math.sin(step / 300) for step in range(220)]
     assert guesses_after(smooth[:200], "d") == pytest.approx(smooth[200:], abs=1e-3)

@@ -26,7 +26,7 @@ from convoy.broker.directory.entries import Effect, Location
 from convoy.broker.directory.state import Directory
 from convoy.broker.restore.probation import REVIEW_S, Probation
 from convoy.broker.restore.receipts import Notary, ReceiptBook
-from convoy.broker.runs import replica_survey, reruns, survival
+from convoy.broker.runs import precedents, replica_survey, reruns, survival
 from convoy.broker.runs.disk_budget import Stock
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.local_status import Reporter
@@ -170,6 +170,7 @@ class Broker:
         self._tasks.repeat(0.25, self.held.share_room)
         self._tasks.repeat(1.0, self.held.repin)
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
+        self._tasks.repeat(precedents.PERIOD_S, precedents.Precedents(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(admitter.PERIOD_S, self._when_sure(admitter.Admitter(self.cluster).review))
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))

@@ -26,8 +26,20 @@ class Solver:
         """A scout's answer to the inputs after the first `skip`. Gives how many rows are worth keeping."""
 
     def learn(self, member: int, models: bytes, /) -> None: ...
-    def solve(self, proven: list[int], wanted_end: int, most_end: int, reach: int, newton: bool, /) -> int:
-        """Makes new guesses, and gives the last step that has some: at most `reach` past the calm ones."""
+    def solve(
+        self,
+        proven: list[int],
+        wanted_end: int,
+        most_end: int,
+        reach: int,
+        newton: bool,
+        earlier: bytes = b"",
+        /,
+    ) -> int:
+        """Makes new guesses, and gives the last step that has some: at most `reach` past the calm ones.
+
+        `earlier` has rows of the sent signals from the first unproven step on, which replace all guesses.
+        """
 
     def inputs(self, member: int, first: int, count: int, /) -> bytes:
         """Its input rows, with guesses in their pins. Call `Sheet.make_tables` first."""

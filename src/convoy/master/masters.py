@@ -14,6 +14,7 @@ from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
+from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Comparison, Tenure
@@ -280,6 +281,10 @@ class Masters:
         """The reruns that have all their rows and wait for `note_compared`, each with its last step."""
         runs = (self._runs.get(run_id) for run_id, tenure in self._tenures.items() if not tenure.comparison)
         return [(run.job, run.exact.end_step) for run in runs if run and run.exact.is_complete]
+
+    def precedents(self) -> list[tuple[Precedent, Job]]:
+        """Of the scouted loops that may still use an earlier run's rows."""
+        return [(each, run.job) for run in self._runs.values() for each in run.precedents()]
 
     def note_compared(self, run_id: str, comparison: Comparison) -> None:
         if tenure := self._tenures.get(run_id):

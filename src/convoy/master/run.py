@@ -23,6 +23,7 @@ from convoy.master.report import Report
 from convoy.master.runlog import ExchangeRecord, PlacesRecord, Unreadable, read_exchange, write_exchange
 from convoy.master.saver import Saver
 from convoy.master.scouts.layout import too_wide
+from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
@@ -88,6 +89,10 @@ class Run:
             self._begin(read_exchange(log, exchange[1]))
         elif places:
             self.opening.adopt(msgspec.msgpack.decode(places[1], type=PlacesRecord))
+
+    def precedents(self) -> list[Precedent]:
+        loops = self._dataflow.loops.values()
+        return [loop.precedent for loop in loops if loop.window.steps and not loop.precedent.is_read]
 
     def status(self, brief: bool = False) -> RunStatus:
         return self._report.summary(self.opening) if brief else self._report.status(self.opening)

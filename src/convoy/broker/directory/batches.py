@@ -66,6 +66,7 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     secret: bytes = b""  # that only brokers know. It keys the masks of its runs on receipts.
     later: int = 0  # how many of its runs had to wait for admission
     parts: int = 0  # that hold those runs' jobs. Their logs follow the tables', and are treated like them.
+    cold: bool = False  # no earlier run's rows serve its runs as guesses
 
     @property
     def details(self) -> Details:

@@ -1,23 +1,32 @@
-"""Serves the jobs and saved rows in the logs that this broker holds."""
+"""Serves the jobs and saved rows in the logs that this broker holds, and reads those of any run."""
 
 import hashlib
+from collections import deque
 from collections.abc import Container
 from typing import Any
 
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
 from convoy.broker.base.tasks import Tasks
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory import batches
 from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.run_log import OneLog
+from convoy.errors import Unavailable
 from convoy.log.logs import Logs
 from convoy.master.runlog import Unreadable, confirmed_step
 from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.blocks import cut, unpack
-from convoy.wire.formats.records import Kind
+from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages.peers import ReadJob, ReadRows
 from convoy.wire.messages.requests import MAX_DIGEST_BYTES, Rows
 
 _DIGEST_BYTES_A_SLICE = 128 << 10  # packed
 _READ_S = 5.0
+_PAGE_BYTES = 256 << 10
 
 
 def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
@@ -35,6 +44,47 @@ async def ask_replicas(
         if (answer := await cluster.peers.ask(peer, question, answer_type, _READ_S)) is not None:
             return answer
     return None
+
+
+class Gone(Exception):
+    """The run is deleted or lost, or is none of this customer's."""
+
+
+class Cursor:
+    """One run's saved rows, a block at a time."""
+
+    def __init__(self, cluster: Cluster, customer: str, run: str) -> None:
+        self._cluster = cluster
+        self._customer = customer
+        self._run = run
+        self._blocks: deque[bytes] = deque()
+        self._first_step = 0
+        self._rows: NDArray[np.uint64] = np.empty((0, 0), np.uint64)
+
+    async def _ask(self, question: ReadJob | ReadRows, answer_type: Any) -> Any:
+        directory, (batch_id, index) = self._cluster.directory, batches.split(self._run)
+        batch = directory.batches.get(batch_id)
+        if not batch or batch.customer != self._customer or index not in range(batch.runs):
+            raise Gone
+        if directory.fate(self._run) != "committed":
+            raise Gone
+        if (answer := await ask_replicas(self._cluster, question, answer_type)) is None:
+            raise Unavailable(f"run {self._run} cannot be read now")
+        return answer
+
+    async def plan(self) -> Plan:
+        return msgspec.msgpack.decode(await self._ask(ReadJob(self._run), bytes), type=Job).plan
+
+    async def rows_from(self, step: int) -> NDArray[np.uint64]:
+        """At least one. Steps must not fall from one call to the next."""
+        while step >= self._first_step + len(self._rows):
+            if not self._blocks:
+                self._blocks += (await self._ask(ReadRows(self._run, step, _PAGE_BYTES), Rows)).blocks
+            if not self._blocks:
+                raise Gone
+            self._first_step, count, cells, data = unpack(self._blocks.popleft())
+            self._rows = np.frombuffer(data, np.uint64).reshape(count, cells)
+        return self._rows[step - self._first_step :]
 
 
 class Reader:

@@ -4,71 +4,22 @@ No platform names all that a model takes from its host, so only the rows can sho
 """
 
 import math
-from collections import deque
-from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory import batches
-from convoy.broker.runs.reading import ask_replicas
+from convoy.broker.runs.reading import Cursor, Gone
 from convoy.errors import Unavailable
 from convoy.master.tenure import Comparison
 from convoy.scenario.model.definition import Original
 from convoy.scenario.model.plan import Plan
 from convoy.text import quoted
-from convoy.wire.formats.blocks import unpack
 from convoy.wire.formats.records import Job
-from convoy.wire.messages.peers import ReadJob, ReadRows
-from convoy.wire.messages.requests import Rows
 
 PERIOD_S = 0.1
 _AT_ONCE = 16
-_PAGE_BYTES = 256 << 10
 _RETRY_S = 1.0
-
-
-class _Gone(Exception):
-    """The run is deleted or lost, or is none of this customer's."""
-
-
-class _Cursor:
-    """One run's saved rows, a block at a time."""
-
-    def __init__(self, cluster: Cluster, customer: str, run: str) -> None:
-        self._cluster = cluster
-        self._customer = customer
-        self._run = run
-        self._blocks: deque[bytes] = deque()
-        self._first_step = 0
-        self._rows: NDArray[np.uint64] = np.empty((0, 0), np.uint64)
-
-    async def _ask(self, question: ReadJob | ReadRows, answer_type: Any) -> Any:
-        directory, (batch_id, index) = self._cluster.directory, batches.split(self._run)
-        batch = directory.batches.get(batch_id)
-        if not batch or batch.customer != self._customer or index not in range(batch.runs):
-            raise _Gone
-        if directory.fate(self._run) != "committed":
-            raise _Gone
-        if (answer := await ask_replicas(self._cluster, question, answer_type)) is None:
-            raise Unavailable(f"run {self._run} cannot be read now")
-        return answer
-
-    async def plan(self) -> Plan:
-        return msgspec.msgpack.decode(await self._ask(ReadJob(self._run), bytes), type=Job).plan
-
-    async def rows_from(self, step: int) -> NDArray[np.uint64]:
-        """At least one. Steps must not fall from one call to the next."""
-        while step >= self._first_step + len(self._rows):
-            if not self._blocks:
-                self._blocks += (await self._ask(ReadRows(self._run, step, _PAGE_BYTES), Rows)).blocks
-            if not self._blocks:
-                raise _Gone
-            self._first_step, count, cells, data = unpack(self._blocks.popleft())
-            self._rows = np.frombuffer(data, np.uint64).reshape(count, cells)
-        return self._rows[step - self._first_step :]
 
 
 def _pairs(old: Plan, new: Plan) -> tuple[list[str], NDArray[np.intp], NDArray[np.intp]]:
@@ -117,7 +68,7 @@ class Reruns:
         assert original
         try:
             difference = await self._difference(job, original, last_step)
-        except _Gone:
+        except Gone:
             return Comparison(
                 f"Its rows were not compared with those of {quoted(original.run)}, which is gone."
             )
@@ -134,7 +85,7 @@ class Reruns:
         )
 
     async def _difference(self, job: Job, original: Original, last_step: int) -> str | None:
-        old, new = (_Cursor(self._cluster, job.customer, run) for run in (original.run, job.id))
+        old, new = (Cursor(self._cluster, job.customer, run) for run in (original.run, job.id))
         step, end_step = 0, min(original.last_step, last_step) + 1
         if end_step > 0:
             await old.rows_from(0)  # first, as a lost run has no job either

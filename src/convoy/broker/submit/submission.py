@@ -188,7 +188,7 @@ class Submissions:
         return Batch(
             batch_id, customer, request.key, digest, submitted_at, request.priority, count, packed,
             who.name, request.scouts, len(tables), disk_use, secrets.token_bytes(16), len(later.names),
-            len(stored_parts),
+            len(stored_parts), request.cold,
         )  # fmt: skip
 
     # Resolving

@@ -193,6 +193,8 @@ def _show_loop(loop: LoopStatus) -> None:
             f"    scouts: {window}{loop.scout_steps_per_step:,.1f} scout steps a step, "
             f"{duration(loop.scout_cpu_s)} of CPU, {size(loop.scout_bytes)} sent"
         )
+    if loop.reused_steps:
+        say(f"    {loop.reused_steps:,} steps were guessed from an earlier run")
     if loop.scouts_off:
         say(f"    scouts are off: {loop.scouts_off}", colour="yellow")
     elif loop.limit:

@@ -28,6 +28,9 @@ def submit(
     wait: options.Wait = False,
     timeout: options.Timeout = None,
     no_scouts: options.NoScouts = False,
+    cold: Annotated[
+        bool, typer.Option("--cold", help="Guess nothing from earlier runs of the same names.")
+    ] = False,
     priority: options.Priority = 0,
     key: Annotated[
         str | None,
@@ -46,7 +49,7 @@ def submit(
         raise Refused("give either --id or --json")
     timeout_s = seconds(timeout)
     with Client(profile) as client:
-        accepted = client.submit(files, priority=priority, scouts=not no_scouts, key=key)
+        accepted = client.submit(files, priority=priority, scouts=not no_scouts, key=key, cold=cold)
         if only_id:
             say(accepted.batch)
         with contextlib.redirect_stdout(sys.stderr) if only_id else contextlib.nullcontext():

@@ -64,19 +64,29 @@ class Submitting(Following):
         priority: int = 0,
         scouts: bool = True,
         key: str | None = None,
+        cold: bool = False,
     ) -> requests.Submitted:
-        """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back."""
+        """Submit all the scenarios as one batch, or none. A `key` used before gets its batch back.
+
+        With `cold`, no earlier run's rows serve as guesses.
+        """
         key = str(key or secrets.token_hex(16))
         advice = f"To try again with no risk of a second batch, use the key {key}"
-        return self._submit(scenarios, priority, scouts, key, advice)
+        return self._submit(scenarios, priority, scouts, key, advice, cold)
 
     def _submit(
-        self, scenarios: Source | Iterable[Source], priority: int, scouts: bool, key: str, advice: str
+        self,
+        scenarios: Source | Iterable[Source],
+        priority: int,
+        scouts: bool,
+        key: str,
+        advice: str,
+        cold: bool = False,
     ) -> requests.Submitted:
         """`advice` is for a caller who gets no answer."""
         packed = packed_batch.pack_scenarios(load_scenarios(scenarios))
         try:
-            request = requests.Submit(key, packed, operator.index(priority), bool(scouts))
+            request = requests.Submit(key, packed, operator.index(priority), bool(scouts), bool(cold))
             return self.session.ask(request, requests.Submitted)
         except Unavailable as error:
             raise Unavailable(f"{error}\n{advice}") from None

@@ -36,7 +36,7 @@ class Conditions(Struct):
         for run in earlier:
             if run.state == "finished" and run.steps and run.started_at and run.ended_at:
                 for loop in run.loops:
-                    if loop.scout_cpu_s:
+                    if loop.scout_cpu_s and not loop.reused_steps:
                         key = tuple(sorted((name, run.units[name].model) for name in loop.units))
                         loops[key].append((run.ended_at - run.started_at) / run.steps)
         return cls(

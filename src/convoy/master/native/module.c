@@ -175,8 +175,10 @@ static void note_proven(Solver *solver, Size first, Size last) {
 
 static PyObject *solver_solve(Solver *solver, PyObject *args) {
     PyObject *proven;
-    Size wanted_end, most_end, reach, front = MAX_STEP;
-    if (!PyArg_ParseTuple(args, "O!nnnp", &PyList_Type, &proven, &wanted_end, &most_end, &reach, &solver->is_newton)) return NULL;
+    Size wanted_end, most_end, reach, front = MAX_STEP, earlier_bytes = 0;
+    const char *earlier = NULL;
+    if (!PyArg_ParseTuple(args, "O!nnnp|y#", &PyList_Type, &proven, &wanted_end, &most_end, &reach, &solver->is_newton, &earlier, &earlier_bytes))
+        return NULL;
     if (PyList_GET_SIZE(proven) != solver->member_count) return refuse(NULL, "each member needs a proven step");
     for (int m = 0; m < solver->member_count; m++) {
         Member *member = solver->members + m;
@@ -189,9 +191,9 @@ static PyObject *solver_solve(Solver *solver, PyObject *args) {
         if (pin->tap && !still_holds(pin->tap, front + 1)) return refuse(NULL, "those rows are not held");
     if (front < solver->front || !is_range(0, reach) || wanted_end - front > MOST_WINDOW_CELLS) return refuse(NULL, "no such window");
     note_proven(solver, solver->front, front);
-    solver->front = front, solver->end = Py_MAX(Py_MIN(solver->end, most_end), front);
+    solver->front = front, solver->end = earlier_bytes ? front : Py_MAX(Py_MIN(solver->end, most_end), front);
     if (!make_room(solver, wanted_end)) return NULL;
-    solve(solver, Py_MIN(wanted_end, most_end), reach);
+    solve(solver, Py_MIN(wanted_end, most_end), reach, (const Number *)earlier, earlier_bytes / sizeof(Number));
     return PyLong_FromSsize_t(solver->end);
 }
 

@@ -84,7 +84,7 @@ static inline __attribute__((always_inline)) void guess_signal(const Solver *sol
         guess = is_new || !solver->offsets[s] ? before : corrected(signal, before, solver->offsets[s]);
         *answer = corrected(signal, guess, -change);
     } else {
-        *answer = guess = step - 1 > solver->front ? signal->guesses[slot_of(solver, step - 1)] : before;
+        *answer = guess = !is_new && step - 1 > solver->front ? signal->guesses[slot_of(solver, step - 1)] : before;
     }
     signal->guesses[slot] = guess;
     /* Its own group's pins see what is left of the change after rounding, as those of other groups do. */
@@ -176,7 +176,7 @@ static void flush(State *state) {
     if (!(size > 1e-60)) *state = (State){0};
 }
 
-void solve(Solver *solver, Size wanted_end, Size reach) {
+void solve(Solver *solver, Size wanted_end, Size reach, const Number *earlier, Size earlier_cells) {
     for (int s = 0; s < solver->signal_count; s++) {
         solver->current[s] = &solver->signals[s].oldest;
         solver->states[s] = solver->signals[s].spare.state = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
@@ -194,12 +194,17 @@ void solve(Solver *solver, Size wanted_end, Size reach) {
             for (int s = 0; s < solver->signal_count; s++) flush(solver->states + s), flush(&solver->signals[s].spare.state);
     }
     for (int s = 0; s < solver->signal_count; s++) hold_at_rest(solver, solver->signals + s);
-    Size old_end = solver->end;
+    Size old_end = solver->end, sent = 0, column = 0;
+    for (int m = 0; m < solver->member_count; m++) sent += solver->members[m].sent_signals;
     solver->end = Py_MAX(old_end, Py_MIN(wanted_end, (calm_end < 0 ? old_end : calm_end) + reach));
     for (Member *member = solver->members; member < solver->members + solver->member_count; member++) {
         member->answered = old_end;
-        for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++)
-            extrapolate(solver, s, old_end, solver->end);
+        for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++, column++) {
+            Size step = old_end;
+            for (Size at; step < solver->end && (at = (step - solver->front) * sent + column) < earlier_cells;)
+                solver->signals[s].guesses[slot_of(solver, ++step)] = earlier[at];
+            extrapolate(solver, s, step, solver->end);
+        }
     }
     for (Size block = (old_end + BLOCK_STEPS - 1) / BLOCK_STEPS; block * BLOCK_STEPS < solver->end; block++)
         for (int s = 0; s < solver->signal_count; s++) trusts_at(solver, block)[s] = first_trust(solver->signals + s);

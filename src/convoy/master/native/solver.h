@@ -139,7 +139,7 @@ static inline __attribute__((always_inline)) Number guessed_input(const Solver *
 /* solve.c */
 void keep_as_spare(Signal *, const Model *);
 void use_models_of(Solver *, Size block);
-void solve(Solver *, Size wanted_end, Size reach);
+void solve(Solver *, Size wanted_end, Size reach, const Number *earlier, Size earlier_cells);
 
 /* trust.c */
 /* A signal whose models have mostly been wrong gets little credit for a new one. */

@@ -3,7 +3,6 @@
 The thresholds are from measured vehicles; see journal/why-it-is-slow.md.
 """
 
-from bisect import bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
@@ -12,9 +11,8 @@ from math import frexp
 
 from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
-from convoy.master.scouts.layout import signals_of
+from convoy.master.scouts.layout import named_inputs, signals_of
 from convoy.master.scouts.member import Member
-from convoy.scenario.model import elements
 from convoy.scenario.model.plan import Plan
 from convoy.wire.messages.status import LoopLimit, ProofStop, StopCause, WaitCause
 
@@ -144,16 +142,9 @@ class Diagnosis:
     def _names(self) -> dict[tuple[int, int], str]:
         """By group and cell. An array's cells all have its name."""
         outputs = {connection.target: connection.source for connection in self._plan.connections}
-        names = {}
-        for marks in self._stage.groups:
-            inputs = {
-                feed.cell: elements.named(f"{unit.name}.{feed.variable}", feed.index)
-                for unit in marks.group.spec.units
-                for feed in unit.feeds
-                if not feed.inside
-            }
-            starts = sorted(inputs)
-            for cell, source in enumerate(marks.group.sources):
-                if name := outputs.get(inputs[starts[bisect_right(starts, cell) - 1]]):
-                    names[source.producer, source.cell] = name
-        return names
+        return {
+            (source.producer, source.cell): outputs[name]
+            for marks in self._stage.groups
+            for source, (name, _) in zip(marks.group.sources, named_inputs(marks.group), strict=True)
+            if name in outputs
+        }

@@ -1,12 +1,14 @@
 """Which cells of a loop's groups its scouts are told of, and its solver models."""
 
 from array import array
+from bisect import bisect_right
 from typing import NamedTuple
 
 from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
 from convoy.master.exact.sheet import Sheet
-from convoy.scenario.model.plan import Feed
+from convoy.scenario.model import elements
+from convoy.scenario.model.plan import Feed, Group
 from convoy.scenario.model.schedule import Schedule
 
 # A round's work and the solver's memory grow with these, in part by their square, on the broker's one thread.
@@ -31,6 +33,19 @@ def _inside_feeds(marks: Marks) -> list[tuple[int, Feed, int]]:
     feeds = enumerate(((feed, unit.stride) for unit in spec.units for feed in unit.feeds), spec.input_cells)
     # An empty array has the cell at which the next output would begin, which may be none.
     return [(number, f, stride) for number, (f, stride) in feeds if f.inside and f.cell < spec.output_cells]
+
+
+def named_inputs(group: Group) -> list[tuple[str, int]]:
+    """For each cell of its input row: the input, and the cell's place in that."""
+    names = {
+        feed.cell: elements.named(f"{unit.name}.{feed.variable}", feed.index)
+        for unit in group.spec.units
+        for feed in unit.feeds
+        if not feed.inside
+    }
+    starts = sorted(names)
+    found = (starts[bisect_right(starts, cell) - 1] for cell in range(len(group.sources)))
+    return [(names[start], cell - start) for cell, start in enumerate(found)]
 
 
 def too_wide(stage: Stage) -> str | None:

@@ -17,6 +17,7 @@ from convoy.master.scouts import layout
 from convoy.master.scouts.cadence import Cadence
 from convoy.master.scouts.diagnosis import Diagnosis
 from convoy.master.scouts.member import Member, slowest_timing, usual_answer_s
+from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.progress import Progress
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.window import Round, Window
@@ -58,6 +59,8 @@ class Scouting:
         self._members = {marks: Member(index, slots[marks.index]) for index, marks in enumerate(stage.groups)}
         self._all = list(self._members.values())
         self._diagnosis = Diagnosis(stage, self._all, exact.plan)
+        self.precedent = Precedent(stage, exact.plan, exact.sheet)
+        self._is_recalled, self._recalled_front = False, 0  # whether the window's guesses come from that
         step_bytes = sum(member.slot.step_bytes for member in self._all)
         self.window = Window(
             _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, layout.plain_steps(stage), off
@@ -192,7 +195,8 @@ class Scouting:
     def _round(self, solver: Solver) -> None:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
         supply = min([self._feeder.ceiling, *[marks.outer_limit for marks in self._stage.groups]])
-        wanted = front + self.window.steps
+        earlier = self._recall(front)
+        wanted = min(front + self.window.steps, self.precedent.end_step if earlier else UNLIMITED)
         self._starved |= wanted > supply
         # A block of inputs takes about as many rounds as a trickle does.
         trickle = (
@@ -208,8 +212,9 @@ class Scouting:
             proven,
             wanted,
             min(supply, max(self._most_end, front + 1), front + 2 * self.window.steps),
-            self.window.reach(max([member.strength for member in self._all])),
+            self.window.steps if earlier else self.window.reach(max([m.strength for m in self._all])),
             newton,
+            earlier,
         )
         self._renew_echoes(solver, newton)
         usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
@@ -230,6 +235,18 @@ class Scouting:
         self._news, self._end_step, self._most_end = False, end, exact.plan.steps
         self._starved |= wanted > supply
         self._stop()
+
+    def _recall(self, front: int) -> bytes:
+        """An earlier run's rows after the front. Once they end, the window starts afresh."""
+        earlier = self.precedent.after(front, self.window.steps)
+        if self._is_recalled and not self.precedent.is_over:
+            self.precedent.reused_steps += front - self._recalled_front
+        self._recalled_front = front
+        if self._is_recalled and not earlier:
+            self.window.forget_pace()
+            self._most_end = front + self.window.steps
+        self._is_recalled = bool(earlier)
+        return earlier
 
     def _ask(self, member: Member, solver: Solver, end: int, usual_s: float) -> bool:
         copy, marks = member.slot.working, member.marks
@@ -268,7 +285,7 @@ class Scouting:
         if self._rounds:
             awaited = [member for member in self._all if member.awaited] or self._all
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
-            cut_to = self._window_steps() if self._starved else None
+            cut_to = self._window_steps() if self._starved or self._is_recalled else None
             self.window.note_round(Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to))
         self._round_scout_steps = scout_steps
         self._progress.held_s += (now_s - self._round_s) * self._starved
@@ -360,4 +377,5 @@ class Scouting:
             self._diagnosis.limit(lately),
             self._diagnosis.exponents(),
             self._diagnosis.stops(),
+            self.precedent.reused_steps,
         )

@@ -130,6 +130,11 @@ class Window:
         self._resize()
         self.off, self.gap_s, self._resumed_steps, self._rounds = None, 0.0, 0, 0
 
+    def forget_pace(self) -> None:
+        """Its guesses have been right for a reason that no longer holds."""
+        self._pace, self._rounds = min(self._pace, _FIRST_STEPS / self.tuning.setting.depth), 0
+        self._resize()
+
     def _resize(self) -> None:
         steps = self.tuning.setting.depth * self._pace
         steps = max(steps, min(steps * _PASSES * self._pass_rounds, self._costly_steps))

@@ -112,6 +112,7 @@ class Submit(Change):
     scenarios: bytes  # from `packing.pack_scenarios`
     priority: int = 0
     scouts: bool = True
+    cold: bool = False
 
 
 class Check(Request):

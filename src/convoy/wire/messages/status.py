@@ -78,6 +78,7 @@ class LoopStatus(Struct):
     limit: LoopLimit | None = None
     exponents: dict[str, int] = {}  # by Float64 signal between suppliers: its size has stayed below 2 to this
     stops: dict[str, float] = {}  # the signals that most often stop the proof, by their shares of the rounds
+    reused_steps: int = 0  # that were proven from an earlier run's rows
 
 
 class RunStatus(Struct):

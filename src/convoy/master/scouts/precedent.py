@@ -1,0 +1,86 @@
+"""An earlier run's rows, as a loop's first guesses. They serve for as long as the proven rows equal them."""
+
+from array import array
+
+import numpy as np
+from numpy.typing import NDArray
+
+from convoy.master.exact.marks import Stage
+from convoy.master.exact.sheet import Sheet
+from convoy.master.scouts.layout import named_inputs
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.scenario.model.plan import Plan
+
+_LEAST_AHEAD_STEPS, _AHEAD_WINDOWS = 2048, 3
+
+
+def _inputs(plan: Plan) -> dict[tuple[str, str, int], tuple[int, int]]:
+    """By supplier, input and element: the group and cell of the output that it reads from another group."""
+    found = {}
+    for group in plan.groups:
+        for source, (name, element) in zip(group.sources, named_inputs(group), strict=True):
+            if source.producer < len(plan.groups):
+                found[group.supplier, name, element] = source.producer, source.cell
+    return found
+
+
+class Precedent:
+    """One loop's. The broker adds rows while it `wants_rows`."""
+
+    def __init__(self, stage: Stage, plan: Plan, sheet: Sheet) -> None:
+        self.is_over = self.is_read = False  # the latter: no more rows will come
+        self.reused_steps = 0
+        self._plan, self._sheet, self._groups = plan, sheet, stage.groups
+        self._signals = [
+            (marks.index, cell) for marks in stage.groups for cell in array("i", marks.signal_cells)
+        ]
+        self._cells = np.empty(0, np.intp)  # of its signals, in the earlier run's saved rows
+        self._first_step, self._rows = stage.released + 1, np.empty((0, len(self._signals)), np.uint64)
+        self._ahead_steps = _LEAST_AHEAD_STEPS
+
+    @property
+    def end_step(self) -> int:
+        """The last that it has a row for."""
+        return self._first_step + len(self._rows) - 1
+
+    @property
+    def wants_rows(self) -> bool:
+        return not self.is_read and len(self._rows) < self._ahead_steps and self.end_step < self._plan.steps
+
+    def begin(self, earlier: Plan) -> None:
+        """A scout may see only what its supplier was given then, as a rival may have had its place."""
+        starts = np.cumsum([0, *(group.spec.output_cells for group in earlier.groups)])
+        then, places = _inputs(earlier), {signal: set[int]() for signal in self._signals}
+        for key, signal in _inputs(self._plan).items():
+            if signal in places:
+                places[signal].add(starts[then[key][0]] + then[key][1] if key in then else -1)
+        cells = [places[signal].pop() if len(places[signal]) == 1 else -1 for signal in self._signals]
+        self._cells = np.array(cells, np.intp)
+        if -1 in cells or earlier.step_s != self._plan.step_s:
+            self.end()
+
+    def add(self, first_step: int, saved_rows: NDArray[np.uint64]) -> None:
+        if not self.is_over:
+            self._rows = np.concatenate(
+                [self._rows, saved_rows[self.end_step + 1 - first_step :, self._cells]]
+            )
+
+    def end(self) -> None:
+        self.is_over, self.is_read, self._rows = True, True, self._rows[:0].copy()
+
+    def after(self, front: int, window_steps: int) -> bytes:
+        """The signals' rows after the loop's last proven step, if that is as it was then."""
+        if front >= self._first_step:
+            if front <= self.end_step and self._rows[front - self._first_step].tobytes() != self._proven(
+                front
+            ):
+                self.end()
+            self._first_step, self._rows = front + 1, self._rows[front + 1 - self._first_step :]
+        self._ahead_steps = max(_AHEAD_WINDOWS * window_steps, _LEAST_AHEAD_STEPS)
+        return self._rows[:window_steps].tobytes() if self._first_step == front + 1 else b""
+
+    def _proven(self, step: int) -> bytes:
+        rows = {marks.index: self._sheet.rows[marks.index].get(step, 1) for marks in self._groups}
+        return b"".join(
+            rows[group][cell * CELL_BYTES : (cell + 1) * CELL_BYTES] for group, cell in self._signals
+        )
