@@ -65,7 +65,7 @@ No campaign was run to its end, and a night's start was not timed again: up to 5
 ## What the simulators found
 
 `sim.system`, `sim.operations` and `sim.sites` make every batch wait from seed 5,000,000 on. At first `sim.operations` let each batch finish before its act, and 40 seeds passed.
-With a batch that trickles in throughout, 10 of 260 failed. None lost data, or ran a run twice.
+With a batch that trickles in throughout, 11 of 340 failed. None lost data, or ran a run twice.
 
 | Seed, after 5,000,000 | What happened | Rule |
 | --- | --- | --- |
@@ -74,6 +74,7 @@ With a batch that trickles in throughout, 10 of 260 failed. None lost data, or r
 | 193 | A write-off undid an admission. The run's new log had lower epochs than hosts had seen, so it never started. | After a generation has begun, a new log starts in the present era. |
 | 203 | A suspected loss outlived its acceptance, and halted all again. | An old bug, which more sets of members brought out. |
 | 250 | A lost log that was begun again had one replica for up to a minute. | Likewise. It is now copied at once. |
+| 320 | A run's part had been lost, and it waited for a dead broker to say so too. That broker's removal waited for the run. | A part's saved end is final. |
 
 ## Tried and dropped
 

@@ -95,7 +95,8 @@ class TableStore:
             is_given_up |= data is False
         written_off = cluster.logs.written_off()
         unheard = cluster.directory.brokers.keys() - without - written_off
-        if not unheard and (written_off or is_given_up):
+        # A run without its job would hold up the removal of the dead broker that it waited for.
+        if (not unheard and (written_off or is_given_up)) or (is_given_up and cache is self._parts):
             what = "its plan" if cache is self._parts else "an input table"
             return Refused(f"{what} was lost with its brokers' data, as an operator accepted")
         return Missing(sorted(unheard.intersection(members) or unheard or members))
