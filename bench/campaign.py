@@ -55,7 +55,7 @@ def colleagues_run(fleet: Fleet, scouts: bool) -> Callable[[], str]:
     def timed() -> str:
         with Client(profile) as client:
             began_at = time.time()
-            (run,) = client.wait(client.submit(scenario, scouts=scouts))
+            (run,) = client.wait(client.submit(scenario, scouts=scouts, cold=True))
         if not (run.state == "finished" and run.started_at and run.ended_at):
             raise SystemExit(f"the colleague's run is {run.state}: {run.error}")
         return f"started after {run.started_at - began_at:.1f} s, ended after {run.ended_at - began_at:.1f} s"

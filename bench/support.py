@@ -141,11 +141,12 @@ class Fleet:
         return json.loads(self.convoy("fleet", "status", "--dir", self.directory, "--json"))["nodes"]
 
     def submit(self, files: Sequence[Path] | None = None, scouts: bool = True) -> Batch:
-        """Submits these scenarios, or all, and waits. Every run must finish."""
+        """Submits these scenarios, or all, cold, and waits. Every run must finish."""
         files = files or self.scenarios
+        options = ["--no-scouts"] * (not scouts) + ["--cold"] * ("--cold" in self.convoy("submit", "--help"))
         with _sampling(self.nodes()) as memory:
             start_s = time.monotonic()
-            answer = self.client("submit", *files, "--wait", "--json", *(() if scouts else ("--no-scouts",)))
+            answer = self.client("submit", *files, "--wait", "--json", *options)
             seconds = time.monotonic() - start_s
         return Batch(files, json.loads(answer)["runs"], seconds, memory)
 
