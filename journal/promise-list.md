@@ -99,6 +99,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
 | F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
+| F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only |
 
 ## What a run means
 

@@ -1,4 +1,4 @@
-"""It gives the figures of journal/driver.md. The ways take turns, three times.
+"""Runs at 8122ac72. It gives the figures of journal/driver.md. The ways take turns, three times.
 
 PYTHONPATH=.:tests python journal/experiments/driver_figures.py CASE WAY...
 
@@ -21,7 +21,7 @@ from convoy.fleet.fleet import Fleet
 
 IN_AGENT, IN_SERVER = "'host' in sys.orig_argv", "'convoy.host.workers.fork_server' in sys.orig_argv"
 DRIVER = "from convoy.host.workers import driver; "
-NO_BLANK = "from convoy.fmi.runner import process, ready; ready.start = process.start"
+NO_BLANK = "from convoy.fmi.runner import process, ready; ready.start = lambda at, *_: process.start(at)"
 WAYS = {  # where to patch, and how
     "drivers": (IN_SERVER, "pass"),
     "no-blank": (IN_SERVER, NO_BLANK),
