@@ -23,7 +23,7 @@ floating-point wire without a resolution of its own.
 | On ice: 24, 16 and 12 bits | 600 s | 0.6, 12, 9 | **1.5**, 7.7, 6.6 | 0.1, 1.8, 11 |
 
 - **Some outputs cannot be held to 1% by any rounding.** Wherever a dry run's worst is above 1% at full length, it is the suspension's. That model integrates its own position, so the phase of
-  the road's bumps drifts like a random walk. At 24 bits it was 0.36% after 600 s, and 1.6% after 1,800. On ice the anti-lock cycle is chaotic.
+  the road's bumps drifts. At 24 bits it was 0.36% after 600 s, and 1.6% after 1,800. On ice the anti-lock cycle is chaotic.
   We had expected the error to fall with the bits. Hence `--except`, and hence an error that is growing is carried on to the run's end.
 - **Whole numbers are the next limit.** One fan stage that switches 0.1 s late in 100 s is off by 1.6%. So even the thermal wires bear little holding.
 - We did not change the example to suit the tolerance, nor hold such outputs to a looser one unasked.
@@ -42,8 +42,8 @@ So the pace hangs on a few noisy wires, which status names, and which happen to 
 
 | Question | Chosen | Weighed |
 | --- | --- | --- |
-| The yardstick for a long stretch | Exact rows as far as they go, then a stand-in at 18 bits | Exact rows alone see 7% of a run, and would have passed every drift above. A stand-in that shares the tuning's rounding would hide its error. |
-| The search | Climb from 16 bits by moves that pilots confirm, aimed at the signal where proofs stop | One number of bits for all: 14 is slow, and 12 too coarse. Each wire's sensitivity, from single units fed by tables: some 260 instances, and blind to what a loop or a later unit amplifies. Not built. |
+| The yardstick for a long stretch | Exact rows as far as they go, then a stand-in at 16 bits | Exact rows alone see 7% of a run, and would have passed every drift above. A stand-in that shares the tuning's rounding would hide its error. |
+| The search | Climb from 14 bits by moves that pilots confirm, aimed at the signal where proofs stop | One number of bits for all: 14 is slow, and 12 too coarse. Each wire's sensitivity, from single units fed by tables: some 260 instances, and blind to what a loop or a later unit amplifies. Not built. |
 | A move that goes too far | Spare the inputs of the units whose outputs moved, then be milder | Halving the set takes more rounds than there are. |
 | The output | A `[tuning]` table at the end of each file | Keys in each connection: 70 scattered edits, none possible in a sweep's file, and no way back. One shared file would be read as a scenario when its folder is submitted. |
 | `average` | Never declared | It adds lag, and figures here are most sensitive to that. |
@@ -51,8 +51,32 @@ So the pace hangs on a few noisy wires, which status names, and which happen to 
 ## What failed
 
 - **The first search passed its own test, and failed the check.** It rounded the pack's current to 9 bits, which cost 0.04% of the energy in the 60 s that it saw, and 0.3% later: at a stop, the current rests between
-  two multiples. The fallback, chosen as the last tuning that had added no error, shared that. Now a resolution is halved until the recorded signal's mean stays, the fallback is the finest tuning, and a
-  tuning that goes too far during the check is mended.
+  two multiples. The fallback, chosen as the last tuning that had added no error, shared that. Now a resolution into a unit whose figure adds up is halved until the recorded mean stays, and a
+  tuning that goes too far during the check is mended. Asked of every wire, that rule kept the noisy acceleration fine, and halved the pace.
+- Checking the finest tuning beside the fastest, with stand-ins at 18 bits, filled four cores: the touring family was compared over only 170 to 220 s, at 5 steps a round trip. There is no fallback now.
 - In the first seconds a brake disc has warmed by less than its solver's noise, so every trial seemed 7% off. Until the final check, a range counts as at least a thousandth of the signal's size.
 - Untuned pilots with scouts took the CPU that the stand-ins needed. Both kinds now start, and the scouted ones go on only if they are three times as fast.
 - Periods on the drive's wires were tried at 50, 10 and 2 steps in turn, though even 50 gained nothing. A move is now made milder only if it was faster.
+
+## On the held-out families
+
+One `convoy tune` of the ten van and coupe runs together, with the defaults, on a fleet at 60 ms that shared four cores. It took 14.6 minutes and 51 pilots, was mended twice,
+and compared 136 to 242 s of each run. It wrote 63 resolutions, and no period or step. Then four runs that it had not seen ran side by side for 200 s, and four
+ran at full length in a plain loop, with and without the tuning. Each figure is from one run.
+
+| | Aim | Measured |
+| --- | --- | --- |
+| Steps a round trip | Median 30, slowest 12 | **7.1, 7.7, 12.3 and 15.2**; wired exactly, 1.4 to 1.8 |
+| All CPU of those cores, brokers and relay included, without the second computation | 8 times the plain loop's | 3.8 ms a step: **about 17 times** the 0.22 ms that their models take once |
+| The suspension's outputs at full length | 1% | **2.1 to 6.6%** |
+| Any other output | 1% | 0.4 to 0.8%, and in one run the compressor's **1.3%** |
+| Figures | 0.1% | At most 0.04% |
+
+**So it passed a tuning that the full length fails.** It had seen 0.2 to 0.4% in the suspension, and carried that on by the root of the time, to 0.97% at most. That was a wrong guess, which the first table
+above already contradicts. Growth now counts up to the first power, which refuses this tuning. The compressor's error would still go unseen.
+
+The pace was lost in the search. Coarse wheel loads about doubled it, and were turned down each time: for the suspension's error, for a figure that was near its limit, or since one blower stage
+switched a moment late in a stretch of 100 s. The costly pack's longer step was never tried. Costs now come from the probes, in case those of a run in lockstep hid it.
+
+**What should come next.** A whole-number output needs a longer stretch than a trial has, so the search should leave it to the check. The stand-in, at under 10 steps a round trip, sets how much can be
+compared. A finished untuned run on the cluster would be a better yardstick, and is not used.

@@ -79,6 +79,10 @@ def test_a_model_that_misses_its_stop_time_in_step_1_is_told_it_and_no_other_fai
     assert (status["saved_step"], status["notes"]) == (0, []) and "an error at step 1" in status["error"]
     status = lab.wait(lab.submit(lab.scenario("bad", {"a": ("m", "parameters = { at = 2 }")})))
     assert status["saved_step"] == 0 and "when rebuilt, at step 1" in status["error"]
+    assert (
+        "needs_stop = true" in lab.wait(lab.submit(lab.scenario("slow", {"a": ("m", "step = 0.2")})))["error"]
+    )
+    assert lab.run({"a": ("m", "step = 0.2\nneeds_stop = true")})["a.y"][-1] == 6
 
 
 @pytest.mark.parametrize("fails", ["return 3;", "abort();"])

@@ -23,7 +23,9 @@ def night(tmp_path_factory):
 
 
 def test_what_it_writes_has_the_error_that_it_reports(night, tmp_path):
-    found = night.json("tune", night.folder / "scenarios", "-o", tmp_path, "--tolerance", "20%")
+    found = night.json(
+        "tune", night.folder / "scenarios", "-o", tmp_path, "--tolerance", "20%", "--except", "west.*"
+    )
     assert night.client.batches() == []
     assert any("period" in each for each in found["tuning"].values())
     assert found["runs"][0]["chosen_by_s"] > found["runs"][2]["chosen_by_s"] == 0
@@ -33,12 +35,12 @@ def test_what_it_writes_has_the_error_that_it_reports(night, tmp_path):
     night.assert_matches_reference(list(tuned.values()), found["files"])
     for run in found["runs"]:
         before, after = (night.client.result(each[run["name"]]).table() for each in (untuned, tuned))
-        shares = {each["name"]: each["share"] for each in run["errors"]}
+        shares = {each["name"]: each["share"] for each in run["errors"] + run["excepted"]}
+        assert [each["name"] for each in run["excepted"]] == ["west.x"]
         for name in "east.x", "west.x":
             old, new = before[name].to_numpy(), after[name].to_numpy()
             assert 0 < shares[name] == pytest.approx(np.sqrt(np.mean((new - old) ** 2)) / np.ptp(old))
-            assert shares[name] <= 0.2
-        assert shares["calm"] == 0 and shares["first"] <= 0.02
+        assert shares["east.x"] <= 0.2 and shares["calm"] == 0 and shares["first"] <= 0.02
 
 
 def test_it_writes_nothing_if_the_tolerance_leaves_no_gain(night, tmp_path):

@@ -1,6 +1,8 @@
 """The parts of `convoy tune` that need no cluster."""
 
 import math
+from collections import defaultdict
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,6 +12,7 @@ from support.scenario import MODELS, plans, refusal, unit, vehicle, wire
 from convoy.client.tuning import errors, family, files, moves
 from convoy.client.tuning.agenda import Agenda
 from convoy.client.tuning.moves import Move, Moves
+from convoy.client.tuning.yardstick import Yardstick
 from convoy.errors import Refused
 from convoy.scenario.model.tuning import Declaration, applied
 from convoy.scenario.read.file import load
@@ -99,7 +102,7 @@ def test_an_error_that_was_growing_is_carried_on_to_the_end():
     after = {"steady": RAMP + 0.07, "drifting": 1.01 * RAMP, "gear": 1.01 * RAMP, "text": RAMP + (RAMP < 0.1)}
     types = {"steady": "Float64", "drifting": "Float64", "gear": "Int32", "text": "String"}
     found = errors.of_outputs(before, after, types, 4 * len(RAMP))
-    assert [each.of(0.01) for each in found] == pytest.approx([0.7, 2 / 3**0.5, 1 / 3**0.5, 10], rel=1e-3)
+    assert [each.of(0.01) for each in found] == pytest.approx([0.7, 4 / 3**0.5, 1 / 3**0.5, 10], rel=1e-3)
 
 
 def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
@@ -118,9 +121,30 @@ def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
     assert [each.of(0.01) for each in found] == pytest.approx([math.inf, 2, 0.5, math.inf])
 
 
+@pytest.mark.parametrize(
+    ("step", "is_whole", "shares"), [(90, True, [0.1]), (90, False, []), (120, False, [0.2])]
+)
+def test_a_run_that_a_stop_ends_at_another_time_has_an_error(tmp_path, step, is_whole, shares):
+    def pilot(step, is_whole):
+        state = {
+            "step": step,
+            "is_whole": is_whole,
+            "is_done": is_whole,
+            "status": SimpleNamespace(steps=step),
+        }
+        return SimpleNamespace(**state, rows=lambda plan: {}, judged=lambda step: Judgement())
+
+    (plan,), exact = plans(tmp_path, vehicle()), pilot(100, True)
+    found = Yardstick(None, plan, {}, {}, exact, exact).errors_of(pilot(step, is_whole))
+    assert [each.share for each in found] == shares
+
+
 @pytest.fixture
 def possible(tmp_path):
-    (scenario,) = scenarios(tmp_path, vehicle(LOOP, top="step = 0.1\nstop = 1000"))
+    (scenario,) = scenarios(
+        tmp_path,
+        vehicle(LOOP + '[figures.e]\nsignal = "pack.T"\ntake = "mean"', top="step = 0.1\nstop = 1000"),
+    )
     plan = resolve(scenario, MODELS)
     rows = {column.name: 0 * RAMP for column in plan.columns}
     rows |= {"pack.voltage": 400 - RAMP, "inverter.current": 5000 * np.sin(1000 * RAMP)}
@@ -129,14 +153,14 @@ def possible(tmp_path):
 
 def test_resolutions_follow_the_ranges_in_the_inputs_units_and_leave_a_buss_own(possible):
     resolutions = {name: each.resolution for name, each in possible.rounded(0.1).items()}
-    assert resolutions == {"inverter.dc_voltage": 0.01, "inverter.demand": 0.001}  # that has not moved yet
+    assert resolutions == {"inverter.dc_voltage": 0.01, "inverter.demand": 0.03}  # that has not moved yet
 
 
 def test_only_what_changes_slowly_is_slowed(possible):
-    _, steps, periods, _ = possible.general()
-    assert steps.changes == {"pack": Declaration(step=2.0)} and steps.milder == (
-        {"pack": Declaration(step=1.0)},
-    )
+    _, steps, periods = possible.general()
+    assert steps.changes == {"pack": Declaration(step=1.0)}
+    assert possible.slower("pack").changes == {"pack": Declaration(step=2.0)}
+    assert not possible.slower("inverter").changes
     assert periods.changes["inverter.dc_voltage"].period == 0.4 and "pack.current" not in periods.changes
 
 
@@ -150,8 +174,8 @@ def test_a_signal_that_stops_the_proof_is_rounded_or_held_and_so_are_its_answers
 
 def test_a_signal_that_would_rest_between_two_multiples_is_rounded_more_finely(possible):
     rest = np.full_like(RAMP, 10.0)
-    rest[0] = 5000
-    possible.record({"inverter.current": np.vstack([rest, rest])} | {"pack.voltage": np.vstack([RAMP, RAMP])})
+    rest[0] = 10_010
+    possible.record(defaultdict(lambda: RAMP, {"inverter.current": rest}))
     assert possible.rounded(moves.COARSE, ["pack.current"]) == {"pack.current": Declaration(resolution=10.0)}
 
 
@@ -171,10 +195,10 @@ def test_mending_begins_at_the_blamed_unit_and_ends_at_the_finest_tuning(possibl
 def test_the_agenda_offers_each_move_once_and_none_that_is_refused_or_changes_nothing(possible):
     agenda = Agenda(possible, lambda tuning: {name: each for name, each in tuning.items() if not each.step})
     agenda.oppose(["inverter.current", "pack.count", "inverter.current"])
-    taken = agenda.take(possible.rounded(moves.FINE), 3) + agenda.take(possible.rounded(moves.FINE), 9)
+    taken = agenda.take(possible.rounded(moves.MEDIUM), 3) + agenda.take(possible.rounded(moves.MEDIUM), 9)
     assert [each.words for each in taken] == [
         "a coarser inverter.current", "a period for pack.count", "periods for slow signals",
-        "still coarser resolutions", "a period for inverter.current",
+        "a period for inverter.current",
     ]  # fmt: skip
 
 

@@ -125,6 +125,8 @@ def _remarks(found: Findings) -> Iterator[str]:
         yield f"Untuned runs reached {min(exact_s):g} s. From there, finely rounded ones stood in for them."
     if any(run.compared_s < run.stop_s * (1 - 1e-9) for run in found.runs):
         yield "Later rows were not compared, so growing errors are carried on. More --minutes compare more."
+    if others := [run.excepted[0] for run in found.runs if run.excepted]:
+        yield f"Of the excepted outputs, it moves {_error(max(others, key=lambda each: each.share))}."
     if half := found.half_step:
         yield (
             f"In the first {half.compared_s:g} s of {half.name}, halving the step moves {_error(half.error)}"

@@ -9,13 +9,15 @@ from convoy.scenario.model.tuning import Tuning
 class Agenda:
     """Moves wait in three queues, which take turns, so that no kind uses up the time."""
 
-    def __init__(self, possible: Moves, accepted: Callable[[Tuning], Tuning]) -> None:
+    def __init__(
+        self, possible: Moves, accepted: Callable[[Tuning], Tuning], costly: Iterable[str] = ()
+    ) -> None:
         """`accepted` leaves out what the scenarios would be refused for."""
         self._possible, self._accepted = possible, accepted
         self._opposed: set[str] = set()
         self._gains: list[Move] = []  # that did well beside the one that was kept
         self._aimed: list[Move] = []  # at signals that stop proofs
-        self._general = list(possible.general())
+        self._general = [*map(possible.slower, costly), *possible.general()]
         self._doubtful: list[Move] = []  # these wait for a free place
 
     def oppose(self, signals: Iterable[str]) -> None:
@@ -31,7 +33,11 @@ class Agenda:
     def combine(self, moves: Sequence[Move]) -> None:
         """If they cost too much error as one, the last are left out."""
         tunings = (merged(*(move.changes for move in moves[:count])) for count in range(len(moves), 0, -1))
-        self._gains.append(move_of(" and ".join(move.words for move in moves), tunings))
+        self._gains.append(
+            move_of(
+                " and ".join(move.words for move in moves), tunings, any(move.saves_cpu for move in moves)
+            )
+        )
 
     def retreat(self, move: Move, blamed: Collection[str]) -> None:
         if milder := move.retreat(blamed):

@@ -84,7 +84,7 @@ def of_outputs(
     """Of the outputs that have `types`. A text that differs is off by its whole range.
 
     If the run goes on to `end_rows`, a floating-point output's error is taken to keep growing as it has since
-    half the time, but no faster than a random walk.
+    half the time, but no faster than the time, as a drift does.
     """
     count = min(length(before), length(after))
     for name, kind in types.items() if count else ():
@@ -96,7 +96,7 @@ def of_outputs(
         if kind in FLOATS and 0 < share < math.inf and 1 < count < end_rows:
             halfway = distance(before[name], after[name][: count // 2], least_range)
             power = math.log2(share / halfway) if halfway else math.inf
-            growth = (end_rows / count) ** min(max(power, 0.0), 0.5)
+            growth = (end_rows / count) ** min(max(power, 0.0), 1.0)
         yield Error("output", name, name, share, growth)
 
 

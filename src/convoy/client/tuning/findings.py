@@ -25,6 +25,7 @@ class Checked(Struct):
     exact_s: float  # up to here the untuned run itself was the yardstick, and then its stand-in
     stop_s: float
     errors: list[Error]  # the largest first, for what each is allowed
+    excepted: list[Error]  # of the outputs that may move further, the largest first
     untuned: Pace
     tuned: Pace
     failure: str | None = None  # of the tuned run
@@ -40,7 +41,7 @@ class HalfStep(Struct):
 
 
 class Findings(Struct):
-    """If there is a `problem`, the tuning is the most careful one that was checked, and is not to be used."""
+    """If there is a `problem`, the tuning is the last that was checked, and is not to be used."""
 
     tolerance: float
     tuning: Tuning

@@ -19,12 +19,13 @@ from convoy.scenario.model.plan import Connection, Plan
 from convoy.scenario.model.tuning import Declaration, Tuning
 from convoy.scenario.resolve.checks import column_name
 
-# Resolutions, as shares of the tolerance times a signal's range. At 1% these are 18, 16, 14, 12 and 9 bits.
-STAND_IN, FINEST, FINE, MEDIUM, COARSE = 1 / 2000, 1 / 500, 1 / 125, 1 / 30, 1 / 4
+# Resolutions, as shares of the tolerance times a signal's range. At 1% these are 16, 14, 12 and 9 bits.
+STAND_IN, FINEST, MEDIUM, COARSE = 1 / 500, 1 / 125, 1 / 30, 1 / 4
 _MULTIPLES = (2, 5, 10, 20, 50, 100)  # of a period or a step
 _HOLDS = (50, 10, 2)  # the same, for a signal that stops the proof
 _HELD_SHARES = (1 / 20, 1 / 100)  # of the tolerance: how far holding may move a signal
-_STEPPED_SHARES = (1 / 3, 1 / 10)  # the same for a unit's outputs, which its longer step holds and delays
+_STEPPED_SHARES = (1 / 10, 1 / 30)  # the same for a unit's outputs, which its longer step holds and delays
+_UNMOVED = 0.03  # of the middle range in its unit of measure: what a signal gets that has only been 0
 _MENDED_BY = 8
 _SAMPLE_ROWS = 50_000
 
@@ -35,13 +36,14 @@ class Move(NamedTuple):
     words: str
     changes: Tuning
     milder: tuple[Tuning, ...] = ()
+    saves_cpu: bool = False  # in some run, so it need not make the trials' faster
 
     def retreat(self, blamed: Collection[str]) -> "Move | None":
         """Spares the units whose outputs moved too far, or is milder if that is none of them, or all."""
         spared = {name: each for name, each in self.changes.items() if name.partition(".")[0] not in blamed}
         if 0 < len(spared) < len(self.changes):
             return self._replace(changes=spared)
-        return Move(self.words, self.milder[0], self.milder[1:]) if self.milder else None
+        return self._replace(changes=self.milder[0], milder=self.milder[1:]) if self.milder else None
 
 
 def merged(*tunings: Tuning) -> Tuning:
@@ -70,10 +72,13 @@ class Moves:
             if stages.get(each.units[0]) == stages[each.units[1]] and shared[stages[each.units[1]]] > 1
         }
         self._ranges = self._measure()
+        figures = [each for each in plan.rules.figures.values() if each.take in ("integral", "mean", "final")]
+        self._summing = {each.signal.partition(".")[0] for each in figures}
 
     def record(self, rows: Rows) -> None:
-        """Stands in for the first recording, which it carries on. The ranges stay, and so does each share."""
+        """Stands in for the first recording, which it carries on."""
         self._recordings = [rows, *self._recordings[1:]]
+        self._ranges = self._measure()
 
     def _output(self, connection: Connection) -> str:
         return column_name(connection.source, self._variables)
@@ -86,11 +91,7 @@ class Moves:
             ranges[name] = max(max(each.range, LEAST_EARLY_RANGE * each.size) for each in extents)
             by_unit.setdefault(self._variables[name].unit, []).append(ranges[name])
         usual = {unit: float(np.median(each)) or max(each) or 1.0 for unit, each in by_unit.items()}
-        return {
-            name: max(each, LEAST_EARLY_RANGE * usual[unit]) if unit or not each else each
-            for name, each in ranges.items()
-            for unit in [self._variables[name].unit]
-        }
+        return {name: each or _UNMOVED * usual[self._variables[name].unit] for name, each in ranges.items()}
 
     def rounded(self, share: float, inputs: Iterable[str] | None = None) -> Tuning:
         """By default all inputs that have no resolution of their own."""
@@ -99,14 +100,16 @@ class Moves:
             wire = self._wires[name]
             size = self._ranges.get(self._output(wire), 0.0) * abs((wire.conversion or (1.0,))[0])
             resolution = float(f"{size * self._tolerance * share:.0e}")
-            while resolution > size * self._tolerance * FINE * 1.5 and self._is_biased(wire, resolution):
+            while resolution > size * self._tolerance * FINEST * 1.5 and self._is_biased(wire, resolution):
                 resolution = float(f"{resolution / 2:.0e}")
             if (wire.resolution or 0.0) < resolution < math.inf:
                 found[name] = Declaration(resolution=resolution)
         return found
 
     def _is_biased(self, wire: Connection, resolution: float) -> bool:
-        """A signal that rests between two multiples is off in one direction, which an integral adds up."""
+        """A signal that rests between two multiples is off in one direction, which a figure may add up."""
+        if wire.units[1] not in self._summing:
+            return False
         factor, offset = wire.conversion or (1.0, 0.0)
         values = factor * max(self._recordings, key=errors.length)[self._output(wire)] + offset
         bias = np.abs((np.rint(values / resolution) * resolution - values).mean(axis=0))
@@ -138,21 +141,25 @@ class Moves:
             longest = steps
         return longest
 
+    def _slowed(self, units: Iterable[str], share: float) -> Tuning:
+        found = {}
+        for unit in units:
+            outputs, own = [n for n in self._variables if n.partition(".")[0] == unit], self._strides[unit]
+            if outputs and (steps := self._longest(outputs, own, share, True)) > own:
+                found[unit] = Declaration(step=self._seconds(steps))
+        return found
+
+    def slower(self, unit: str) -> Move:
+        """A costly unit may use up more of the tolerance than the others."""
+        tunings = (self._slowed([unit], share) for share in (1 / 2, 1 / 4, 1 / 8))
+        return move_of(f"a longer step for {unit}", tunings, saves_cpu=True)
+
     def general(self) -> Iterator[Move]:
-        """For the whole system: longer steps for slow units, periods for slow signals, and fewer bits."""
-        outputs = {
-            unit: [n for n in self._variables if n.partition(".")[0] == unit] for unit in self._strides
-        }
-        steps = (
-            {
-                unit: Declaration(step=self._seconds(steps))
-                for unit, own in self._strides.items()
-                if outputs[unit] and (steps := self._longest(outputs[unit], own, share, True)) > own
-            }
-            for share in _STEPPED_SHARES
+        """For the whole system: fewer bits, longer steps for slow units, and periods for slow signals."""
+        yield move_of("coarser resolutions everywhere", [self.rounded(MEDIUM)])
+        yield move_of(
+            "longer steps for slow units", (self._slowed(self._strides, s) for s in _STEPPED_SHARES)
         )
-        yield move_of("coarser resolutions everywhere", [self.rounded(FINE)])
-        yield move_of("longer steps for slow units", steps)
         periods = (
             self._held(
                 {
@@ -163,7 +170,6 @@ class Moves:
             for share in _HELD_SHARES
         )
         yield move_of("periods for slow signals", periods)
-        yield move_of("still coarser resolutions", [self.rounded(MEDIUM)])
 
     def against(self, signal: str) -> tuple[Move, Move]:
         """Rounding and holding a signal at which proofs stop. What its readers send back is rounded too."""
@@ -201,6 +207,6 @@ class Moves:
         return {each.units[0] for each in self._wires.values() if each.units[1] in units}
 
 
-def move_of(words: str, tunings: Iterable[Tuning]) -> Move:
+def move_of(words: str, tunings: Iterable[Tuning], saves_cpu: bool = False) -> Move:
     first, *milder = [each for each in tunings if each] or [{}]
-    return Move(words, first, tuple(milder))
+    return Move(words, first, tuple(milder), saves_cpu)

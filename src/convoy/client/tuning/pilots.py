@@ -36,7 +36,7 @@ class Pilot:
         self._rows: Rows = {}
         self._began_s: float | None = None
         self.steps_per_s = 0.0
-        self.stops = Counter[str]()  # how often its status has named a signal at which proofs stop
+        self.stops = Counter[str]()  # by signal: how often its proofs have stopped there
 
     @property
     def step(self) -> int:
@@ -60,9 +60,8 @@ class Pilot:
             return
         if status.state != "cancelled":
             self.live = status
-            self.stops.update(
-                each.limit.stop.signal for each in status.loops if each.limit and each.limit.stop
-            )
+            for loop in status.loops:
+                self.stops.update({signal: round(100 * share) for signal, share in loop.stops.items()})
         if status.state == "finished" and status.started_at and status.ended_at:
             self.steps_per_s = self.step / max(status.ended_at - status.started_at, 1e-3)
         elif status.state != "queued":

@@ -1,7 +1,6 @@
 """Spends a fixed time on pilots: first to choose a tuning by one run, and then to check it on others.
 
-An untuned run may be far too slow to reach its end in that time. So a *stand-in*, which rounds more finely
-than any tuning does, carries its rows on. journal/tuning.md has the measurements behind each choice.
+journal/tuning.md has the measurements behind each choice.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -14,57 +13,29 @@ from convoy.client.base.wording import count, duration
 from convoy.client.tuning import errors, family, moves
 from convoy.client.tuning.agenda import Agenda
 from convoy.client.tuning.errors import Error, Rows
-from convoy.client.tuning.findings import Checked, Findings, HalfStep, Pace, too_far
+from convoy.client.tuning.findings import Checked, Findings, too_far
 from convoy.client.tuning.moves import Move, Moves, merged
 from convoy.client.tuning.pilots import Pilot, Pilots
+from convoy.client.tuning.yardstick import Yardstick
 from convoy.errors import ConvoyError, Refused
 from convoy.scenario.model import patterns
 from convoy.scenario.model.definition import Scenario, at
-from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.tuning import Tuning, applied
 from convoy.text import listed
 
 _RUNS = 3  # the first to choose by, and the others only to check
 _TRIALS_AT_ONCE = 4
 # As shares of the time: when each phase ends, and how long a round of the search lasts.
-_OPENING, _SURVEY, _SEARCH, _MENDING, _CHECK = 0.05, 0.09, 0.45, 0.75, 0.97
+_OPENING, _SURVEY, _SEARCH, _MENDING, _CHECK = 0.05, 0.09, 0.45, 0.8, 0.97
 _FIRST_ROUND, _LONGER = 0.03, 1.1  # each later round sees more of the run
 _STOPS_AT_ONCE = 3
 _SCOUTS_GAIN = 3
 _AHEAD = 1.1
+_COSTLY = 0.4  # of the CPU of a step
 _MARGIN = 0.8  # of the tolerance, in the search, as a longer stretch and other runs will show more
 _NOISE = 1.25  # a trial's error that is within so many times the finest tuning's is not held against it
 _LEAST_GAIN = 1.2
 _AS_FAST, _FASTER = 0.95, 1.05  # the pace that a move needs if it adds no error to speak of, and if it does
-
-
-class _Run(NamedTuple):
-    """One of the chosen scenarios, with the pilots that others are held against."""
-
-    scenario: Scenario
-    plan: Plan  # which keeps every connected output too
-    held: dict[str, str]  # the types of the outputs that must stay within the tolerance
-    as_submitted: Pilot  # with scouts, for its pace
-    exact: Pilot  # for its rows
-    stand_in: Pilot | None = None
-
-    @property
-    def furthest(self) -> Pilot:
-        is_ahead = self.stand_in and self.stand_in.step > self.exact.step and not self.exact.is_done
-        return self.stand_in if self.stand_in and is_ahead else self.exact
-
-    def rows(self) -> Rows:
-        return errors.spliced(self.exact.rows(self.plan), self.furthest.rows(self.plan))
-
-    def errors_of(self, pilot: Pilot, is_final: bool = False) -> list[Error]:
-        """Figures and verdicts are taken at the last step that both have, or at both ends."""
-        rows, step = self.rows(), min(pilot.step, self.furthest.step)
-        yardstick = self.exact if self.exact.step >= step else self.furthest
-        ends = (yardstick.step, pilot.step) if yardstick.is_whole and pilot.is_whole else (step, step)
-        end_rows = is_final * (self.furthest.status.steps + 1)
-        least = errors.LEAST_RANGE if is_final or self.furthest.is_whole else errors.LEAST_EARLY_RANGE
-        of_rules = errors.of_rules(self.plan, yardstick.judged(ends[0]), pilot.judged(ends[1]), rows)
-        return [*errors.of_outputs(rows, pilot.rows(self.plan), self.held, end_rows, least), *of_rules]
 
 
 class _Trial(NamedTuple):
@@ -104,7 +75,7 @@ class _Search:
     ) -> None:
         self._client, self._pilots = client, pilots
         self._scenarios, self._tolerance, self._time_s, self._say = scenarios, tolerance, time_s, say
-        self._runs: list[_Run] = []
+        self._runs: list[Yardstick] = []
         self._chosen_by: dict[str, int] = {}  # by run, the last step that had a say
 
     def run(self, excepted: Sequence[str]) -> Findings:
@@ -113,12 +84,13 @@ class _Search:
         kept = self._search(possible, stops)
         if halved and not self._runs[0].exact.is_done:  # or else it is likely to reach the end too
             self._pilots.end([halved])
-        found = []
-        for tuning, pilots in self._check(possible, kept[-1].tuning, kept[0].tuning):
-            runs = list(map(self._checked, self._runs, pilots))
-            found.append((tuning, runs, pilots[0], self._problem(runs)))
-        tuning, runs, pilot, problem = next((each for each in found if not each[-1]), found[-1])
-        half_step = self._half_step(halved, pilot)
+        tuning, pilots = self._check(possible, kept[-1].tuning)
+        runs = [
+            run.checked(pilot, self._tolerance, self._chosen_by.get(run.scenario.name, 0))
+            for run, pilot in zip(self._runs, pilots, strict=True)
+        ]
+        half_step = self._runs[0].half_step(halved, pilots[0]) if halved else None
+        problem = self._problem(tuning, runs)
         return Findings(
             self._tolerance, tuning, runs, half_step, self._pilots.count, self._pilots.now_s, problem
         )
@@ -140,14 +112,16 @@ class _Search:
         recorded = list(map(_recording, chosen))
         plans = [job.plan for job in self._client.check([*chosen, *recorded]).jobs]
         held: list[dict[str, str]] = []
+        others: list[dict[str, str]] = []
         for plan in plans[: len(chosen)]:
             types = {each.name: each.variable.type for each in plan.columns if each.unit in plan.units}
             with at(plan.name):
                 free = patterns.select(excepted, types)
             held.append({name: kind for name, kind in types.items() if name not in free})
+            others.append({name: types[name] for name in free})
         self._say(f"It chooses by {chosen[0].name}, and checks on {listed(each.name for each in chosen)}.")
         scouted, plain = (self._pilots.start("untuned", recorded, scouts) for scouts in (True, False))
-        self._runs = list(map(_Run, recorded, plans[len(chosen) :], held, scouted, scouted))
+        self._runs = list(map(Yardstick, recorded, plans[len(chosen) :], held, others, scouted, scouted))
         self._wait(_OPENING, lambda: scouted[0].is_done)
         self._wait(_SEARCH, lambda: scouted[0].step > 0 or scouted[0].is_done)
         if not scouted[0].step:
@@ -206,7 +180,7 @@ class _Search:
 
     def _search(self, possible: Moves, stops: list[str]) -> list[_Trial]:
         """The trials that were kept, from the finest tuning to the fastest. Each round is a batch."""
-        agenda = Agenda(possible, self._accepted)
+        agenda = Agenda(possible, self._accepted, self._costly())
         agenda.oppose(stops)
         finest, round_share = possible.rounded(moves.FINEST), _FIRST_ROUND
         kept: list[_Trial] = []
@@ -242,11 +216,19 @@ class _Search:
             gain = trial.pilot.steps_per_s / max(kept[-1].pilot.steps_per_s, 1e-9)
             has_failed = trial.pilot.status.state == "failed"
             if excess or has_failed:
-                if gain >= _FASTER or has_failed:  # or else a milder one would gain nothing either
+                if gain >= _FASTER or has_failed or move.saves_cpu:  # or a milder one is no use either
                     agenda.retreat(move, {each.unit for each in excess})
-            elif gain >= (_AS_FAST if is_free else _FASTER):
+            elif move.saves_cpu or gain >= (_AS_FAST if is_free else _FASTER):
                 good.append((move, trial))
         return sorted(good, key=lambda pair: -pair[1].pilot.steps_per_s)
+
+    def _costly(self) -> list[str]:
+        """The units that take much of some run's CPU. That may be another run than the trials'."""
+        found, probed_s = set(), self._client.models().step_costs_s
+        for run in self._runs:
+            costs_s = {name: probed_s.get(each.model, 0.0) for name, each in run.scenario.units.items()}
+            found |= {name for name, each in costs_s.items() if each > _COSTLY * sum(costs_s.values())}
+        return sorted(found)
 
     def _accepted(self, tuning: Tuning) -> Tuning:
         """Without the steps that a model, an event or a stop time does not allow."""
@@ -273,96 +255,66 @@ class _Search:
             _Trial(own, pilot, first.errors_of(pilot)) for own, pilot in zip(tunings, started, strict=True)
         ]
 
-    def _check(self, possible: Moves, fastest: Tuning, finest: Tuning) -> list[tuple[Tuning, list[Pilot]]]:
-        """The fastest tuning, mended whenever it goes too far, and beside it the finest to fall back on."""
-        self._say(f"It checks the fastest tuning and the finest on {count(len(self._runs), 'run')}.")
-        checks = [(each, self._start_check(each)) for each in (fastest, finest)[: 1 + (fastest != finest)]]
-        blamed_before: set[str] = set()
+    def _check(self, possible: Moves, fastest: Tuning) -> tuple[Tuning, list[Pilot]]:
+        """On all the runs. Whenever it goes too far in any but the last of several, it is mended."""
+        self._say(f"It checks the fastest tuning on {count(len(self._runs), 'run')}.")
+        finest, searched_step = possible.rounded(moves.FINEST), max(self._chosen_by.values())
+        tuning, blamed_before = merged(fastest, finest), set[str]()
+        pairs = self._start_check(tuning)
 
         def is_over() -> bool:
             """A pilot that is far ahead of its yardstick only takes CPU from that."""
-            pairs = [pair for _, pilots in checks for pair in zip(self._runs, pilots, strict=True)]
             left_s = _CHECK * self._time_s - self._pilots.now_s
             for run, pilot in (pair for pair in pairs if not pair[0].furthest.is_done):
                 if pilot.step > _AHEAD * (run.furthest.step + run.furthest.steps_per_s * left_s):
                     self._pilots.end([pilot])
             return all(run.furthest.is_done and pilot.is_done for run, pilot in pairs)
 
-        while len(checks) > 1 and self._pilots.now_s < _MENDING * self._time_s:
+        while tuning != finest and self._pilots.now_s < _MENDING * self._time_s:
             self._wait(self._pilots.now_s / self._time_s + _FIRST_ROUND, is_over)
-            (tuning, pilots), (_, careful) = checks
-            if excess := self._excess(pilots, careful):
-                self._say(
-                    f"Further on, it moves {listed(each.name for each in excess)} too far, so it is mended."
-                )
-                self._pilots.end(pilots)
-                blamed = {each.unit for each in excess}
-                mended = possible.mended(tuning, finest, blamed, blamed & blamed_before)
-                blamed_before |= blamed
-                checks[:1] = [(mended, self._start_check(mended))] if mended != finest else []
+            if blamed := self._blamed(pairs[:-1] or pairs, searched_step):
+                self._pilots.end(pilot for _, pilot in pairs)
+                tuning = possible.mended(tuning, finest, blamed, blamed & blamed_before)
+                pairs, blamed_before = self._start_check(tuning), blamed | blamed_before
             elif is_over():
                 break
         self._wait(_CHECK, is_over)
         self._pilots.end()
-        return checks
+        return tuning, [pilot for _, pilot in pairs]
 
-    def _start_check(self, tuning: Tuning) -> list[Pilot]:
-        return self._pilots.start("check", [applied(run.scenario, tuning) for run in self._runs])
+    def _start_check(self, tuning: Tuning) -> list[tuple[Yardstick, Pilot]]:
+        pilots = self._pilots.start("check", [applied(run.scenario, tuning) for run in self._runs])
+        return list(zip(self._runs, pilots, strict=True))
 
-    def _excess(self, pilots: list[Pilot], careful: list[Pilot]) -> list[Error]:
-        """What is too far, and not so with the finest tuning too. The last of several runs has no say."""
-        found = []
-        for place, run in enumerate(self._runs[: max(len(self._runs) - 1, 1)]):
-            floor = {(e.kind, e.name): e.of(self._tolerance) for e in run.errors_of(careful[place])}
-            for error in run.errors_of(pilots[place]):
-                if error.of(self._tolerance) > max(1, _NOISE * floor.get((error.kind, error.name), 0.0)):
-                    found.append(error)
-                    self._note_choice(run, pilots[place])
-        return found
+    def _blamed(self, pairs: list[tuple[Yardstick, Pilot]], least_step: int) -> set[str]:
+        """The units whose outputs are too far. A shorter stretch than the search's is mostly chance."""
+        blamed = set()
+        for run, pilot in pairs:
+            is_telling = pilot.is_done or min(pilot.step, run.furthest.step) >= least_step
+            if excess := [
+                e for e in (run.errors_of(pilot) if is_telling else ()) if e.of(self._tolerance) > 1
+            ]:
+                self._say(f"It moves {listed(each.name for each in excess)} too far in {run.scenario.name}.")
+                self._note_choice(run, pilot)
+                blamed |= {each.unit for each in excess}
+        return blamed
 
-    def _note_choice(self, run: _Run, pilot: Pilot) -> None:
+    def _note_choice(self, run: Yardstick, pilot: Pilot) -> None:
         name = run.scenario.name
         self._chosen_by[name] = max(self._chosen_by.get(name, 0), min(pilot.step, run.furthest.step))
 
-    def _checked(self, run: _Run, pilot: Pilot) -> Checked:
-        found = sorted(run.errors_of(pilot, is_final=True), key=lambda each: -each.of(self._tolerance))
-        last_step = max(min(errors.length(run.rows()), errors.length(pilot.rows(run.plan))) - 1, 0)
-        steps = self._chosen_by.get(run.scenario.name, 0), last_step, min(run.exact.step, last_step)
-        chosen_by_s, compared_s, exact_s = (each * run.plan.step_s for each in steps)
-        return Checked(
-            run.scenario.name, chosen_by_s, compared_s, exact_s, run.furthest.status.steps * run.plan.step_s,
-            found, _pace(run.as_submitted, run.plan), _pace(pilot, run.plan), pilot.status.error,
-        )  # fmt: skip
-
-    def _problem(self, runs: list[Checked]) -> str | None:
+    def _problem(self, tuning: Tuning, runs: list[Checked]) -> str | None:
         for run in runs:
             if run.failure:
                 return f"{run.name} failed with the tuning: {run.failure}"
             if not (run.compared_s and run.tuned.run_s and run.untuned.run_s):
                 return f"{run.name} took no step in the time; see convoy hosts, or give more --minutes"
         if outside := too_far(runs, self._tolerance):
-            return f"even the finest one moves {listed(each.name for each in outside)} too far"
-        if sum(run.untuned.run_s or 0 for run in runs) < _LEAST_GAIN * sum(r.tuned.run_s or 0 for r in runs):
+            return f"the last that it checked moves {listed(each.name for each in outside)} too far"
+        before_s, after_s = sum(r.untuned.run_s or 0 for r in runs), sum(r.tuned.run_s or 0 for r in runs)
+        if not tuning or before_s < _LEAST_GAIN * after_s:
             return "no tuning within the tolerance saves a sixth of the time"
         return None
-
-    def _half_step(self, halved: Pilot | None, tuned: Pilot) -> HalfStep | None:
-        run = self._runs[0]
-        finer = {name: values[::2] for name, values in halved.rows(run.plan).items()} if halved else {}
-        rows = min(errors.length(finer), errors.length(run.exact.rows(run.plan)))
-        if rows < 2 or not run.held:
-            return None
-        own, other = (
-            max(
-                errors.of_outputs(
-                    run.rows(), {name: values[:rows] for name, values in each.items()}, run.held
-                ),
-                key=lambda error: error.share,
-                default=None,
-            )
-            for each in (finer, tuned.rows(run.plan))
-        )
-        return HalfStep(run.scenario.name, (rows - 1) * run.plan.step_s, own, other) if own else None
 
 
 def _recording(scenario: Scenario) -> Scenario:
@@ -374,17 +326,6 @@ def _recording(scenario: Scenario) -> Scenario:
 
 def _has_failed(pilot: Pilot) -> bool:
     return pilot.status.state in ("failed", "cancelled")
-
-
-def _pace(pilot: Pilot, plan: Plan) -> Pace:
-    if not pilot.steps_per_s:
-        return Pace(None, None, None)
-    status, steps = pilot.live, pilot.status.steps
-    trip_s = max((each for loop in status.loops for each in loop.round_trips_s.values()), default=0.0)
-    costs_s = [status.units[group.spec.units[0].name].step_cost_s or 0.0 for group in plan.groups]
-    scouts_s = sum(loop.scout_cpu_s for loop in status.loops) / max(status.saved_step or 0, 1)
-    cpu_s = steps * (2 * sum(costs_s) + scouts_s)
-    return Pace(steps / pilot.steps_per_s, pilot.steps_per_s * trip_s or None, cpu_s or None)
 
 
 def _line(move: Move, trial: _Trial, tolerance: float, excess: list[Error]) -> str:
