@@ -53,8 +53,9 @@ def test_two_people_on_one_account_get_two_names_and_each_their_own_last(night, 
     assert lasts[0]["submitted_by"] != lasts[1]["submitted_by"]
     by_name = json.loads(convoy("status", lasts[0]["name"], "--json", profile=profiles[0]).stdout)
     assert by_name["runs"][0]["batch"] == batches[0]
-    for batch in batches:
-        convoy("cancel", batch, profile=profiles[1])
+    assert "--not-mine" in convoy("cancel", batches[0], profile=profiles[1], expect=2).stderr
+    convoy("cancel", batches[0], "--not-mine", profile=profiles[1])
+    convoy("cancel", batches[1], profile=profiles[1])
     assert f"by {lasts[1]['submitted_by']}" in night.convoy("status", lasts[0]["id"]).stdout
 
 
