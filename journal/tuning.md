@@ -78,5 +78,7 @@ above already contradicts. Growth now counts up to the first power, which refuse
 The pace was lost in the search. Coarse wheel loads about doubled it, and were turned down each time: for the suspension's error, for a figure that was near its limit, or since one blower stage
 switched a moment late in a stretch of 100 s. The costly pack's longer step was never tried. Costs now come from the probes, in case those of a run in lockstep hid it.
 
+The icy taxi family, given 7 minutes after those two changes, was refused with 45 outputs and figures named, as the first table foretold. The costly pack's step was tried there.
+
 **What should come next.** A whole-number output needs a longer stretch than a trial has, so the search should leave it to the check. The stand-in, at under 10 steps a round trip, sets how much can be
 compared. A finished untuned run on the cluster would be a better yardstick, and is not used.

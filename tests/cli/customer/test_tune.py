@@ -1,4 +1,4 @@
-"""`convoy tune` on a real fleet. Without scouts only a period can gain, which no busy machine hides."""
+"""`convoy tune` on a real fleet. Without scouts only periods and steps can gain."""
 
 import numpy as np
 import pytest
@@ -27,7 +27,7 @@ def test_what_it_writes_has_the_error_that_it_reports(night, tmp_path):
         "tune", night.folder / "scenarios", "-o", tmp_path, "--tolerance", "20%", "--except", "west.*"
     )
     assert night.client.batches() == []
-    assert any("period" in each for each in found["tuning"].values())
+    assert found["tuning"] and all(set(each) <= {"period", "step"} for each in found["tuning"].values())
     assert found["runs"][0]["chosen_by_s"] > found["runs"][2]["chosen_by_s"] == 0
     assert 0 < found["half_step"]["error"]["share"] < found["half_step"]["tuned_error"]["share"]
     batches = [night.client.submit(each) for each in (night.folder / "scenarios", tmp_path)]

@@ -145,7 +145,7 @@ def possible(tmp_path):
         tmp_path,
         vehicle(LOOP + '[figures.e]\nsignal = "pack.T"\ntake = "mean"', top="step = 0.1\nstop = 1000"),
     )
-    plan = resolve(scenario, MODELS)
+    plan = resolve(scenario, [replace(each, scouts=True) for each in MODELS])
     rows = {column.name: 0 * RAMP for column in plan.columns}
     rows |= {"pack.voltage": 400 - RAMP, "inverter.current": 5000 * np.sin(1000 * RAMP)}
     return Moves(scenario, plan, [rows], 0.01)

@@ -72,6 +72,8 @@ class Moves:
             if stages.get(each.units[0]) == stages[each.units[1]] and shared[stages[each.units[1]]] > 1
         }
         self._ranges = self._measure()
+        lacking = {group.stage for group in plan.groups if not group.scouts}
+        self._unscouted = {unit for unit, stage in stages.items() if stage in lacking}
         figures = [each for each in plan.rules.figures.values() if each.take in ("integral", "mean", "final")]
         self._summing = {each.signal.partition(".")[0] for each in figures}
 
@@ -97,7 +99,8 @@ class Moves:
         """By default all inputs that have no resolution of their own."""
         found = {}
         for name in [n for n, c in self._wires.items() if not c.resolution] if inputs is None else inputs:
-            wire = self._wires[name]
+            if (wire := self._wires[name]).units[1] in self._unscouted:
+                continue  # only a guess gains by rounding
             size = self._ranges.get(self._output(wire), 0.0) * abs((wire.conversion or (1.0,))[0])
             resolution = float(f"{size * self._tolerance * share:.0e}")
             while resolution > size * self._tolerance * FINEST * 1.5 and self._is_biased(wire, resolution):

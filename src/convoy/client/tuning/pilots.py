@@ -130,9 +130,10 @@ class Pilots:
         return time.monotonic() - self._began_s
 
     def start(self, role: str, scenarios: Sequence[Scenario], scouts: bool = True) -> list[Pilot]:
+        """They are cold, as an earlier pilot's rows would make them seem faster than a new run is."""
         named = [replace(each, name=f"tune-{role}-{n}") for n, each in enumerate(scenarios, 1)]
         self._batches.append(
-            batch := self._client.submit(named, priority=self._priority, scouts=scouts).batch
+            batch := self._client.submit(named, priority=self._priority, scouts=scouts, cold=True).batch
         )
         runs = {run.name: run for run in self._client.status(batch)}
         started = [
