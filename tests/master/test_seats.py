@@ -68,6 +68,17 @@ def test_four_seats_on_five_hosts_are_four(seed):
     assert [log.rows() for log in logs] == [toys.lockstep(scenario)] * 12
 
 
+def test_a_run_is_said_to_wait_for_seats_only_if_it_lacks_some_however_long_the_line():
+    world = world_of(seats=1)
+    first = world.submit(toys.ring(["ash", "birch"], 1000), scouts=False)
+    while first.status().state == "queued":
+        assert not any("seats" in note for note in first.status().notes)
+        world.run(0.01)
+    later = [world.submit(scenario_of("p")) for _ in range(70)]
+    world.run(2)
+    assert all("waiting for seats" in log.status().notes[0] for log in later)
+
+
 def test_hosts_keep_the_limit_though_brokers_grant_every_claim(monkeypatch):
     """As brokers do for a moment, when two hosts' ledgers reach them in different orders."""
     monkeypatch.setattr(SeatQueue, "serve", lambda *_: None)

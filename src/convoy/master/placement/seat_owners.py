@@ -36,6 +36,7 @@ class SeatOwners:
         self._given_back: dict[str, float] = {}  # with when each may ask again
         self._quotas: dict[tuple[str, str, str, str], Quota] = {}  # by supplier, model, build and platform
         self._told, self._told_s = SeatNews([], []), 0.0
+        self._untold: set[str] = set()  # the runs that were too far back in line to be in that
         self._has_news = False
 
     def _needs(self, job: Job) -> RunSeats:
@@ -108,12 +109,9 @@ class SeatOwners:
 
     def lacking(self, run: str) -> list[str]:
         """The suppliers for whose seats it waits."""
-        want = self._wants.get(run)
-        return (
-            self.line.short.get(run, list(want.seats.counts))
-            if want and want.quotas and run not in self.record
-            else []
-        )
+        if not (want := self._wants.get(run)) or run in self.record:
+            return []
+        return list(want.seats.counts) if run in self._untold else self.line.short.get(run, [])
 
     def news(self, is_done: Callable[[str], bool], now_s: float) -> SeatNews | None:
         """What to tell the arbiter now. `is_done` says whether a run has no use for seats."""
@@ -128,6 +126,7 @@ class SeatOwners:
         if not (is_due or self._has_news or done != self._told.done):
             return None
         self._told, self._told_s, self._has_news = SeatNews(self._foremost(), done), now_s, False
+        self._untold = self._wants.keys() - {want.run for want in self._told.wants}
         return self._told
 
     def _foremost(self) -> list[Want]:
