@@ -81,3 +81,19 @@ Saving waits for the audit either way. The restore was slower than a replay as i
 | **Start a second copy with the restored one** | It becomes the audit by the way that there was already. With no seats for both, the group just replays. |
 
 A loop still waits up to a second longer than by replay, once, as the audit keeps that far behind to count as the second computation.
+
+## Measured
+
+By `python -m bench images`, on three cores of a machine whose load average was 60 to 200. Every saved row was checked. The earlier figures are [the runner's](runner.md#measured), on five cores.
+
+| Seconds until it saves again | Before | Now | Aim |
+| --- | --- | --- | --- |
+| `late` | 5.5 | 5.3, 5.9 | 7 |
+| `large`, with the vault on S3 behind the link | 26.7 | 7.6, 8.3, 6.8 | 10 |
+| `crowd`: 301 units die, and none begins at step 0 | 8.0, beside 103 | **7.0, 7.5** | 7 |
+| `open`, against `--replay` | 11.3 against 6.7 | **8.6, 8.8, 8.2** against 8.2, 8.5, 7.5 | the same |
+
+The crowd is bound by CPU: about 36 ms for each unit, of which the driver takes 15, the runner 11 and the agent 9. A bare restore alone takes 8 ms, some of it for a first runner that is thrown away.
+With the death at step 15,000 or 25,000 it took 5.8 and 6.7 s. A host's many starts now count towards a standby, which begins 2.8 s sooner; that was not timed by itself.
+
+Two traps in measuring: a folder as the vault is behind no link, and a host that joins early is given a move, which hides the recovery.

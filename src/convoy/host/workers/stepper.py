@@ -170,6 +170,8 @@ class Stepper:
     def receive(self, message: ToWorker) -> None:
         match message:
             case Attach():
+                self._inputs.keep(message.saved_step + 1)
+                self._outputs.keep(message.saved_step + 1)
                 self._begin_turn(message.turn, message.held_step)
             case Inputs() | Guess():
                 if message.turn == self._turn and not self._broke:

@@ -123,10 +123,11 @@ class Roster:
         return copy
 
     def attach(self, copy: Copy) -> None:
+        forgettable = max(min(self._exact.saved_step, copy.stream.done), 0)
         self._end_turn(copy)
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
         turn, second = copy.stream.turn, copy.role is Role.SECOND
-        self.send(copy, Attach(copy.name, self._epoch, turn, copy.slot.marks.real, second))
+        self.send(copy, Attach(copy.name, self._epoch, turn, copy.slot.marks.real, second, forgettable))
 
     def resume(self, copy: Copy, spec: GroupSpec, care: Care) -> None:
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))

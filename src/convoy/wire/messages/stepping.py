@@ -163,6 +163,7 @@ class Attach(ForCopy):
     turn: int
     held_step: int
     second: bool = False  # it only computes saved rows again, so it is not moved, nor restored from
+    saved_step: int = 0  # as in Inputs, so that a long replay need not send its compared rows again
 
 
 class Inputs(ForCopy):
