@@ -25,4 +25,4 @@ def test_the_wheel_holds_every_file_of_the_package_and_its_native_modules(tmp_pa
         names = set(archive.namelist())
     assert {"convoy/examples/models/cells.c", "convoy/web/static/index.html"} <= wanted <= names
     native = {name.split("/")[1] for name in names if name.endswith(".so")}
-    assert native == {"fleet", "fmi", "host", "master", "wire"}
+    assert native == {"fleet", "fmi", "host", "master", "vault", "wire"}
