@@ -44,9 +44,12 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
 
 
 def free_ports(count: int) -> list[int]:
-    """Below the range of outgoing connections, any of which could take a port before its server does."""
-    ports = []
-    for port in random.SystemRandom().sample(range(12_000, 30_000), 200):
+    """Below the ranges of fleets and outgoing connections, which could take a port before its server does.
+
+    For the same reason, each process of a test run has ports of its own.
+    """
+    ports, first = [], 4_000 + 200 * (int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]) % 30)
+    for port in random.SystemRandom().sample(range(first, first + 200), 200):
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
             ports.append(port)
         if len(ports) == count:
