@@ -55,3 +55,9 @@ the note is rewritten before the log turns to another file. The test copies the 
 
 A worker reports CPU with its rows, which would still lose all of a step or a start that takes a minute. The agent already samples a worker
 that stays in one call, to tell a hang from a busy host, and now counts those samples until the worker reports.
+
+## When its disk hangs
+
+While the log's disk hangs or is full, running units go on and none starts. After 10 s, or with 10,000 entries waiting, the host
+drains itself until they are written, and only counts further refusals. If all your hosts share that disk, new runs and
+recoveries wait for it. A host that is stopped meanwhile puts the entries in its own log.

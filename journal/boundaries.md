@@ -57,3 +57,10 @@ too long to guess, so the limit on failed enrolments only protects the directory
 A search that finds nothing proves little, so the same search must find a published string in the brokers' traffic and
 saved rows, the state's marker in the vault, and the other markers on the hosts. It opens every Zstandard frame, and
 unshuffles saved rows. It cannot see a leak in another encoding.
+
+## Names that a host dials
+
+A name is judged by all that it resolves to, at each dial. One that only the proxy can resolve must be listed, or be in the domain of a broker
+in the file. The log, `status` and `check` name a broker that is not dialled.
+
+Joining writes into the file the brokers that answer. The host follows later changes by itself, and keeps that list beside its credentials.

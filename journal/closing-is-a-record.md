@@ -74,3 +74,30 @@ For releases before 0.5.0 the log still has what each build published, which is 
 - A build that any host gives up while its model is closed stays closed, even if that host only came back late. Its runs stall until the file is put back and reopened. The directory cannot tell that from a deliberate withdrawal.
 - An old `host.toml` that is put back alone is an edit. An edit that is made together with a restore of `data` or `credentials` is not, and if it returns to the restored terms it closes only that host.
 - The source did not shrink. `former.py`, bequests and lending by pins are gone, but the record, its migration and the command are longer.
+
+## The rules in full
+
+The brokers record each host's `customers`, `parameters`, `outputs`, `paths`, `binaries`, `seats`, `instances` and `scouts`, for the models that
+it holds or names. Every recorded limit holds on all your hosts, so one host is enough to close a model. No broker can make a host allow more
+than its own file does.
+
+Only you can lift a limit:
+
+| Act | Lifts |
+| --- | --- |
+| Edit `host.toml` | The limit that this file had. To open a model, edit every host that limits it. |
+| `convoy host reopen MODEL` | All that is stricter than this host's file, for the model and the build in this host's folder. Use it when a host is down or gone. |
+
+Stopping, draining, emptying, restoring or revoking a host lifts nothing, and brings back no lifted limit. A host that allows less than you have
+reopened stops offering that model until its file agrees. `status` and `check` name each limit and its host.
+
+**A build keeps the limits that its model had when its file was replaced or removed,** on any host. So replace the file first, and then open the model.
+To open the old build, put its file back on each host and run `reopen`. A file that is copied again unchanged is not replaced.
+
+- An edit while the agent is stopped opens nothing if `data` or `credentials` was emptied or restored too. Putting back an old `host.toml` alone is an edit.
+- Opening needs a majority of the brokers. Closing needs none.
+- If the operator [accepts a loss](../docs/operating.md) of the brokers' data, your hosts give back the closings that they last heard, and run nothing until all have. Repeat your newer openings.
+  If a host cannot come, `reopen` ends the wait, and closes every model and build that it does not name. Only if you restore all hosts that knew of a closing too, `credentials` included, must you repeat it.
+- Of the builds and models that no host keeps any more, the brokers remember the newest 1,000, within 4 MiB. An older one is not served from the vault, and its file counts as new.
+
+To retire a host, drain it, stop it and run `convoy host leave`. If it is lost, have the operator `convoy revoke` it.

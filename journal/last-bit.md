@@ -24,3 +24,16 @@ name alone would have been poor advice. It also shows the limit of the test: a m
 
 The first version flipped bits for only 20 steps, and called a chaotic map harmless: each flip was far below the last bit of its
 state, and all were rounded away. Now the flips go on to the end, as a scout's wrong guesses do.
+
+## Advice to suppliers
+
+A guess counts only when it is right to the last bit, so your model should not amplify a wrong one. `convoy qualify` changes the last bit of each Float64 input for 500 steps, and says whether the change `stays small`
+(under 1e-12 of the outputs' size) or `GROWS`. If it grows, loops prove only a few steps a round trip.
+
+- **Export with a fixed-step solver,** at the run's step or a whole fraction of it. An adaptive solver turns a last bit into
+  another sequence of steps, and so into an error the size of its tolerance. OpenModelica's default export is Euler;
+  `--fmiFlags=s:cvode` is adaptive.
+- If the model is too stiff for that, tell customers how finely its inputs matter, so that they can declare a
+  [`resolution`](../docs/scenarios.md#keys).
+- Within a loop, avoid counters, checksums and Float32s, which scouts cannot foretell.
+- [Keep to your own folders, and keep no threads](../docs/fmus.md#scouts).

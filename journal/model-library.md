@@ -56,3 +56,15 @@ licence, they go in turn as before. A host whose processes all sleep no longer c
 The probe also tries scouts, during steps that it takes anyway, as another instance would cost another initialisation. Its verdict
 is shown but binds no run. Making it binding was tried first: the status then blamed the supplier, and a model that reads files
 only with its default parameters would have lost scouts that it can have.
+
+## From a file to an offer
+
+`NAME.fmu` in the folder is `SUPPLIER/NAME` to customers. The agent offers a new file within seconds, once it has
+**probed** it. A probe starts the model up to five times, or more if it has trouble. Slow starts run side by side, if the memory allows and the model has no [seats](../docs/supplier.md#seats).
+A [broken file](../docs/fmus.md) is named in the log, `status` and `check`, and its previous version goes on. A file that is replaced or removed before its probe ends is never offered.
+
+A replaced or removed build stays on offer while an unfinished run pins it, and for `keep_replaced_s` after that. To withdraw a model at once,
+set its `customers = []`.
+
+Each open build is copied to the [vault](../docs/snapshots.md#what-a-host-trusts), so that a new or emptied host can take its runs over. A host fetches
+only pinned builds, of models in its own folder.

@@ -58,3 +58,18 @@ The pool does not know where its free seats are. By reasoning, and not shown: a 
 
 With `host_seats`, a run can fit in total and in no packing. Submission searches depth first, largest group first, and
 tries only one of several hosts that are alike. It refuses only when the search is complete, within 2,000 tries.
+
+## The rules in full
+
+Runs for which there is no seat wait as `queued`. A run takes the seats of all its suppliers at once. Its second computation
+waits for the last row, and takes over the first one's seats. A seat is free once its instance's process has ended, which may take 5 s.
+
+- A run that needs more than the limit, or fits your `host_seats` and memory in no packing, is refused at submission.
+- A run owns its seats through any failure. If it is stalled while others have waited 60 s for them (5 s before its first step), it ends its instances, and is next in line.
+- A silent host's units are rebuilt on their seats. If it was only cut off, its idle instances are over the limit until it is back.
+- Runs beyond a lowered limit keep their seats, unless one loop alone needs more, but get no further one.
+- A move needs a second seat, or the unit stays. Scouts take none.
+- A host's probe takes the next free seat, ahead of waiting runs. So a new file is not on offer while runs hold every seat, and the log says so.
+  `host check` and `qualify` ask no broker, and take none.
+
+Brokers pass on the hosts' counts, so one that has been broken into could give each host the whole limit.
