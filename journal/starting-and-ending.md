@@ -60,3 +60,21 @@ Upstream units may have run far past the last row. That CPU is wasted, but holdi
 FMI lets an importer set any local variable with an exact or approximate start. Publishing those like parameters would have
 shown suppliers' inner names to customers on the day of the upgrade, also under `parameters = ["*"]`. So they need their full
 name in the policy. Outputs' start values are open by default, since their names are known already.
+
+## The rules for a difficult start
+
+If a unit fails in items 1 to 3, or in step 1, the run begins again with one change for that unit, until it starts or none is left:
+
+| Change | Helps a model that |
+| --- | --- |
+| It is told the stop time. | refuses to start without one, or reports an error in step 1. |
+| It is neither set nor read until the others' values have settled. Such units join one at a time, producers first. | divides by an input, or otherwise needs it before its first reading. |
+
+Until a unit joins, the inputs that it feeds get its outputs' start values, or keep their own. If every model in a loop needs
+the others' values, give one of their inputs a first guess in `parameters`. `status` names the units that needed a change.
+
+A busy licence server looks like such a need, so a change is kept only after trials in a random order: the unit must fail eight
+more times without it, and never with it. If no change helps, the host tries the model with its default values.
+If that works, the run fails. If not, it stalls with the reason. Where a model has never started on its defaults, and uses
+files, sockets or programs as a licence check would, the run stalls for 10 minutes and then fails.
+A model whose binary no host can load is refused. Its hosts try it again every 30 s.
