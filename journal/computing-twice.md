@@ -49,3 +49,25 @@ could report itself empty and be stopped before the second copy arrives.
 ## What it costs
 
 See [the cost of the fixes](../docs/performance.md#what-the-fixes-cost). Early copies are not moved to even out load, as they would begin afresh.
+
+## The rules in full
+
+No probe can show that a model repeats itself, and a short pause leaves no trace. So a run is `finished` only once a **second copy** of every group
+has given all its rows again, from the saved inputs. That copy has no scouts, and is on another host if one has room.
+If a model can read the clock, the copy waits for the clock's next second, so that a seed from `time()` differs.
+If its rows differ, a further replay rules out a bad host, and then the run fails. Failed and cancelled runs are not computed again.
+
+A second copy starts **early** if its group takes 10 s of CPU or more, and would leave half its host's memory and half its [seats](../docs/supplier.md#seats). It takes a seat only if it has images, and gives that up to any run that waits. A model that uses files, sockets or programs
+also needs `exact_state` and a second host. An early copy trails the saved step by 64 steps and a second, or more. If the working copy is lost, it stands in, and the run waits for no replay.
+
+Any other starts once the last row is saved, in the working copy's stead. It goes before every queued run, and a draining host runs it if no other can.
+
+Another replay from step 0 counts as the second computation only if it takes each step over a second after that row first came. The audit of a restored copy waits for that,
+and so does any replay of a group that has given its last row. Once such an audit has caught up, the restored copy gets no more inputs until the audit has taken over,
+so a loop waits for that second only once. Any other replay is not held back, and ceases to count.
+
+A lost second copy goes on from its own image, or from step 0. One of the first's would carry over whatever that had drawn by chance.
+`repeated_step` in [status](../docs/cli.md#status) shows how far all have come.
+
+A group is **pure** while nothing but its inputs has reached it: no clock, random bytes, environment or file of the host's. If its models have `compute_once`, a second copy on another host takes only a sixteenth
+of its steps, from an image, and must come to the same rows and memory. Failing that, it is computed twice. See [the journal](pure.md).

@@ -70,3 +70,21 @@ used over 4 s of CPU. The replay sent 660 MB of rows that the master already had
 
 The worker still has the rows of a block that is not yet accepted, so a new turn brings them. The hashes at first went in the bulk
 lane, as the rows had. A test then showed that news of a crash overtook them, so a model that differed and then crashed was retried for ever as its host's trouble.
+
+## Queues and endings
+
+A group may compute step k as soon as the rows that step k reads are exact. One `Schedule` type says which those are. The master applies it, and
+sends each group ready-made input rows, packed as changes. So a chain streams at CPU speed, a loop with declared delays advances that many
+steps a round trip, and a one-step loop takes a round trip for each step, unless scouts prove more.
+A group takes a step whole, so groups are split and ordered until each reads only earlier ones within a step. A slow unit's rows repeat
+between its own steps, and only its own are sent and stored.
+
+| What | At most |
+| --- | --- |
+| A group's lead over the saved step | 65,536 steps plus twice its run's longest delay, and 32 MiB of outputs, tables and inputs. A broker's runs share 1 GiB. |
+| In flight to one copy | 8 MiB, and 1 MiB of inputs while it catches up. |
+| Queued on a host's link | 4 MiB each way. Beyond that, workers keep their rows, and masters send each copy one block at a time. Heartbeats overtake rows, and any byte is a sign of life. |
+
+A unit's error or a stop lowers the run's last step. The run ends once the rows up to it are saved, so they do not depend on timing.
+If several groups fail in one step, the first in the plan is named, so those before a failed one attempt that step too. After a crash between
+calls, blocks are halved until its step is known.

@@ -90,3 +90,43 @@ At `bca2bf1` all results equalled the reference. The audit logs of two of the 14
 batches. They cost no rebuild, so we take them for new copies that were given back after waiting 10 s for the log, but did not read them.
 
 The loop still touches the disk to save a renewed certificate, to start a process, and to log if standard error is a file.
+
+## The rules in full
+
+**Admission.** A place is sized from the models' memory and probed cost at 100 steps a second. Each host grants places by
+priority, then submission time, and an earlier run takes them back from one that has not started. So masters need no
+shared view, and nothing deadlocks. A company, and within it a person, gets its [share](../docs/supplier.md#shares) of the cores even on a full host.
+
+A host has about 8 starts under way for each core. While it lacks CPU and its copies keep ending, it takes no run beyond 8 copies a core.
+So an overload of short runs is a queue. Long runs are all let in.
+
+| A run that waits for | Holds |
+| --- | --- |
+| [seats](../docs/supplier.md#seats) | Nothing. The directory records a run's seats, all or none, before it asks for places. Later runs cannot take the seats that it lacks, nor any that it needs once its seats have twice come free while it lacked others. |
+| cores or memory | Its other places, and its seats unless an earlier run wants them. |
+
+A copy that has been idle for 10 s, as in a stalled run, leaves its cores to others.
+
+A recovery gets its place at once, and may overcommit CPU but not memory or seats. After 20 s of refusals its run gives up
+all its places and queues again, so that two runs cannot each hold what the other lacks. After a restart, a host keeps each model
+for recoveries during its first 3 s on offer, and all of them while it prepares one that a run needs. It knows of the restart from its disk, or from the first broker that it hears.
+
+**Memory.** A broker leads runs of up to 1.5 GiB together, by an estimate from their wiring, delays and widths. The others are
+`queued` in their logs, and their status says so. They get room by priority, then submission time, and smaller ones may pass.
+
+A run that only waits for hosts or seats, or has been stalled for 8 s, gives up its room to a batch that has less. If no broker hears
+its supplier, it gives it up to any run, until that supplier returns. Runs that have started go first, and may take half as much
+again; beyond that they are handed to a broker that has room. A run larger than the budget runs too, beside small ones only.
+
+**Busy brokers.** Steps get 2 ms of each pass of the event loop, so heartbeats, saving and requests always go on. While
+steps wait over 0.25 s, further runs stay queued. For 0.8 to 2 s after a peer is lost, a busy broker takes only the
+steps of runs that it has just taken over.
+
+**Placement.** Masters place their groups in the same instant, and cannot see each other's choices. So the broker that accepts a batch
+deals its groups out, the costliest first, each to the emptiest host. A dead host's groups each get the emptier of two drawn by lot.
+
+**Moves.** A new copy catches up, from an image if there is one, while the old one works, and then takes over. A host loses all its groups if it is draining, or lags
+2.5 times as much as the others for 4 s without more work; it then gets none for 2 minutes. One that stays 1.1 times as busy as the mean loses
+the fewest groups that make up the excess, once their replays are worth it.
+
+**CPU on a host** goes first to the agent, then to replays that a run waits for (niceness 5), other workers (14) and scouts (19).
