@@ -43,3 +43,18 @@ failures stay as they were. Forwarding each FMI call from the native loop would 
 
 Of 47 public FMUs that load, 17 may share. Those from Dymola, OpenModelica and Hopsan import file calls. Of the examples' models only
 `bms_logging` and the Python one may not.
+
+## Which units share a process
+
+Each unit behaves as it would in a process of its own. One supplier's units in a feedback loop share a process only if their
+libraries import nothing by which one could reach another. Mathematics, memory, texts, printing, the clock, `rand()` and the plain parts
+of the C++ runtime are harmless. Each such unit has its own copy of its library, with its globals and C++ singletons, and its own
+floating-point modes and flags, `errno`, and sequences of `rand()`, `random()` and `drand48()`.
+
+Any other model gets a process for each unit, in `convoy reference` too: one that opens files, brings or loads libraries, starts
+threads or programs, may make system calls without libc, has initial-exec thread-local data, or is made by PythonFMU.
+`convoy check` names those units, and `convoy host check` gives the reason.
+Their signals stay on their host, at about 30 µs each time that such a unit takes a step. In a loop of several suppliers that all allow
+scouts, each is a group of its own instead, which has its own scout.
+
+PythonFMU models run in Convoy's own interpreter, so the packages that they need must be installed beside it.

@@ -76,3 +76,23 @@ The seal still lets no new system call reach the kernel. Opening for writing, wr
 own signal handler or by the filter, as if they had worked. Reading still ends the scout, so a model cannot learn that its
 write went nowhere. Should a pretended answer change a row, the comparison with the real unit sees it. A loop with a logging
 model took 1.9 s, and 2.0 s without the log.
+
+## An instance's files in full
+
+Each instance starts in a new folder in the host's `data`, which is deleted when it ends. Its path differs with how it is run, so use `resources`, `HOME` and `TMPDIR`.
+
+| It has its own | Which starts as |
+| --- | --- |
+| `resources`, `binaries` and the rest of the FMU | The archive's files, all writable and executable, without `sources`, `documentation` and binaries for Windows and macOS. |
+| working folder and `TMPDIR` | Empty. |
+| `HOME` | Empty, or a copy of the folder that the agent's `CONVOY_MODEL_HOME` names. Put licence files there. |
+| `/tmp`, `/var/tmp` and `/run` | Empty. `rename` and `link` work between these and the folders above. |
+| `/dev/shm` and System V IPC | Empty. With `/dev/shm` in `shared_paths`, both are the host's. |
+
+It can read the host's other files. It can write, or use a socket file such as sssd's, only in its model's [`shared_paths`](../docs/supplier.md#policy).
+Without Landlock (Linux 5.19), it does not see what is mounted after it has started, as by an automounter.
+
+Programs that an instance starts are killed when its process ends, unless they change their user or reset their limit on file locks.
+
+Every file is a copy, whose checksum is verified as the instance starts. A damaged original is unpacked again. Unless the host's `data` has reflinks, as on XFS and Btrfs,
+allow disk and page cache for a model's unpacked size for each instance.

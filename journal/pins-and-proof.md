@@ -48,3 +48,38 @@ cannot be known.
 | Deleting a vault's copy that fails its hash | Nobody does. A host that has the build uploads another beside it. |
 | Deleting a run's snapshots | The master's word that the run has ended. |
 | Deleting orphaned snapshots, and a snapshot's chunk that fails its hash | Three days by the vault's clock; one bad read. These were left, as a replay gives the same state. |
+
+## A platform's parts
+
+A run pins each model's platform, such as `x86_64+avx+avx2+fma/glibc-2.36/7e242d53/09b1c4e2@NAMES:VALUES`. Its parts are:
+
+1. The architecture, and the CPU features by which glibc picks its maths functions.
+2. glibc's version.
+3. A digest of those functions' answers.
+4. A digest of the host's libraries that the model links to, apart from the runtimes of C, C++ and Python.
+5. A digest of the libraries that the model loads by itself in the probe's first four steps, if there are any. It is missing unless
+   the model takes those steps with its default parameters.
+6. After the `@`, digests of the published outputs' names, and of their values in those steps. They are also missing if the model needs a
+   special start. Values count only between platforms with the same names, so a change of policy strands no run.
+
+A platform with fewer parts, as `convoy reference` gives, matches all that begin with it. Only hosts of one platform can take over
+from each other. A host probes a model again when one of its libraries changes, or another comes to a folder that the loader searches.
+
+When no host has a run's platform any more:
+
+- **A run that has not begun** gets another of the same build after 5 s, and its status says so. It waits while one of the supplier's hosts is probing the model, or is away and not revoked.
+  A unit whose scenario names a `platform` keeps it, as does the rerun of a run that did not finish.
+- **A run that has begun** computes no new row on another, so it stalls if it loses a unit. Its [second computation](../docs/architecture.md#computing-twice) may
+  use another, and stalls if that gives other rows. So before an update, drain the last host and let its runs finish.
+
+To make a newer machine match an older one, hide features in its `host.toml`, by the names of the
+`glibc.cpu.hwcaps` tunable (glibc 2.33 or later):
+
+```toml
+mask_cpu_features = ["FMA", "AVX2"]
+```
+
+A model can still differ after its first steps, through its environment, a file, a library that no probe saw it open, or code that it picks
+by CPU. No probe takes every path, so only a replay, the second computation or a [rerun](../docs/cli.md#compare-and-rerun) shows that, and the run then fails.
+
+Only x86-64 is tested; on AArch64, only loading and stepping have been tried, under emulation.

@@ -50,3 +50,50 @@ right today, so it is mentioned.
 
 A hash of the unit's name would be unique with no knowledge of the run, but would rename `front-left`, and a model may seed
 its noise from its name. Numbering only the later of two names that collide changes nothing that worked.
+
+## Variables and calls in full
+
+| Kind | Treatment |
+| --- | --- |
+| Numbers, Booleans and enumerations | Keep their type and their bits. |
+| Strings and binaries | An input or output holds up to 256 bytes (the policy's `text_bytes`). A longer output fails the run if it is connected or kept. |
+| Arrays | Have the size that their structural parameters give, up to 4,194,304 cells of 8 bytes. |
+| Aliases | Each name is published, FMI 3.0's after the other variables. An input or a parameter is [one variable](../docs/scenarios.md#parameters) under all its names, and takes one connection. |
+| Tunable parameters | Can be connected like inputs. They are set again when they change. A value outside the declared `min` and `max`, or that is no item of the enumeration, fails the run before the model sees it, during initialisation too. |
+| Outputs and local variables with `initial` = `exact` or `approx` | Their start values count as parameters. A local one is published only if the [policy](../docs/supplier.md#policy) names it. |
+| Clocks, clocked variables and other local variables | Are not published. |
+
+1. Instantiate, with logging off. The instance's name is the unit's, cut to 64 characters, with `_` for all but ASCII
+   letters and digits. Later units that would get the same name have `-2`, `-3` and so on added.
+2. Set the structural parameters in configuration mode, then the other parameters. For FMI 2.0, call
+   `SetupExperiment` and set them again, as some models reset them there. A model may refuse the second time.
+3. Enter initialisation mode, and set the inputs that have a value in `parameters`. Exchange initial values, and leave it.
+   A model that fails here [gets further attempts](../docs/scenarios.md#models-that-start-with-difficulty), each with a new instance.
+4. [For each step](../docs/scenarios.md#what-a-scenario-means): set the connected inputs, call `DoStep`, and read every output.
+
+Times are passed in the unit of the model's independent variable. A unit's step must be a whole multiple or a whole fraction of
+any `fixedInternalStepSize`. Such a model fails the run if the time that it reports drifts from the time asked for. `check` and
+`submit` mention a fraction, and a `DefaultExperiment` that does not start at 0.
+
+A model that cannot vary its steps, and has a `stepSize` there, declares one fixed step. Any other is refused, unless it is a multiple of
+its `fixedInternalStepSize`, or the unit has `any_step = true`.
+
+An FMI 3.0 model with clocks gets event mode:
+
+- before a step, if a discrete input or a tunable parameter has changed. These are set only in event mode;
+- before each step that starts at a periodic input clock's shift plus a multiple of its interval. Its inputs are set, and the clock ticks.
+  A step that would leave ticks in between is refused;
+- after a step in which it asked for it;
+- at its `nextEventTime`. The step is taken in parts if it declares `canHandleVariableCommunicationStepSize`; otherwise
+  the event waits for the step's end;
+- again, for as long as it names a further time that is due already, at its start too. A time that it names twice in a row
+  gets one event.
+
+Early return is not allowed; a model that returns early all the same is given the rest of its step.
+
+An FMI 2.0 step that answers Pending is asked for its status until it is done.
+
+A NaN in any output fails the run, as does an Error, Fatal or Discard that a second instance repeats. So does a request to end the simulation, unless the unit has
+`may_end`, or it comes in the run's last step and the model reports no time short of that step's end.
+
+Each unit is [computed twice](../docs/architecture.md#computing-twice), by two instances, and the run fails if their outputs differ. Log messages stay on the host.

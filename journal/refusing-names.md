@@ -42,3 +42,27 @@ that does not begin with `_`. So they show little, and we made the other three.
 one with a weak `y1` of its own, a Python model with its own `long timezone`, one with an installed `rand` behind libc, and one that works with either build of `libz`.
 
 **Limits.** Intake sees the FMU, and the host's libraries that the model is linked to. Any other is judged [as it is loaded](bugs/960-a-closed-library-is-not-judged.md), by the first and third rule. Three lists of names are in both C and Python; `tests/fmi/sandbox/test_libc_names.py` has models on each side of them.
+
+## The cases in full
+
+A model's libraries use their own functions and variables, even if libc or Python has others of the same names, such as `gamma`.
+What a model loads by itself is bound as in a plain program, but with the process last. FMPy puts that first, so it can give other results.
+A library that the FMU brings is found only by a path or an `rpath`. These stay the process's:
+
+- `malloc`, an allocator's `strdup` and the like, `Py...` functions, and any name that the linker took from libc or libm.
+- A variable of libc without `extern`, such as `optarg`, if the model calls what sets it. `environ` and `stdout` need no call.
+- A weak standard function: one of ISO C's maths, or for strings, printing or threads.
+
+Where either may be meant, the model is refused, and its owner is told what to rename. If only a run shows that, the run fails.
+
+| Refused | Or else |
+| --- | --- |
+| Any other weak function that libc has too, such as `error` | Remove it. |
+| A variable of libc without `extern` that a library loaded later could set, or a `timezone` beside a call of `localtime` | Declare it `extern`. |
+| A name of libc or libm in a library of the host's that is loaded after them | Put that library in the FMU. |
+| A library that the FMU brings and needs, if its process has one of that name, as Python has `libz`. The C runtime is always the host's. | Link it statically, or leave it out. |
+| Beyond the libraries that the model is linked to directly: a name of the process that is thread-local, or used by a library without start-up code | Link without `-nostartfiles`, `-nostdlib` or `-init`. Load Intel's `libimf.so` only through its user. |
+| A name that one plugin took from libc, while another shares its own by `RTLD_GLOBAL` | Hide it. |
+
+A library in the host's `LD_PRELOAD` does not replace what a model calls. A preloaded allocator is left out of the
+processes that run models; one in `/etc/ld.so.preload` cannot be, and may crash them. Those processes have `PYTHONHASHSEED=0`.
