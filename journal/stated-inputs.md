@@ -102,3 +102,134 @@ Two new liberties caused most misreads: any text around a header, and empty cell
 
 More deletions were weighed. Without `earlier_names`, `units = "inputs"` would change the verdicts that 0.5.0 gave for `T_degC` or `P_kW`. Of 54 such names, each that 0.5.0 converted is refused.
 `unit_words` keeps a mistyped setting from passing as a label, and serves `compare`. Vulture finds no dead code in the package.
+
+## Tables and sweeps in full
+
+A column is wired like an output whose row k is its value at k * step. So with the default delay, a step sees
+the value at its own start. Only used columns are sent to the brokers, and only those in `keep` are in the result.
+A table of 16 KiB or more that several runs of a batch use is a *shared table*, sent and stored once.
+
+A column takes its input's type, or else is a Float64. For an integer, an enumeration or a Boolean (0, 1, `true`, `false`), values
+are always held, and must fit the type and lie below 2^53. A column that a check or figure compares with one is held too, or refused if another use
+interpolates it. Text cannot come from a table, and an array takes a column for each element.
+
+#### Columns' units
+
+A column that feeds, or is compared with, something in a unit of measure must state its own. A fraction's is `1` or `-`.
+
+| Where | Example |
+| --- | --- |
+| In its heading | `speed [km/h]`, `speed (km/h)`, `speed / km/h`, `speed, km/h`, `speed in km/h`. `cycle.speed` names the column. |
+| As its whole name, if that is the input's unit | `Amps`, `RPM`, `Mach` |
+| In a row of units, above or below the header | `s,km/h` or `# units: s, km/h`. It gives the time's, or only known ones. |
+| After every value | `5.4 km/h`, typed or by a number format |
+| In an MDF channel | Its unit field |
+| In the scenario | `units.speed = "km/h"`, or a `factor` on the connection |
+
+Statements must agree. The unit is [checked and converted](../docs/scenarios.md#units-of-measure) like a model's. Titles, notes and name endings such as `speed_kmh`
+state nothing, and overrule nothing.
+
+`units = "inputs"` declares, unchecked, that each column without a unit is in its input's, or else in that of the signal it is compared with. Such a column cannot be converted,
+nor have other text where a row of units would stand.
+
+#### Times and empty cells
+
+- Times may be uneven, but cannot go back. Two rows with the same time make a jump. One at the very end may be a row of maxima, so it needs a `range` with a last row. A time within a millionth of
+  a step of a step's time counts as that time.
+- They are written `h:mm:ss` or `0d h:mm:ss`, or state their unit like any column, or as in `t/ms`, or have `time_unit`.
+- A plain `time`, `t` or `elapsed time` is in seconds. It needs `time_unit` if any text of the sheet names another unit of time, if an unknown word stands for its unit, or if another clock among its columns disagrees.
+- Without `extend`, a column must start by time 0, and a linear one must last until the last step starts. A table that starts
+  after both the run's end and 1 h, as times of day do, is always refused.
+- An empty cell before a column's first sample or after its last needs `extend` only if the run reaches it. One between samples needs `max_gap`.
+
+#### MDF files
+
+A column is a channel, with its unit, its conversion and its own times. It is interpolated like any other, so a gear that feeds a
+floating-point input needs `interpolation = "hold"`. If several groups hold samples of it, they must be the same.
+An unfinalised file is read, unless its data is in lists or compressed and its records are uncounted.
+
+A formula is arithmetic on `X`: `+ - * / % **`, comparisons, `& | ~ << >>`, and functions such as `sqrt`, `pow`, `exp`, `sin`, `ln` and
+`log10`. Anything else, such as `^`, is refused. `log` is `ln` in MDF 4, and is refused in MDF 3.
+
+Declare each named code that occurs in a used channel, by its name or number. The refusal lists them. The lists hold for all the table's channels.
+
+```toml
+named_values = ["Park", "Drive"]   # fed as their numbers, scaled like the others
+named_gaps = ["SNA", 254]          # left out; a plain number cannot be
+```
+
+Gaps and invalid samples are bridged, up to `max_gap` if that is given. Those at a channel's end then count as empty cells. A code outside a scaled range can only be a gap, except a 0 where the scale starts at 0.
+
+A recorded state is refused if an enumeration input, or a check's other signal, numbers that name otherwise, or one that starts or ends like it.
+Give a `map` from the recording's names, as in `[["R", "reverse"]]`, or `factor = 1`.
+
+#### Raw CAN frames
+
+An MDF file's frames are decoded by a DBC embedded in it. With any other database, such as an ARXML, export the signals first.
+
+- Where a name fits several signals or channels that differ, write `MESSAGE.SIGNAL` or `CAN1.MESSAGE.SIGNAL`.
+- A frame too short for a signal gives it no sample. A message whose id is above 2047 has no signals without DBC's mark for an extended id.
+- A signal is refused if its `VAL_`, `SIG_VALTYPE_` or `SG_MUL_VAL_` cannot be read, or fits two messages of one id.
+- Outside J1939, a value beyond the database's range for its signal is fed as recorded.
+- J1939's unnamed codes for errors and "not available" are left out if the database's range excludes them. Otherwise declare them by number.
+- If a J1939 database's id names a sender that the log has, only its frames count. Otherwise several senders are refused, and so are another
+  receiver and a proprietary group from another sender.
+
+| A heading or a grid key | Sets |
+| --- | --- |
+| `UNIT.PARAMETER` | A parameter. Write `UNIT.parameters.model` for one called `model` or `version`. A whole array can be set only in a grid. |
+| `UNIT.model`, `UNIT.version` | The unit's model or pin. Another model drops the vehicle's pin. |
+| `TABLE.file` | A table's file. |
+| `resolutions.PATTERN` | An entry of `[resolutions]`. It keeps its place, and goes last if it is new or a more general one follows it. |
+| `constants.NAME` | A constant that a connection, a check, a figure or `keep` names. |
+| `stop`, `step` | The run's times. Another `step` is refused while a connection has `delay_steps` or `sample_steps` above 1: give `delay` and `period`. |
+| `name`, `case` or `run` | The case's name (not in a grid). |
+
+Any other column is a label, which sets nothing and appears in reports and in [a batch's table](../docs/results.md#a-batch-as-one-table). One that
+could be a mistyped setting is refused until `[sweep]` names it, as in `labels = ["weight"]`. That is a column:
+
+- of numbers (except the likes of `ID` and `notes`), of tables' files or of models
+- whose heading has a dot, or names a parameter, a unit or a table
+- named like an unconnected input that takes a word or a whole number
+
+A sheet's number for something in a unit of measure must state its own: after the heading or the value and a space, in a first row that has no name, or in
+`units = { "pack.temperature0" = "degC" }`. It is converted to the parameter's unit. A column of resolutions needs `units = "inputs"`, and plain `stop` and `step` are
+seconds, like a plain time. A grid's plain number is in its parameter's unit. A column, an axis or an array gives all its values a unit, or none.
+
+A column or a constant that a connection does not `convert` must state one unit in all the cases that feed it to one model. With a `factor`, so must the vehicle's constant.
+
+A run is named after the sweep's file, its case and its grid values: `night-cold_soc0=0.2_cycle=wltp`. So names
+stay the same when cases or values are added. Without a name column, a case gets its row's number, as in
+`night-0007`. Lists, values that would look alike and names over 200 bytes get a short hash. Where `SOC<20`
+and `SOC>20` would both be `SOC-20`, they are `SOC-lt-20` and `SOC-gt-20`.
+
+### How sheets are read
+
+A table is one block of cells. Its header is the row with most of the expected headings, below any amount of text. It reaches sideways to the nearest columns without
+a heading, and down through any empty rows. It needs a `range` if its columns lie in several blocks, if a second header follows, or if a remark between samples names
+another unit for a column. It needs `time` if an unused column could be a second table's times, as it rises, differs from the first's, and states no unit of another kind.
+A `time` that you give holds for the whole block.
+
+A workbook's cell has the value that was saved with it, also in a hidden or filtered row. A merged cell counts for every column that it
+covers, in each row that has content of its own. A title that is merged from the first column stays a title.
+
+| Accepted | |
+| --- | --- |
+| Encodings | UTF-8, UTF-16 with a byte-order mark, and Windows-1252. |
+| Separators | Comma, semicolon, tab and `\|`. |
+| Layout | Any line ending, spaces around cells, and headings in another letter case. In a table, also unused columns, rows of text under the header, and lines that start with `# `. Among cases, such a line is a comment only if it fills no other cell. |
+| Numbers | Decimal points or commas, exponents, thousands separators, and the Unicode minus sign. |
+
+| Refused, naming the line | What to do |
+| --- | --- |
+| `1,234` (or `1.234`, unless commas separate) where no other number shows the decimal mark | Set `decimal`. |
+| Both decimal marks in one file | Use one. |
+| More values than headings, or a quote that is never closed | Quote the cell, or use another separator. |
+| A row that ends in more separators than the others, if its values may have shifted | The same, or remove the extra separator. |
+| A setting above the header of the cases | Give it a column. |
+| `80%`, or a number format that scales, as `0.0," kW"` does | Format the column as plain numbers. |
+| A formula with no saved value, or a used one in a workbook that asks to be recalculated, as XlsxWriter's do | Recalculate and save it in a spreadsheet. |
+| Hours and minutes under a heading that says `mm:ss` | Write `h:mm:ss`, or plain numbers. |
+| `NaN` or `#DIV/0!` in a used column, or an error such as `#N/A` in a case | Fill it in. |
+| Two columns that fit one name, or two cases of one name | Rename one. |
+| A last case called `Total`, `Sum` or `Average`, or a table's last row marked `Total` or `Sum` | Remove or rename the row. |
