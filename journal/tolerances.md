@@ -41,3 +41,12 @@ It was the newest earlier batch with any run of the same name. Following the tut
 batch of the few repeated runs, and the rest of the night is `only after`. Now it must have over half of the names, or else the most.
 The repeated runs are not merged into their night, so one that crashed there compares as `incomplete`. A single run, as in the
 dashboard, finds its repeat.
+
+## The rules in full
+
+- Each may be repeated with a pattern, as in `--abs-tol 'pack.*=5 mV'`. The last that fits counts, so give general ones first.
+- One is refused if it fits no signal, is overridden everywhere by a looser one, or cannot be converted for a signal
+  that differs and has an earlier one.
+- A distance or a share counts for a Boolean or an enumeration only if its pattern is that signal's whole name.
+- At the end, a late signal may fall short by twice what it moved within `--time-tol`, not counting a lone jump before its
+  last step. So a missing last jump is a difference.
