@@ -39,3 +39,32 @@ Runs do not wait: they need their hosts, and those bring their receipts.
 
 - That `/health` could show the doubt. A fleet waits for healthy brokers before it revokes dropped hosts, and a load balancer would keep out the very hosts that end it.
 - That gating requests once, on arrival, would do. A broker without a majority must still say `stalled`, and the majority can return while a request waits. The gate is passed again after catching up.
+
+## Losses and doubt in full
+
+Any of these halts every log, through any restart, so that no copy is overwritten before an operator decides.
+
+| Evidence | Who has it |
+| --- | --- |
+| Most of a log's members have empty or old stores at once | Their witnesses, the count in `commits` beside their credentials, or peers, which store each other's counts |
+| Every broker lacks a saved record, or another was saved in its place | A replica, a host or a client |
+| The directory has a run that no broker holds | The directory's master |
+| A run has begun, and the directory lacks its batch or its [admission](../docs/admission.md#how-it-works) | Its replicas |
+
+Hosts and clients know from **receipts**, which they keep beside their credentials and show whenever they dial. A receipt is signed, and has the position and hash of the directory's last record.
+A host's also has the positions of its supplier's 32 latest runs, and of any four latest under keyed hashes of their ids.
+
+An **override** accepts a loss, or writes brokers off. Each log then goes on from the best copy on the brokers that are left, so all of those must be up.
+What restored brokers wrote while still in doubt gives way to a store with saved records that they lack.
+After a write-off, a log needs a majority or all its surviving members, whichever is fewer. A write-off excuses missing records only in the logs that it put at risk.
+
+Brokers that were restored together agree with each other, as do brokers that were written off together. So a broker is **in doubt** when it starts,
+and after 3 s in which it was paused, or heard neither a majority nor any host. It then answers only `broker list` and `override`, and expires no batch, until one of these holds:
+
+- A broker that is not in doubt has answered it.
+- Every broker has answered, and at most a minority of one log's members started without a witness.
+- Most hosts that have offered models, and are not revoked, gone by `leave` or short-lived, have been heard for 1.25 s and have shown no loss. With no such host, it waits 2.5 s.
+  No host counts while a broker of a [parted history](../docs/log.md#generations) is up. Nor does one that has lost its receipts, or got its last in another history, and one from 0.4.0 or earlier without any is not waited for.
+- [An operator has vouched](../docs/operating.md#backup-and-restore).
+
+A client's receipt ends no doubt, as the client may have been idle since the backup.

@@ -70,3 +70,19 @@ Stores of 0.5.0 only counted acceptances, so two of its histories with one count
 `undo_time` in `sim.operations` restores all brokers once or twice, past removals, additions and deletions. It then adds undone brokers again on their disks, and gives others stores from any of those times.
 It fails if generations are never closed, and if stores that were set aside are never read. `sim.disaster` ends by putting in a disk from before the disaster.
 All of 180 seeds of that act alone passed, as did 200 new seeds of `sim.disaster`.
+
+## The rules in full
+
+Suppose that all brokers go back to Monday's backups on Friday. A backup from Wednesday then holds deletions, removals and moves that never happened.
+So an accepted loss begins a new **generation**, as does a write-off that puts the directory at risk. Every store records its generations.
+
+1. At first any store may join the new generation, and counts when the best copies are chosen. A broker that is down is waited for.
+2. Once every broker has joined and said what it holds, the generation is closed.
+3. A store that turns up later is believed in nothing. Its broker renames it to `undone.sqlite` (then `undone-2.sqlite`, and so on), and goes on with an empty one, which the peers fill.
+
+If that leaves a log short of a majority, the brokers halt, as with any empty stores. Once that loss is accepted, a run that no broker holds
+is copied from a store that was set aside, so an older backup still saves its runs. No broker removes such a file. Do that yourself, once `convoy broker list` shows every broker `up`.
+If its disk has no room for both, move the file to another, and leave a symbolic link.
+
+Two histories have **parted** if each has a generation that the other missed, or each was founded by itself. Their brokers ignore each other.
+A store that started without a witness yields to a cluster that serves and has closed a generation without it. Otherwise [you choose](../docs/operating.md#backup-and-restore).

@@ -30,3 +30,20 @@ at scale, to look dead. Such elections are now limited to 25 a tick, and the sam
 
 **Sending news only to the living.** A master that took a peer for dead did not tell it of a resignation or a
 removal. If that peer still heard the master, it saw no gap, and never asked. Three seeds in 100,100 showed it.
+
+## The protocol in full
+
+It is close to Raft, with pre-votes and joint consensus. A master's term is its **epoch**.
+
+- **Durability.** A broker writes all its logs' changes in one transaction, for which rows wait up to 50 ms. No vote or acknowledgement leaves before all earlier changes are on disk.
+- **Liveness** is judged for each peer, so an idle log costs nothing. Heartbeats go every 0.15 s, and carry only what has changed. A peer is dead 0.3 s after its connection closed, or after a silence of 0.8 to 3 s, by its recent load. Over 10 brokers, those that share no unfinished log beat once a second, and wait that much longer.
+- **Elections.** A member votes only for a log as good as its own: by the last record's epoch, then by length. Members stand 0.6 s apart, in an order that spreads a dead master's logs. A master that cannot reach a majority resigns.
+- **Replication.** About 8 MiB at most is on its way to a peer, and 128 MiB to all. Once every member holds a run's end, its log needs no master, and any member serves it.
+- **Changing members** needs a majority of the old and of the new, and every newcomer.
+- **Repair.** A record whose checksum fails is never shown, and is fetched from a peer. A **scrub** reads every saved record at 5 MB/s, and then rests 20 times as long, up to a day.
+
+A broker on an old store has forgotten votes and acknowledgements, so it could help elect a master that lacks saved records.
+It trusts its store only if its **witness** matches: a file in memory with the machine's boot id and the last commit's stamp.
+
+Otherwise, all that it said before is void, and it asks its peers how far each of its logs had come. It takes part in a log once 2 of 2 other members
+have answered, or 3 of 4 that are sound themselves. Its vote for a log shorter than they reported counts only if every member votes the same way.

@@ -37,3 +37,11 @@ repaired record by record, 1,682 refilled (the store, or its one log), and none 
 **That a log can be deleted in one statement.** SQLite must walk every page of every record, so deleting a night
 would hold up all commits. Rows past a log's length are never read, so they are now removed 16 MiB a commit.
 This was reasoned, not measured.
+
+## Damage and deletion
+
+A start reads no record. A damaged head costs that broker's copy of one log.
+
+If a read fails, the broker drops its links and opens the store again, once a second.
+Only a store that can be read whole, and keeps failing SQLite's integrity check, is renamed to `damaged.sqlite` and refilled.
+The broker removes such files once they take more room than the disk has left, and every log has a master or a saved end.
