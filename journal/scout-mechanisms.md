@@ -100,3 +100,13 @@ through. All other files are closed, or a scout would keep its dead worker's soc
   are always copied.
 - Dirty pages stay writable, so a model that wanders through a large state would come to copy all of it. Every 16 rounds,
   the pages that a window left unchanged are protected again.
+
+## How a model can tell
+
+A proof holds only if a scout computes what its real unit will. So a scout gets the answer that its unit would get from each system call, or is ended.
+A model can still tell the two apart: by memory that a fork wipes, by addresses or uninitialised memory, by asking for its signal handlers, by a
+shared mapping that changes, or by a write that the real disk refuses.
+
+If a host's probe sees that, the build gets no scouts. If it first shows in a run, the loop's other real units may have stepped on the scout's
+rows. Those steps are found and undone, and none is saved. From then on the build gets no scouts in any run, as its hosts note it in their `data`; export a mended one.
+Only going without scouts rules such steps out, as waiting for each real row takes a round trip.

@@ -182,3 +182,26 @@ Spells and slowness are now counted in passes of the slowest group. The fake clo
 
 A few `hard` runs in each large batch had a failed window in their first seconds, turned to plain relaxation, and ended last. Wild rows look like noise, and a
 cut window is slow. So noise now counts only 96 rounds after a failure. That too is inferred, from status samples, and no large batch has tried it.
+
+## The scouts' rules in full
+
+| Part | Rule |
+| --- | --- |
+| [Models](models-that-foretell.md) | A scout repeats blocks of 64 steps with its inputs from the loop nudged: by 0.1% of their range, 1% with resolutions, and up to 3% where an output moves in steps. An integer moves by a level or more, within the values that it has had. From that it fits a small linear model to each output that the loop reads, and sends the coefficients. |
+| [Guesses](whole-loop-newton.md) | The master solves *guess = last answer + model(change of inputs)* for the whole loop, which is Newton's method. So a correction crosses every supplier in one round. A model counts only as far as it foretold the last answer, and a guess keeps to the side of 0 that its signal has kept to. |
+| Echoes | A group that is costly, lies in a strong cycle or hunts between two levels is told how the rest of the loop answers its signals, and its scout makes up that answer at once. So that no supplier learns another's model, an echo must pass through at least two others. |
+| [Rounds](who-goes-when.md) | A round waits for the quick groups. A slow one joins later, and its model stands in meanwhile. Costly, crowded and weakly coupled groups sit some rounds out. |
+| Real steps | They follow a few times a second. If a scout is late or has failed, its loop goes on in lockstep, as does a run of under 200 round trips until its scouts have gained. Beside a scout that is only queued for a core, it takes two steps a second. |
+| [The window](tuning-a-loop.md) | It starts at 30 rounds' worth of steps, or 16 if most of the loop's signals have resolutions. A long run spends at most 4% of its time trying other lengths. A loop that an adaptive solver's noise slows turns to plain relaxation. |
+
+Windows shrink where cores or links are short. Where CPU is short, a run that needs
+under 70% of the time of its batch's last one also takes fewer rounds, unless it has a higher priority.
+
+| `scouts_off` | Tried again |
+| --- | --- |
+| the run was submitted with --no-scouts; not switched on by SUPPLIER | Never. |
+| the loop has too many connected inputs and outputs | Never. |
+| its master met an internal error | By its next master. |
+| a scout once disagreed with its real unit; SUPPLIER: a copy of the model gives other outputs than the model | Never. |
+| they gained nothing when last tried (less than 1.4 times lockstep) | After 25 times what the try lost, or 128 round trips if that is more; four times as long each time. |
+| SUPPLIER: any other reason, such as a model that [can have none](../docs/fmus.md#scouts), or `scout_cores` used up | The same. |
