@@ -49,3 +49,29 @@ can end a run. An error, crash or hang in a step that is confirmed is the host's
 A restored copy's failure makes its snapshot a suspect, which is blamed only if a copy from step 0 gets past that step.
 
 The price: a model that errs at random in replays now stalls its run, where it used to fail it. Status gives the reason.
+
+## The rules in full
+
+An open model with [`exact_state`](../docs/supplier.md#snapshots-or-replay) is asked for its state in a [sealed copy](../docs/fmus.md#scouts) of its worker. One that needs files, threads or another process for that gets no snapshots.
+They also hold its floating-point modes, and the state of `rand`, `random`, `drand48` and Python's `random`, but no files.
+
+Such a snapshot can go wrong at any later step, so **no row that rests on one is saved** until an **audit** has given it too. The audit
+replays the group from step 0 beside the restored copy, and takes over when it has caught up; that is listed under `moves`. Until it has passed the step at which the host died, `saved_step` stands still, and a note says why.
+
+No other group is fed a row that awaits its audit, so a loop across suppliers waits, without scouts. `computed_step` in
+[status](../docs/cli.md#status) shows the last step that every unit has taken. If no host has room for the audit, the restored copy gives up its place to it.
+
+A costly group's [second copy](../docs/architecture.md#computing-twice) is nearly level, so it serves as the audit, and the restored copy becomes the
+second. That is what a snapshot gains: without one, the run must wait at its end for a new second copy, which starts at step 0.
+
+`expected_recovery_s` in [status](../docs/cli.md#status) is the time from a host's death until the run saves again. It is too short where the other hosts' cores are full.
+
+| Fault | Effect |
+| --- | --- |
+| A snapshot is missing or damaged | The older one is used, or else replay. |
+| It restores wrongly, within the 64 or more steps that it repeats | The unit is replayed from step 0. |
+| It goes wrong later | The audit differs. The group's unsaved rows are dropped, with those of its loop, and those units are replayed from step 0. |
+| Either of those | That build gets no more snapshots. Export a mended one. |
+| The model fails or crashes as it is asked for its state | That snapshot is left out, with a warning in the host's log. The unit goes on. |
+| The vault is down, full, or silent for 3 s | No new snapshots, and a warning in the host's log. Recoveries go on by replay. |
+| A host dies or pauses during an upload | No other snapshot is harmed, and later clean-ups remove its chunks. |

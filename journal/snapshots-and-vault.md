@@ -160,3 +160,30 @@ that nobody waits for, and times out only if no other call has been answered eit
 
 A false alarm: the first S3 test took 13 s. seaweedfs waits that long after its start before it gives a new bucket its
 volumes.
+
+## The rules in full
+
+A snapshot is due once replaying the steps since the last would take a tenth of `recovery_target_s`, counting the wait for a
+core. A group gets none while a replay from step 0 would be quicker than fetching it. Writing them takes at most 2% of its time. One is uploaded once its step is saved,
+and can be restored once 64 more are.
+
+All a supplier's hosts together upload at most `upload_share` of `link_mbit_s`, averaged over some seconds. They divide that
+through leases in the vault. Downloads are not limited.
+
+A state of up to 512 KiB is one object. Of a larger one, only the words that have changed are sent. Its chunks are sent instead if
+those are many, and also after every 64 such snapshots, to bound what a restore must fetch. The host keeps the last state in its `data`, and for a group of 16 MiB
+or more the one at step 0, whose chunks a restore need not fetch. Objects are compressed with zstd, carry a SHA-256, and are named by hashes.
+
+The newest two of each group are kept until the run ends, and orphans for three days. Objects are not encrypted: use the file
+system's or the bucket's encryption. Turn the bucket's versioning off, or deleted snapshots stay in it.
+
+The vault is only storage. A host follows no link in it, and loads nothing from it without proof:
+
+| Object | Proof | Without it |
+| --- | --- | --- |
+| A snapshot | It is signed, for this run, group and step, by a host of the same supplier that has not been revoked. | An older one is used, or else replay. Releases before 0.5.0 signed none. |
+| A build | It has the SHA-256 that an unfinished run pins, which the brokers took from an offer by one of the supplier's hosts. | It is not unpacked. The run stalls, and the host's log names the version whose file must be put back. |
+| A build's terms | They are signed by a host of the same supplier. | Only those that the brokers have [recorded](../docs/supplier.md#closing-and-reopening) hold, as they always do. With none there, it is served only while it is some host's file. |
+
+Hosts that have a pinned build look each minute that the vault has it too. Once its file has been replaced, they read that copy back, and
+upload another if it is damaged.
