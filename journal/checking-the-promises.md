@@ -461,3 +461,22 @@ earlier `--gap 1 --scoutless 0.05` and 8 or 10 scenarios. No record had `--seats
 
 Only 170607 broke a rule: "others go on", four times, by three runs that had the 30 s model and no saved step yet. One was then cancelled.
 The other two saved their first steps 31 s after the last fault, and finished.
+
+## What counts as progress
+
+| The rules about | Are broken if |
+| --- | --- |
+| Answers | `saved_step` falls, an ended run changes, a status contradicts itself or misnames a submitter, or a fetched row, manifest or digest is wrong. |
+| Changes | A batch is seen in part or twice, a sound one is refused, a granted change is undone, a deleted run shows again, or a refused one takes effect. |
+| Stalls | A step is shown without a majority. Or 10 s after a loss, its runs save steps or do not name it. |
+| Progress | A run fails, or stands for 120 s after healing. Or 10 s after the last change, a sound run or broker stands for 5 s. `computed_step` counts as progress only while a restore awaits its audit, and `repeated_step` only once the last row is saved. |
+| Recovery | A unit is rebuilt with no fault, a saved row is withheld, or a run finishes with no replay from step 0 since its last restore. |
+| Scouts, seats and the queue | A run has scouts against its will, or one disagrees with its unit. A model exceeds `--seats`. A run starts 5 s before a like one that outranks it. |
+| The end | 30 s after the last run, brokers' lists differ, or a host holds a unit or lacks a link. |
+| Nodes | A broker's disk holds 95 bytes in a row from the first 64 KiB of an FMU, a file in it, or a snapshot, apart from its header and its writer's certificate. A host listens. A log has a traceback, or a node with a sound disk exits. |
+
+One model of `production` takes 30 s to start. Only its own run may stand that much longer, and only once for each start:
+
+- A start is due before row 0, for the second computation, for a copy that a fault has cost, and for the audit of a restore.
+- The 30 s run in one piece from then, and end early if the run gets on. Only a stall or a fault in their first 5 s puts them off.
+- Status does not show where a second copy or an audit is. So while one starts, any kill on its supplier's hosts counts as its loss. A drain never does, nor a host's silence of under 3 s or a worker's of under 55 s.
