@@ -98,3 +98,29 @@ both of their columns read the same rows. The machine's load was 140 to 700 for 
 | The slowest answer to a small request during a report | 0.016 | 0.14 | 0.055 |
 
 The full night's vehicles have their loops opened, so its rows lie in larger records than a real night's. That flatters the commands that read rows.
+
+## The rules and the notes in full
+
+A value equal to a limit is inside. So is one that misses it only by the rounding of the limit's conversion: under 1e-15 of
+it, or 3e-13 K. Beside a Float32, a limit or a table's value counts as the nearest Float32.
+
+`--checks` judges the saved rows by the checks and figures of a scenario, a sweep or a file with nothing else. The dashboard
+and `rerun` keep the submitted ones. Tables and constants are always the run's own. If the file defines one that its checks
+or figures read, and the run's differs, that run is not judged. A sweep's cases are matched to runs by name.
+
+Where runs give one parameter or constant in different units, its column is converted to the first run's and headed `NAME [unit]`, or else there is a column for each
+unit. Different tables with one file name are told apart by their folders or a hash.
+
+| Verdict | Meaning |
+| --- | --- |
+| `passed` | It finished, perhaps [early](../docs/scenarios.md#ending-early), and every check passed. If it has none, all but JSON say `finished with no checks`. |
+| `broke a limit` | A check failed, whether or not the run finished, and even if another check does not fit it. |
+| `did not finish` | It failed, was cancelled or is under way. Its figures cover the rows that it has saved. Where over 500 queued or cancelled runs have none, they show no parameters either. |
+| `not judged` | It finished before a check's span began, it has not kept a signal that `--checks` names, or its tables are not that file's. |
+
+No row goes to the client. Each broker's *judge*, a process at low priority, follows runs as they are saved. For every
+4,096 rows it notes extremes and sums, in `notes/` in the data folder. If a row has at most 256 values, it notes every kept
+signal, so a changed check reads few rows. A run with no check or figure is noted after its end, if it has 16,384 steps or more.
+
+Notes are only a cache. Without them, as for a new `minus` or a new signal's plot, a report
+[takes longer](../docs/performance.md#the-evening-and-the-morning) and says the same.
