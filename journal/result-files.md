@@ -64,3 +64,18 @@ A batch also has at least 256 rows, since each costs time for every column. Four
 formats, and four times the columns 3.4 to 3.8 times (one run each, with the models' own time).
 
 **A batch as one table** is a file of its own. Putting the run's name into each run's file would have changed the columns that programs rely on.
+
+## Folders and batches' tables in full
+
+A run's file has the run's name. Past 180 bytes that is cut, and unsafe characters become `_`. It then gets `~` and a hash.
+
+| The folder holds | What happens |
+| --- | --- |
+| The same run, the like-named run of another batch, or a file with no manifest | It is replaced. |
+| Another run under that file name, in any letter case, or a batch's table | It stays, and the new file gets `~2`, `~3` and so on. So do names that a batch repeats. |
+| More like-named runs of other batches than are being written | The export is refused, as nothing says which to replace. |
+| An earlier file in the place of a run that cannot be written | It is renamed to `_NAME.csv.stale` or the like. So is a batch's table, if no run can be written. |
+
+- A signal whose type, shape, unit or items differ between the runs is refused.
+- A setting in [several units](../docs/verdicts.md#the-report) is headed `NAME [unit]`, and one named like a signal `NAME (setting)`.
+- An enumeration's setting shows its items if the models number them differently.
