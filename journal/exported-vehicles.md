@@ -53,3 +53,23 @@ With the costly pack in a fifth of the runs, the mean is **0.40 ms a step**, or 
 All 16 units are in one loop. At that pace a whole run takes **2.3 to 2.8 hours**. These 20 s hold only the first pull-away, and no whole run was made on a fleet.
 
 **Cost.** Installing the compiler from a nearby cache took 11 s and 1.9 GB. Its one test exports two models, and takes 22 s on three cores.
+
+## The models and families
+
+| Models | Kind |
+| --- | --- |
+| Driver, inverter, motor, gearbox, chassis with tyres, suspension, brakes | CVODE |
+| Pack, cold plate, radiator, heat pump, cabin | CVODE. Every fifth run has a pack of 384 states. |
+| Vehicle, brake, battery and climate controllers | Tasks of 10 to 100 ms, with integers and Booleans |
+
+Of the 102 connections between units, only the 32 bus signals have a period, and a resolution if they are floats.
+[Measured costs and speeds](exported-vehicles.md#the-baseline) are in the journal.
+
+Runs take eight families in turn, and a file's name ends in its family. The seed draws each family's design, and each run's load,
+charge, weather and cycle. Nothing in Convoy is to be tuned on the held-out families, so that they can judge it.
+
+| Family | Drives |
+| --- | --- |
+| `city`, `touring`, `alpine` | In town; on motorways; over grades of up to 9%. |
+| `nordic`, `desert` | In frost, over patches of ice; at up to 42 °C. |
+| `held-out-van`, `held-out-coupe`, `held-out-taxi` | Heavy, in town; fast, in the warm; in town, on ice. |

@@ -39,3 +39,18 @@ three minutes went to the runs with 1 ms packs, whose scouts each have one core.
   request crosses as an integer, as in an OpenModelica vehicle that was tried, Newton made only 14.
 - **Adaptive solvers in the strong cycle,** whose noise no guess gets below. Only the chiller has one.
 - **Costly models.** `costly` has those, so that a slow night can be put down to convergence or to CPU, and not to both.
+
+## The kinds
+
+The driver's wish crosses five or six companies before it comes back as speed. Further cycles run through the voltage and the
+brakes. Run 0 is of the first kind below, run 1 of the second, and so on. A scenario's first line lists all its traits.
+
+| Kind | What it adds |
+| --- | --- |
+| `hops` | Nothing. |
+| `stops` | Ramps, hard braking and standstill, as do all below but `shaft`. |
+| `sag` | Torque is cut as the voltage falls. |
+| `bus` | Signals are sampled every 2 or 5 steps. |
+| `shaft` | An elastic drive shaft. |
+| `rough` | Random jolts, a 50 ms control task and a coarse sensor. |
+| `gears`, `counts` | An integer gear; a brake pedal and a power limit as integers. |
