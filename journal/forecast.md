@@ -241,3 +241,18 @@ So a crowded batch can still miss. In `production` one vehicle fell from 400 to 
 Over all nine recordings the crowded batches were still late in the median, by up to 27%: their last runs, with costly packs, sped up more than their masters
 expected. Counting that headroom 1.5 times brought the worst median to 17%; twice or three times cost the mixed batch -12 and -18%. On three more unused seeds
 the finish was within 20% from a quarter on. One sample at a tenth, 13 s into its batch, was still +102%.
+
+## What a forecast counts, and where it errs
+
+A supplier's CPU is reckoned for [both computations](../docs/architecture.md#computing-twice), and 50 ms for each group's starts. Once a run has started, its forecast includes
+the time that the second will take after the last row (`repeating_s`).
+
+Runs that share a busy broker or host are forecast together, as each that ends leaves its share to the rest. A queued run
+takes the place that is free first. A stalled run has no forecast.
+
+[Performance](../docs/performance.md#forecasts) has the measured errors. A forecast extrapolates a pace. So it foresees no faults or other batches, and:
+
+- is rough for a run that reaches its tenth within about ten seconds, or whose pace changes along its route;
+- can be far too late while one run crosses a stretch in which its scouts gain little;
+- is early halfway through a whole night, whose last runs slow down;
+- before submission, is too short for a batch that lacks CPU, for a long chain of cheap models, and by any replay after the last row.
