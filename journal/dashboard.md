@@ -70,3 +70,20 @@ a `Secure` cookie there.
 - Laying a loop out along its direction, as for a chain, gave a 14-unit vehicle 10 layers, which ran off the
   screen. A loop now grows from its busiest group, with edges pointing up or down (7 layers), and two opposite arrows
   are one line.
+
+## Plots and signing in, in full
+
+Verdicts and their counts are those of `convoy report`. A run that is under way is judged too, on rows that are up to 30 s
+old. The address holds the view, so it can be sent to a colleague. When an answer is 3 s overdue, the page dims and says how old it is.
+The first page turns to each new batch, and never to an older one.
+
+Plots draw the least and greatest of each few rows, so a spike stays visible, and zoom down to every row. They cannot
+show text; downloads are exact, and are named `NAME.partial.csv` or the like unless the run has finished. A **baseline** is another run, drawn behind each one, with what changed. Choose it, or let
+**Last night** take the run that [`convoy compare`](../docs/cli.md#compare-and-rerun) would. If its signal has another unit or other
+items, that is only in the legend.
+
+- The link is signed with your key, and works once, for 5 minutes or until its broker restarts. Its token reaches no proxy or
+  log. The browser gets it from a private file in `TMPDIR`; if yours cannot read that, as a Snap may not, paste the link.
+- It becomes an `HttpOnly`, `Secure`, `SameSite=Strict` cookie for 24 hours. `convoy revoke` voids that, and so does
+  **Sign out**, for every copy, once a majority of the brokers answers. Both end its downloads.
+- A customer sees its company's runs and its suppliers' load. An operator sees all. A host cannot sign in.
