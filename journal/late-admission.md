@@ -89,3 +89,19 @@ Most of a tiny run's cost is commits and wake-ups, which runs share only when ma
 - `pause` does not hold runs under way. `status` gives no forecast for a batch with waiting runs. `explain`, `compare` and `status --json` fetch every status.
 - Waiting runs' disk is reserved evenly over the brokers, though uneven sites fill unevenly. A run that then finds no room waits.
 - Suppliers' hosts get a receipt for every entry, so up to 10 a second while a campaign runs.
+
+## The stages
+
+The waiting runs' jobs are stored in **parts** of up to 1,024, compressed together, each in a log of its own. Cases that differ only in their parameters' numbers are resolved once, and take little more room than those numbers.
+Cases that differ otherwise, as in `[constants]` or tables, are each resolved in full, and a batch that takes over 135 s is refused.
+
+The directory orders every step of a waiting run, with pauses, cancellations and deletions:
+
+| Stage | Meaning |
+| --- | --- |
+| waiting | It has no log. |
+| admitted | Its log's members are fixed. Its master copies its job from the part. |
+| open | The job is saved, and the run may start. From now on a missing log is a [loss](../docs/log.md#losses), so it never starts twice. |
+| ended | It repeats the log's last record, so that `status` can count. An override voids that, and the logs are read again. |
+
+If an override undoes an admission, the log is found and kept. Until every broker has said what it holds, nothing is admitted.
