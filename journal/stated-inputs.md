@@ -113,7 +113,7 @@ A column takes its input's type, or else is a Float64. For an integer, an enumer
 are always held, and must fit the type and lie below 2^53. A column that a check or figure compares with one is held too, or refused if another use
 interpolates it. Text cannot come from a table, and an array takes a column for each element.
 
-#### Columns' units
+### Columns' units
 
 A column that feeds, or is compared with, something in a unit of measure must state its own. A fraction's is `1` or `-`.
 
@@ -132,7 +132,7 @@ state nothing, and overrule nothing.
 `units = "inputs"` declares, unchecked, that each column without a unit is in its input's, or else in that of the signal it is compared with. Such a column cannot be converted,
 nor have other text where a row of units would stand.
 
-#### Times and empty cells
+### Times and empty cells
 
 - Times may be uneven, but cannot go back. Two rows with the same time make a jump. One at the very end may be a row of maxima, so it needs a `range` with a last row. A time within a millionth of
   a step of a step's time counts as that time.
