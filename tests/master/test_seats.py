@@ -419,6 +419,16 @@ def test_a_run_keeps_its_seat_for_as_long_as_it_has_no_master_and_loses_it_once_
     world.until(lambda: later.status().state == "finished", limit_s=10)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1282: only a run's master gives its seats back")
+def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master():
+    world = world_of(hosts=1, seats=1)
+    world.hosts["ash-0"].goodbye_s = 1.0
+    first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
+    world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.tenants)
+    world.masters.depose(first.job.id, world.now_s)
+    world.until(lambda: later.status().state == "finished", limit_s=100)
+
+
 @pytest.mark.parametrize("limit", LIMITS)
 def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_next_in_line(limit):
     world, scenario = limited(limit, {}), toys.ring(["ash", "birch"], 200)

@@ -10,6 +10,7 @@ from support.closings import PolicyHost, recorded
 from convoy.broker.directory import closings
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.entries import AnyEntry, GenerationBegun, ModelKnown, Revoked, Stated
+from convoy.broker.directory.identities import Register
 from convoy.broker.directory.state import Directory
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire.messages.access_policy import Shared, Statement, Terms, narrowed
@@ -256,6 +257,19 @@ def test_a_loss_waits_for_a_host_that_only_another_host_knows_of(ash):
     assert {host.serves() for host in hosts} == {""}
     ash.settle(ash.down.clear())
     assert {host.serves() for host in hosts} == {"a"}
+
+
+def test_a_loss_opens_nothing_of_a_supplier_that_has_only_short_lived_hosts(monkeypatch):  # bug 1281
+    monkeypatch.setattr(Register, "is_short_lived", lambda *_: True)
+    ash = Supplier()
+    backup = list(ash.log)
+    ash.settle(ash.hosts["ash-1"].edit("a"))
+    ash.down = set(ash.hosts.values())
+    ash.accept_loss(backup)
+    fresh = ash.add("ash-3")
+    assert fresh.serves() == "" and "reopen MODEL" in fresh.rulebook.problems["toy"]
+    ash.settle(fresh.reopen())
+    assert fresh.serves() == "ab"
 
 
 def test_a_loss_brings_back_no_closing_that_was_lifted_before_the_backup(ash):

@@ -13,6 +13,7 @@ from support.solvers import until
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.access_policy import Statement, Terms
 from convoy.wire.messages.leaving import Leave
+from convoy.wire.trust.revocation import Holder
 
 TOKEN = "a" * 64
 
@@ -62,6 +63,21 @@ def test_stopped_hosts_lock_customers_out_after_a_reboot_only_until_they_have_le
     assert members(cluster).isdisjoint(names)
     assert {host.name for host in cluster.demand(rq.GetHosts()).hosts}.isdisjoint(names)
     assert serves_after_a_reboot(cluster, run)
+
+
+def test_a_deployed_host_that_has_left_returns_by_dialling_and_not_with_a_brokers_restart():  # bug 1280
+    cluster, _ = with_known_hosts()
+    issued = [Holder("host", "ash", "ash-1", "key", 0.0)]
+    cluster["b1"].broker.membership.expect(issued)
+    cluster.run(1)
+    leave(cluster, "ash-1")
+    reboot(cluster, ["b3"])
+    cluster["b3"].broker.membership.expect(issued)  # as from issued.pem, before it has read the directory
+    cluster.run(10)
+    assert "ash-1" not in members(cluster)
+    cluster["b3"].broker.membership.meet(issued[0])
+    cluster.run(3)
+    assert "ash-1" in members(cluster)
 
 
 def test_what_a_host_has_closed_stays_closed_when_it_leaves():

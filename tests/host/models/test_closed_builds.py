@@ -412,6 +412,7 @@ def test_an_accepted_loss_opens_no_build_on_a_host_that_never_heard_of_its_closi
     wait_for(lambda: lab.convoy("broker", "override", "--accept-loss", *operator).returncode == 0)
     other = "--config", lab.dir / "nodes/s-2/host.toml"
     wait_for(lambda: "s-1 may know of a closing" in lab.convoy("host", "status", *other).stdout)
+    assert "s-1 may know of a closing" in " ".join(lab.convoy("host", "check", *other).stdout.split())
     run = lab.submit(pinning)
     lab.fleet("start", "s-1")
     wait_for(lambda: "keeps the limits with which it left s-1" in lab.convoy("host", "status", *other).stdout)

@@ -30,14 +30,14 @@ class Membership:
         self._cluster = cluster
         self._directory = cluster.directory
         self._propose = cluster.directory_log.propose
-        self._unrecorded: dict[Holder, None] = {}
+        self._unrecorded: dict[Holder, bool] = {}  # with whether it has dialled
         self._versions: dict[tuple[str, str], str] = {}  # by company and name, until they are recorded
         self._recorded_s: dict[tuple[str, str], float] = {}  # when this broker last changed one
         self._dialled: dict[tuple[str, str], Holder] = {}  # by supplier and host, on its newest link
 
     def expect(self, holders: Iterable[Holder]) -> None:
         """Of credentials that were issued directly."""
-        self._unrecorded.update(dict.fromkeys(holders))
+        self._unrecorded = dict.fromkeys(holders, False) | self._unrecorded
 
     def meet(self, holder: Holder, software: Software = OURS) -> None:
         """Of a party that has proven its key. A refusal is not final, as this broker may lag."""
@@ -47,7 +47,7 @@ class Membership:
             raise Unavailable(f"another key holds the name {holder.name}; ask the operator for an invitation")
         if self._directory.register.needs_invitation(holder):
             raise Unavailable(f"the name {holder.name} was revoked; ask the operator for an invitation")
-        self.expect([holder])
+        self._unrecorded[holder] = True
         self._versions[holder.company, holder.name] = software.version
         if holder.role == "host":
             self._dialled[holder.company, holder.name] = holder
@@ -57,16 +57,19 @@ class Membership:
         for revocation in self.kept:
             if revocation.id not in self._directory.register.revocation_ids:
                 await self._propose(entries.RevokedAgain(revocation, keeps_closings=True), limit_s)
-        register, seen = self._directory.register, list(self._unrecorded)
-        unknown = (each for each in seen if not register.knows(each))
+        if not all(self._unrecorded.values()):
+            await self._cluster.directory_log.catch_up()  # or it could bring back a host that has left
+        register, seen = self._directory.register, dict(self._unrecorded)
+        present = (each for each in seen if seen[each] or each.key_sha256 not in register.left_keys)
+        unknown = (each for each in present if not register.knows(each))
         new = [each for each in unknown if not (register.is_revoked(each) or register.needs_invitation(each))]
         if (versions := self._new_versions()) or new:
             await self._propose(entries.Met(tuple(new), versions), limit_s)
         for company, name, _ in versions:
             if self._versions.get((company, name)) == self._directory.versions.get((company, name)):
                 self._recorded_s[company, name] = self._cluster.tasks.now_s
-        for holder in seen:
-            self._unrecorded.pop(holder, None)
+        for holder, _ in seen.items() & self._unrecorded.items():
+            del self._unrecorded[holder]
 
     def _new_versions(self) -> tuple[tuple[str, str, str], ...]:
         """Someone who uses two releases in turn must not fill the directory."""
@@ -96,7 +99,8 @@ class Membership:
     def _returns(self, holder: Holder) -> bool:
         """Of a host that has lapsed. It may have dialled in that very moment."""
         is_here = any(each.name == holder.name and each.connected for each in self._cluster.masters.hosts)
-        self.expect([holder] * is_here)
+        if is_here:
+            self._unrecorded[holder] = True
         return is_here
 
     def _traces(self) -> set[tuple[InvitedRole, str, str]]:

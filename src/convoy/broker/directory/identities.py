@@ -24,6 +24,7 @@ class Register:
         self._left: dict[
             tuple[str, str], Holder
         ] = {}  # hosts, by supplier and name, until those are held again
+        self.left_keys: set[str] = set()  # of hosts that had them directly, and have ever left
         self._early_keys: set[str] = set()  # enrolled before 0.5.0, when nothing showed a name to be free
         self.ever: set[tuple[str, str]] = set()  # each company and name of which a key has been known
 
@@ -71,6 +72,8 @@ class Register:
             if holder.role == "host":
                 self._left[supplier, host] = holder
                 self._named[host].remove(holder)
+                if not holder.token_sha256:
+                    self.left_keys.add(holder.key_sha256)
 
     def has_left(self, supplier: str, host: str) -> bool:
         return (supplier, host) in self._left

@@ -11,6 +11,7 @@ from convoy.broker.directory.closings import Closings
 from convoy.wire.messages.access_policy import GenerationId, Heard, Position, Statement, Terms
 
 A_LOSS = "a loss of the brokers' data"  # in a host's place, for what nobody could show to be open
+_ANY_HOST = "a host that is gone"  # with no lasting host, only `reopen` ends the wait
 
 
 class LostClosings:
@@ -32,7 +33,7 @@ class LostClosings:
     def begin(self, ended: GenerationId, last: Position) -> None:
         """`last` is the position of that generation's last entry in this directory."""
         self._complete_to[ended], self._began = last, self._closings.position
-        self._missing = {*self.awaited, *self._closings.lasting}
+        self._missing = {*self.awaited, *(self._closings.lasting or [_ANY_HOST])}
         self._answered, self._is_given_up = set(), False
 
     def retire(self, host: str) -> None:

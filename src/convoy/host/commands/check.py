@@ -99,6 +99,8 @@ async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
     shared += agent.shared
     if agent.file_problem:
         found.append(Finding("note", "host.toml", agent.file_problem))
+    waits = {each for each in agent.problems.values() if each.startswith(closings.LOSS)}
+    found += [Finding("problem", "models", f"none is on offer, as {each}") for each in waits]
     for name, problem in agent.brokers.items():
         found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
     return found

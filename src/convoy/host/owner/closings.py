@@ -13,13 +13,15 @@ OVERRULED = (
     "it was reopened on another host, wider than this host allows; "
     "give this host the same policy, or close it again with `convoy host reopen` here"
 )
+LOSS = "the brokers have lost data"
 
 
 def wait_for(hosts: Sequence[str] | None) -> str:
     """Why nothing is on offer after an accepted loss."""
     return (
-        f"the brokers have lost data, and {listed(hosts or ['a host'])} may know of a closing; "
-        "start that, or check this host's policy and files, and run `convoy host reopen --all`"
+        f"{LOSS}, and {listed(hosts or ['a host'])} may know of a closing; "
+        "start that, or check this host's policy and files, and run `convoy host reopen MODEL` "
+        "for each model that is to be open"
     )
 
 
