@@ -48,3 +48,13 @@ def test_the_latest_run_of_a_name_serves_as_guesses_until_the_rows_differ(night)
 def test_no_scout_sees_rows_from_a_run_in_which_a_rival_had_its_place(night):
     assert tonight(night, "rivals", "rival") == 0
     assert tonight(night, "rivals") == 0
+
+
+def test_a_cancelled_or_deleted_run_hides_no_older_one(night):
+    tonight(night, "hidden")
+    files = [night.folder / "hidden.toml", night.folder / "beside.toml"]
+    for file in files:
+        file.write_text(files[0].read_text().replace("y0 = 5", "y0 = 6"))
+    night.client.cancel(night.client.submit(files).batch)
+    night.client.delete(night.client.wait(night.client.submit(files).batch)[0].id)
+    assert tonight(night, "hidden") > 0

@@ -39,17 +39,24 @@ class Precedents:
     async def _earlier_runs(self, job: Job) -> dict[str, str]:
         if (found := self._earlier.get(job.batch)) is not None:
             return found
-        found, all_batches = {}, self._cluster.directory.batches
+        found, cancelled = {}, dict[str, str]()  # the latter may have no rows, so they come second
+        directory, all_batches = self._cluster.directory, self._cluster.directory.batches
         if (own := all_batches.get(job.batch)) and own.packed and not own.cold:
             wanted, runs = set(own.run_names()), 0
             for batch in list(islice(reversed(all_batches.values()), _MOST_BATCHES)):
                 if batch.customer == own.customer and batch.packed and batch.submitted_at < own.submitted_at:
-                    names = ((index, name) for index, name in enumerate(batch.run_names()) if name in wanted)
-                    found |= {name: batches.run_id(batch.id, index) for index, name in names}
+                    cut, gone = (
+                        acts.get(batch.id, {}) for acts in (directory.cancellations, directory.deletions)
+                    )
+                    for index, name in enumerate(batch.run_names()):
+                        if name in wanted and index not in gone:
+                            runs_by_name = cancelled if None in cut or index in cut else found
+                            runs_by_name.setdefault(name, batches.run_id(batch.id, index))
                     wanted -= found.keys()
                     if not wanted or (runs := runs + batch.runs) > _MOST_RUNS:
                         break
                     await self._cluster.tasks.pause()
+        found = cancelled | found
         self._earlier.put(job.batch, found, len(found) * _NAME_BYTES)
         return found
 

@@ -1,27 +1,30 @@
 """An earlier run's rows, as a loop's first guesses. They serve for as long as the proven rows equal them."""
 
 from array import array
+from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.sheet import Sheet
 from convoy.master.scouts.layout import named_inputs
 from convoy.scenario.model.interface import CELL_BYTES
-from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.plan import Plan, Source
 
-_LEAST_AHEAD_STEPS, _AHEAD_WINDOWS = 2048, 3
+_FIRST_STEPS, _FIRST_BYTES, _AHEAD_WINDOWS = 2048, 1 << 20, 3  # how far it reads ahead
+
+_Way = tuple[str, str, str, int, Source]  # from a supplier to another's input and element, and how it is read
 
 
-def _inputs(plan: Plan) -> dict[tuple[str, str, int], tuple[int, int]]:
-    """By supplier, input and element: the group and cell of the output that it reads from another group."""
-    found = {}
-    for group in plan.groups:
+def _inputs(plan: Plan, suppliers: set[str]) -> Iterator[tuple[_Way, tuple[int, int]]]:
+    """Those of these suppliers that read another group: each with that group and its cell."""
+    for group in (group for group in plan.groups if group.supplier in suppliers):
         for source, (name, element) in zip(group.sources, named_inputs(group), strict=True):
             if source.producer < len(plan.groups):
-                found[group.supplier, name, element] = source.producer, source.cell
-    return found
+                producer, how = plan.groups[source.producer].supplier, replace(source, producer=0, cell=0)
+                yield (producer, group.supplier, name, element, how), (source.producer, source.cell)
 
 
 class Precedent:
@@ -36,7 +39,8 @@ class Precedent:
         ]
         self._cells = np.empty(0, np.intp)  # of its signals, in the earlier run's saved rows
         self._first_step, self._rows = stage.released + 1, np.empty((0, len(self._signals)), np.uint64)
-        self._ahead_steps = _LEAST_AHEAD_STEPS
+        row_bytes = len(self._signals) * CELL_BYTES
+        self._ahead_steps = self._least_ahead_steps = min(_FIRST_STEPS, _FIRST_BYTES // max(row_bytes, 1))
 
     @property
     def end_step(self) -> int:
@@ -48,10 +52,11 @@ class Precedent:
         return not self.is_read and len(self._rows) < self._ahead_steps and self.end_step < self._plan.steps
 
     def begin(self, earlier: Plan) -> None:
-        """A scout may see only what its supplier was given then, as a rival may have had its place."""
+        """A scout may see only what its supplier gave or was given then: a rival may have had its place."""
         starts = np.cumsum([0, *(group.spec.output_cells for group in earlier.groups)])
-        then, places = _inputs(earlier), {signal: set[int]() for signal in self._signals}
-        for key, signal in _inputs(self._plan).items():
+        suppliers = {marks.group.supplier for marks in self._groups}
+        then, places = dict(_inputs(earlier, suppliers)), {signal: set[int]() for signal in self._signals}
+        for key, signal in _inputs(self._plan, suppliers):
             if signal in places:
                 places[signal].add(starts[then[key][0]] + then[key][1] if key in then else -1)
         cells = [places[signal].pop() if len(places[signal]) == 1 else -1 for signal in self._signals]
@@ -76,7 +81,7 @@ class Precedent:
             ):
                 self.end()
             self._first_step, self._rows = front + 1, self._rows[front + 1 - self._first_step :]
-        self._ahead_steps = max(_AHEAD_WINDOWS * window_steps, _LEAST_AHEAD_STEPS)
+        self._ahead_steps = max(_AHEAD_WINDOWS * window_steps, self._least_ahead_steps)
         return self._rows[:window_steps].tobytes() if self._first_step == front + 1 else b""
 
     def _proven(self, step: int) -> bytes:
