@@ -12,11 +12,13 @@ from support.scenario import MODELS, plans, refusal, unit, vehicle, wire
 from convoy.client.tuning import errors, family, files, moves
 from convoy.client.tuning.agenda import Agenda
 from convoy.client.tuning.moves import Move, Moves
+from convoy.client.tuning.pilots import Pilot
 from convoy.client.tuning.yardstick import Yardstick
 from convoy.errors import Refused
 from convoy.scenario.model.tuning import Declaration, applied
 from convoy.scenario.read.file import load
 from convoy.scenario.resolve.resolver import resolve
+from convoy.wire.messages.status import RunStatus
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
 
 LOOP = (
@@ -121,22 +123,56 @@ def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
     assert [each.of(0.01) for each in found] == pytest.approx([math.inf, 2, 0.5, math.inf])
 
 
+def pilot(step, is_whole, **rows):
+    status = SimpleNamespace(steps=step if is_whole else 1000, error=None)
+    state = {"step": step, "is_whole": is_whole, "is_done": is_whole, "status": status, "steps_per_s": 0}
+    return SimpleNamespace(**state, rows=lambda plan: dict(rows), judged=lambda step: Judgement())
+
+
 @pytest.mark.parametrize(
     ("step", "is_whole", "shares"), [(90, True, [0.1]), (90, False, []), (120, False, [0.2])]
 )
 def test_a_run_that_a_stop_ends_at_another_time_has_an_error(tmp_path, step, is_whole, shares):
-    def pilot(step, is_whole):
-        state = {
-            "step": step,
-            "is_whole": is_whole,
-            "is_done": is_whole,
-            "status": SimpleNamespace(steps=step),
-        }
-        return SimpleNamespace(**state, rows=lambda plan: {}, judged=lambda step: Judgement())
-
     (plan,), exact = plans(tmp_path, vehicle()), pilot(100, True)
     found = Yardstick(None, plan, {}, {}, exact, exact).errors_of(pilot(step, is_whole))
     assert [each.share for each in found] == shares
+
+
+def test_one_late_switch_is_forgiven_only_in_a_trial(tmp_path):
+    (plan,), gear = plans(tmp_path, vehicle()), np.arange(100.0)[:, None] // 40
+    late = gear.copy()
+    late[40:49], late[80] = 0, 1
+    exact = pilot(99, False, gear=gear)
+    run = Yardstick(None, plan, {"gear": "Int32"}, {}, exact, exact)
+    for is_final, is_whole, rows_off in (False, False, 1), (True, False, 10), (False, True, 10):
+        (error,) = run.errors_of(pilot(99, is_whole, gear=late), is_final)
+        assert error.share == pytest.approx((rows_off / 100) ** 0.5 / 2)
+
+
+@pytest.mark.parametrize(
+    ("exact_step", "tuned_step", "read_rows", "is_whole"),
+    [(1000, 1000, 1001, True), (500, 1000, 1001, False), (1000, 999, 1001, False), (1000, 1000, 900, False)],
+)
+def test_a_run_is_whole_only_if_every_row_met_the_untuned_runs_own(
+    tmp_path, exact_step, tuned_step, read_rows, is_whole
+):
+    exact, stand_in, tuned = (
+        pilot(step, step == 1000, x=RAMP[: min(step + 1, read_rows)])
+        for step in (exact_step, 1000, tuned_step)
+    )
+    (plan,) = plans(tmp_path, vehicle())
+    run = Yardstick(SimpleNamespace(name="a"), plan, {"x": "Float64"}, {}, exact, exact, stand_in)
+    assert run.checked(tuned, 0.01, 0).is_whole == is_whole
+
+
+def test_a_pilots_pace_counts_from_when_it_left_the_queue():
+    status = RunStatus("id", "name", "queued", 0, 1000, None, {})
+    measured = Pilot(None, None, status)
+    for now_s, state, step in (1, "queued", 0), (10.5, "running", 0), (14, "running", 200):
+        measured.note(replace(status, state=state, saved_step=step), now_s)
+    assert measured.steps_per_s == 50
+    measured.note(replace(status, state="finished", saved_step=1000, started_at=100, ended_at=110), 99)
+    assert measured.steps_per_s == 100
 
 
 @pytest.fixture
@@ -164,11 +200,12 @@ def test_only_what_changes_slowly_is_slowed(possible):
     assert periods.changes["inverter.dc_voltage"].period == 0.4 and "pack.current" not in periods.changes
 
 
-def test_a_signal_that_stops_the_proof_is_rounded_or_held_and_so_are_its_answers(possible):
-    rounded, held = possible.against("inverter.current")
-    assert rounded.changes["pack.current"] == Declaration(resolution=20.0)
-    assert set(rounded.changes) == {"pack.current", "inverter.dc_voltage", "inverter.demand"}
-    assert not possible.against("pack.count")[0].changes
+def test_signals_that_stop_the_proof_are_rounded_or_held_and_no_others(possible):
+    assert possible.coarser(["inverter.current"]).changes == {"pack.current": Declaration(resolution=100.0)}
+    assert possible.coarser(["pack.voltage", "pack.count"]).changes == {
+        "inverter.dc_voltage": Declaration(resolution=0.1)
+    }
+    held = possible.period("inverter.current")
     assert [each["pack.current"].period for each in (held.changes, *held.milder)] == [5.0, 1.0, 0.2]
 
 
@@ -194,12 +231,19 @@ def test_mending_begins_at_the_blamed_unit_and_ends_at_the_finest_tuning(possibl
 
 def test_the_agenda_offers_each_move_once_and_none_that_is_refused_or_changes_nothing(possible):
     agenda = Agenda(possible, lambda tuning: {name: each for name, each in tuning.items() if not each.step})
-    agenda.oppose(["inverter.current", "pack.count", "inverter.current"])
+    for _ in range(2):
+        agenda.oppose({"inverter.current": 40, "pack.count": 20, "pack.voltage": 20, "pack.wear": 10})
     taken = agenda.take(possible.rounded(moves.MEDIUM), 3) + agenda.take(possible.rounded(moves.MEDIUM), 9)
     assert [each.words for each in taken] == [
-        "a coarser inverter.current", "a period for pack.count", "periods for slow signals",
-        "a period for inverter.current",
+        "a coarser inverter.current, pack.voltage", "a coarser inverter.current", "a period for pack.count",
+        "a coarser pack.voltage", "periods for slow signals", "a period for inverter.current",
+        "a period for pack.voltage",
     ]  # fmt: skip
+    possible.record(defaultdict(lambda: 100 * RAMP))
+    agenda.oppose({"pack.voltage": 1})
+    assert [each.changes for each in agenda.take({}, 9)] == [
+        {"inverter.dc_voltage": Declaration(resolution=10.0)}
+    ]
 
 
 def test_a_move_that_went_too_far_spares_the_blamed_units_and_then_grows_milder():

@@ -41,7 +41,7 @@ def tune(
 ) -> None:
     """Run pilots, and write the files again with declarations that make them faster within an error.
 
-    The files are one family, with the same units and wiring.
+    The files are one family. It exits with 0 only if it has measured that error over whole runs.
     """
     try:
         share = float(tolerance.removesuffix("%")) / (100 if tolerance.endswith("%") else 1)
@@ -71,15 +71,29 @@ def tune(
         print_json(found)
     else:
         _show(found, output)
-    if found.problem:
+    if not found.is_confirmed:
         raise typer.Exit(1)
 
 
 def _comments(found: Findings, excepted: list[str]) -> Iterator[str]:
     chosen = "".join(f" --except {shlex.quote(each)}" for each in excepted)
     yield f"By convoy tune --tolerance {found.tolerance:g}{chosen}. Tune again if models or wiring change."
+    yield from _outcome(found)
     for run in found.runs:
         yield f"{run.name}, over {_stretch(run)}: at worst {_worst(run, 'output') or 'no output moved'}"
+
+
+def _outcome(found: Findings) -> Iterator[str]:
+    if found.is_confirmed:
+        yield f"The tolerance held over the whole of {count(len(found.runs), 'run')}."
+    else:
+        short = min((run for run in found.runs if not run.is_whole), key=lambda run: run.exact_s / run.stop_s)
+        yield (
+            f"NOT CONFIRMED: whole runs may exceed the tolerance. Only {short.exact_s:g} of "
+            f"{short.stop_s:g} s of {short.name} were held against the untuned run."
+        )
+    if found.unchecked_runs:
+        yield f"Nothing was measured of the family's {count(found.unchecked_runs, 'other run')}."
 
 
 def _show(found: Findings, folder: Path) -> None:
@@ -92,6 +106,7 @@ def _show(found: Findings, folder: Path) -> None:
         }
         declared = ", ".join(count(number, key) for key, number in keys.items())
         say(f"Wrote {count(len(found.files), 'file')} to {folder}, with {declared}.", bold=True)
+        say(" ".join(_outcome(found)), bold=not found.is_confirmed)
     say()
     table(
         ["run", "compared over", "worst output", "worst figure", "verdicts"],
@@ -124,7 +139,9 @@ def _remarks(found: Findings) -> Iterator[str]:
     if exact_s := [run.exact_s for run in found.runs if run.exact_s < run.compared_s]:
         yield f"Untuned runs reached {min(exact_s):g} s. From there, finely rounded ones stood in for them."
     if any(run.compared_s < run.stop_s * (1 - 1e-9) for run in found.runs):
-        yield "Later rows were not compared, so growing errors are carried on. More --minutes compare more."
+        yield "Later rows were not compared, so growing errors are carried on."
+    if not (found.problem or found.is_confirmed):
+        yield "To confirm a tuning, give more --minutes, best after these runs have once finished untuned."
     if others := [run.excepted[0] for run in found.runs if run.excepted]:
         yield f"Of the excepted outputs, it moves {_error(max(others, key=lambda each: each.share))}."
     if half := found.half_step:

@@ -1,9 +1,11 @@
 """Which moves are tried next. No I/O."""
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from convoy.client.tuning.moves import Move, Moves, merged, move_of
 from convoy.scenario.model.tuning import Tuning
+
+_LEADING = 0.4  # of the stops at the signal that has most
 
 
 class Agenda:
@@ -15,20 +17,26 @@ class Agenda:
         """`accepted` leaves out what the scenarios would be refused for."""
         self._possible, self._accepted = possible, accepted
         self._opposed: set[str] = set()
+        self._joint: list[Tuning] = []
         self._gains: list[Move] = []  # that did well beside the one that was kept
         self._aimed: list[Move] = []  # at signals that stop proofs
         self._general = [*map(possible.slower, costly), *possible.general()]
         self._doubtful: list[Move] = []  # these wait for a free place
 
-    def oppose(self, signals: Iterable[str]) -> None:
-        """The newest come first. A period delays a signal, so it is tried late where rounding may do."""
-        aimed = []
-        for signal in (each for each in signals if each not in self._opposed):
+    def oppose(self, stops: Mapping[str, float]) -> None:
+        """The leading signals are rounded together, and again if their ranges have grown.
+
+        A period delays a signal, so it is tried late where rounding may do.
+        """
+        leading = [name for name, count in stops.items() if count >= _LEADING * max(stops.values())]
+        for signal in (each for each in leading if each not in self._opposed):
             self._opposed.add(signal)
-            rounded, held = self._possible.against(signal)
-            aimed.append(rounded if rounded.changes else held)
+            rounded, held = self._possible.coarser([signal]), self._possible.period(signal)
+            self._aimed += [rounded if rounded.changes else held] * (len(leading) > 1 or not rounded.changes)
             self._doubtful += [held] * bool(rounded.changes)
-        self._aimed[:0] = aimed
+        if (joint := self._possible.coarser(leading)).changes not in self._joint:
+            self._joint.append(joint.changes)
+            self._aimed.insert(0, joint)
 
     def combine(self, moves: Sequence[Move]) -> None:
         """If they cost too much error as one, the last are left out."""
@@ -41,7 +49,7 @@ class Agenda:
 
     def retreat(self, move: Move, blamed: Collection[str]) -> None:
         if milder := move.retreat(blamed):
-            self._aimed.append(milder)
+            self._aimed.insert(0, milder)
 
     def take(self, tuning: Tuning, count: int) -> list[Move]:
         """At most so many that would change the tuning."""

@@ -78,6 +78,14 @@ def distance(before: Values, after: Values, least_range: float = LEAST_RANGE) ->
         return float(np.where(rms == 0, 0.0, rms / ranges).max(initial=0))
 
 
+def without_worst_spell(before: Values, after: Values) -> Values:
+    """One late switch of a whole number is chance, and counts for much only in a short stretch."""
+    before, after = before[: len(after)], after[: len(before)]
+    squares = np.square(after - before).sum(axis=1)
+    spells = np.cumsum(squares == 0)
+    return np.where((spells == np.bincount(spells, squares, 1).argmax())[:, None], before, after)
+
+
 def of_outputs(
     before: Rows, after: Rows, types: Mapping[str, str], end_rows: int = 0, least_range: float = LEAST_RANGE
 ) -> Iterator[Error]:

@@ -20,6 +20,7 @@ class Checked(Struct):
     """One run with a tuning, against the same run without."""
 
     name: str
+    is_whole: bool  # both reached their ends, and every row was held against the untuned run itself
     chosen_by_s: float  # the tuning was chosen by its rows up to this time. 0 if by none.
     compared_s: float
     exact_s: float  # up to here the untuned run itself was the yardstick, and then its stand-in
@@ -50,6 +51,8 @@ class Findings(Struct):
     pilots: int
     took_s: float
     problem: str | None = None
+    is_confirmed: bool = False  # there is no problem, and all of `runs` are whole
+    unchecked_runs: int = 0  # of the family. Nothing was measured of these.
     files: list[str] = []
 
 

@@ -18,9 +18,10 @@ from convoy.scenario.model.interface import FLOATS
 from convoy.scenario.model.plan import Connection, Plan
 from convoy.scenario.model.tuning import Declaration, Tuning
 from convoy.scenario.resolve.checks import column_name
+from convoy.text import listed
 
-# Resolutions, as shares of the tolerance times a signal's range. At 1% these are 16, 14, 12 and 9 bits.
-STAND_IN, FINEST, MEDIUM, COARSE = 1 / 500, 1 / 125, 1 / 30, 1 / 4
+# Resolutions, as shares of the tolerance times a signal's range. At 1% these are 16, 14, 12 and 7 bits.
+STAND_IN, FINEST, MEDIUM, COARSE = 1 / 500, 1 / 125, 1 / 30, 1.0
 _MULTIPLES = (2, 5, 10, 20, 50, 100)  # of a period or a step
 _HOLDS = (50, 10, 2)  # the same, for a signal that stops the proof
 _HELD_SHARES = (1 / 20, 1 / 100)  # of the tolerance: how far holding may move a signal
@@ -174,17 +175,20 @@ class Moves:
         )
         yield move_of("periods for slow signals", periods)
 
-    def against(self, signal: str) -> tuple[Move, Move]:
-        """Rounding and holding a signal at which proofs stop. What its readers send back is rounded too."""
-        output = column_name(signal, self._variables)
-        own = [name for name, each in self._wires.items() if self._output(each) == output]
-        pairs = {self._wires[name].units[::-1] for name in own}
-        cycle = [*own, *(name for name, each in self._wires.items() if each.units in pairs)]
-        cycle = cycle if output in self._ranges else []
-        return (
-            move_of(f"a coarser {output}", (self.rounded(share, cycle) for share in (COARSE, MEDIUM))),
-            move_of(f"a period for {output}", (self._held(dict.fromkeys(own, steps)) for steps in _HOLDS)),
-        )
+    def _readers(self, signals: Iterable[str]) -> list[str]:
+        outputs = {column_name(signal, self._variables) for signal in signals}
+        return [name for name, each in self._wires.items() if self._output(each) in outputs]
+
+    def coarser(self, signals: Sequence[str]) -> Move:
+        """For signals at which proofs stop. Noise goes round a cycle until all of its signals hide it."""
+        floats = [each for each in signals if column_name(each, self._variables) in self._ranges]
+        tunings = (self.rounded(share, self._readers(floats)) for share in (COARSE, COARSE / 4, MEDIUM))
+        return move_of(f"a coarser {listed(sorted(floats))}", tunings)
+
+    def period(self, signal: str) -> Move:
+        """For one of those."""
+        tunings = (self._held(dict.fromkeys(self._readers([signal]), steps)) for steps in _HOLDS)
+        return move_of(f"a period for {signal}", tunings)
 
     def mended(self, tuning: Tuning, finest: Tuning, blamed: Set[str], again: Set[str]) -> Tuning:
         """Without periods and steps at those units and their producers, and with finer inputs for the units.

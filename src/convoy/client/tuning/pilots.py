@@ -24,6 +24,7 @@ from convoy.wire.messages.verdicts import Judgement
 
 _MOST_VALUES = 25_000_000  # that are read of one pilot. Later rows are not compared.
 _POLL_S = 0.5
+_BATCHES_SEARCHED = 20
 
 
 class Pilot:
@@ -128,6 +129,20 @@ class Pilots:
     @property
     def now_s(self) -> float:
         return time.monotonic() - self._began_s
+
+    def earlier(self, scenarios: Sequence[Scenario], plans: Sequence[Plan]) -> dict[str, Pilot]:
+        """By name, the company's finished runs of just these plans. They are only read."""
+        wanted = {plan.name: (each, plan) for each, plan in zip(scenarios, plans, strict=True)}
+        found: dict[str, Pilot] = {}
+        for batch in reversed(self._client.batches()[-_BATCHES_SEARCHED:]):
+            with suppress(ConvoyError):
+                for run in self._client.status(batch.id, brief=True) if len(found) < len(wanted) else ():
+                    if run.state == "finished" and run.name in wanted and run.name not in found:
+                        scenario, plan = wanted[run.name]
+                        if self._client.job(run.id).plan == plan:
+                            (pilot := Pilot(self._client, scenario, run)).rows(plan)
+                            found[run.name] = pilot
+        return found
 
     def start(self, role: str, scenarios: Sequence[Scenario], scouts: bool = True) -> list[Pilot]:
         """They are cold, as an earlier pilot's rows would make them seem faster than a new run is."""

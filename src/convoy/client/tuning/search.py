@@ -3,6 +3,7 @@
 journal/tuning.md has the measurements behind each choice.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -24,18 +25,17 @@ from convoy.scenario.model.tuning import Tuning, applied
 from convoy.text import listed
 
 _RUNS = 3  # the first to choose by, and the others only to check
-_TRIALS_AT_ONCE = 4
+_TRIALS_AT_ONCE = 3  # beside the tuning that they would change
 # As shares of the time: when each phase ends, and how long a round of the search lasts.
-_OPENING, _SURVEY, _SEARCH, _MENDING, _CHECK = 0.05, 0.09, 0.45, 0.8, 0.97
+_OPENING, _SURVEY, _SEARCH, _MENDING, _CHECK = 0.05, 0.09, 0.35, 0.7, 0.97
 _FIRST_ROUND, _LONGER = 0.03, 1.1  # each later round sees more of the run
-_STOPS_AT_ONCE = 3
 _SCOUTS_GAIN = 3
 _AHEAD = 1.1
 _COSTLY = 0.4  # of the CPU of a step
 _MARGIN = 0.8  # of the tolerance, in the search, as a longer stretch and other runs will show more
-_NOISE = 1.25  # a trial's error that is within so many times the finest tuning's is not held against it
+_NOISE = 1.25  # an error that was too large without a move counts against it only if it grows so many times
 _LEAST_GAIN = 1.2
-_AS_FAST, _FASTER = 0.95, 1.05  # the pace that a move needs if it adds no error to speak of, and if it does
+_FASTER = 1.1  # the pace that a move needs. Less is chance, and would spend the tolerance on nothing.
 
 
 class _Trial(NamedTuple):
@@ -81,10 +81,10 @@ class _Search:
     def run(self, excepted: Sequence[str]) -> Findings:
         halved = self._begin_halved(scouts=self._begin(excepted))
         possible, stops = self._survey()
-        kept = self._search(possible, stops)
+        fastest = self._search(possible, stops)
         if halved and not self._runs[0].exact.is_done:  # or else it is likely to reach the end too
             self._pilots.end([halved])
-        tuning, pilots = self._check(possible, kept[-1].tuning)
+        tuning, pilots = self._check(possible, fastest)
         runs = [
             run.checked(pilot, self._tolerance, self._chosen_by.get(run.scenario.name, 0))
             for run, pilot in zip(self._runs, pilots, strict=True)
@@ -92,8 +92,9 @@ class _Search:
         half_step = self._runs[0].half_step(halved, pilots[0]) if halved else None
         problem = self._problem(tuning, runs)
         return Findings(
-            self._tolerance, tuning, runs, half_step, self._pilots.count, self._pilots.now_s, problem
-        )
+            self._tolerance, tuning, runs, half_step, self._pilots.count, self._pilots.now_s, problem,
+            not problem and all(run.is_whole for run in runs), len(self._scenarios) - len(runs),
+        )  # fmt: skip
 
     def _wait(self, share: float, is_enough: Callable[[], bool]) -> None:
         """Until that share of the time is spent, or less."""
@@ -120,6 +121,8 @@ class _Search:
             held.append({name: kind for name, kind in types.items() if name not in free})
             others.append({name: types[name] for name in free})
         self._say(f"It chooses by {chosen[0].name}, and checks on {listed(each.name for each in chosen)}.")
+        if earlier := self._pilots.earlier(recorded, plans[len(chosen) :]):
+            self._say(f"Finished runs give the untuned rows of {listed(earlier)}.")
         scouted, plain = (self._pilots.start("untuned", recorded, scouts) for scouts in (True, False))
         self._runs = list(map(Yardstick, recorded, plans[len(chosen) :], held, others, scouted, scouted))
         self._wait(_OPENING, lambda: scouted[0].is_done)
@@ -131,8 +134,11 @@ class _Search:
         # Scouts that gain little would take the CPU that the other pilots need.
         are_worth_it = scouted[0].is_done or scouted[0].step > _SCOUTS_GAIN * plain[0].step
         self._pilots.end(plain if are_worth_it else scouted)
-        if not are_worth_it:
-            self._runs = [run._replace(exact=each) for run, each in zip(self._runs, plain, strict=True)]
+        for place, exact in enumerate(scouted if are_worth_it else plain):
+            run = self._runs[place]
+            self._runs[place] = run._replace(exact=earlier.get(run.scenario.name, exact))
+            if run.scenario.name in earlier and not exact.is_done and exact.step:
+                self._pilots.end([exact])
         return are_worth_it
 
     def _begin_halved(self, scouts: bool) -> Pilot | None:
@@ -160,65 +166,61 @@ class _Search:
         recordings = [rows for rows in (first.rows(), *more) if errors.length(rows)]
         return Moves(first.scenario, first.plan, recordings, self._tolerance)
 
-    def _survey(self) -> tuple[Moves, list[str]]:
+    def _survey(self) -> tuple[Moves, Counter[str]]:
         """Resolutions need the signals' ranges. The first rows give enough for a quick look ahead."""
         first = self._runs[0]
         surveys = []
-        if not first.exact.is_done:
+        if not first.as_submitted.is_done:
             surveys = self._pilots.start(
-                "survey", [applied(first.scenario, self._moves().rounded(moves.MEDIUM))]
+                "survey", [applied(first.scenario, self._moves().rounded(moves.FINEST))]
             )
             self._wait(self._pilots.now_s / self._time_s + _SURVEY - _OPENING, lambda: surveys[0].is_done)
             self._pilots.end(surveys)
         possible = self._moves(each.rows(first.plan) for each in surveys)
         rounding = possible.rounded(moves.STAND_IN)
         for place, run in enumerate(self._runs):
-            if rounding and run.exact.steps_per_s * self._time_s * _SEARCH < run.plan.steps:
+            is_slow = run.exact.steps_per_s * self._time_s * _SEARCH < run.plan.steps
+            if rounding and is_slow and not run.exact.is_done:
                 (stand_in,) = self._pilots.start("stand-in", [applied(run.scenario, rounding)])
                 self._runs[place] = run._replace(stand_in=stand_in)
-        return possible, [signal for each in surveys for signal, _ in each.stops.most_common(_STOPS_AT_ONCE)]
+        return possible, surveys[0].stops if surveys else Counter()
 
-    def _search(self, possible: Moves, stops: list[str]) -> list[_Trial]:
-        """The trials that were kept, from the finest tuning to the fastest. Each round is a batch."""
+    def _search(self, possible: Moves, stops: Counter[str]) -> Tuning:
+        """Each round is a batch. The best so far runs in it too, as pace and error change along a run."""
         agenda = Agenda(possible, self._accepted, self._costly())
-        agenda.oppose(stops)
-        finest, round_share = possible.rounded(moves.FINEST), _FIRST_ROUND
-        kept: list[_Trial] = []
-        while not kept or self._pilots.now_s < (_SEARCH - round_share / 2) * self._time_s:
-            tuning = kept[-1].tuning if kept else finest
-            tried = agenda.take(tuning, _TRIALS_AT_ONCE - (not kept))
-            if kept and not tried:
+        tuning: Tuning = {}
+        round_share = _FIRST_ROUND
+        while round_share == _FIRST_ROUND or self._pilots.now_s < (_SEARCH - round_share / 2) * self._time_s:
+            tuning = merged(tuning, possible.rounded(moves.FINEST))
+            agenda.oppose(stops)
+            if not (tried := agenda.take(tuning, _TRIALS_AT_ONCE)) and round_share > _FIRST_ROUND:
                 break
-            tunings = [merged(tuning, move.changes) for move in tried]
-            trials = self._try(tunings if kept else [*tunings, finest], round_share)
-            kept = kept or [trials.pop()]
-            good = self._sift(list(zip(tried, trials, strict=True)), kept, agenda)
-            kept += [trial for _, trial in good[:1]]
-            agenda.combine([move for move, _ in good[1:]])
-            agenda.oppose(signal for signal, _ in kept[-1].pilot.stops.most_common(_STOPS_AT_ONCE))
+            best, *trials = self._try([tuning, *(merged(tuning, m.changes) for m in tried)], round_share)
+            self._say(f"The best so far makes {best.pilot.steps_per_s:,.0f} steps a second.")
+            if good := self._sift(list(zip(tried, trials, strict=True)), best, agenda):
+                best = good[0][1]
+                agenda.combine([move for move, _ in good[1:]])
+            tuning, stops = best.tuning, best.pilot.stops
             round_share *= _LONGER
             possible.record(self._runs[0].rows())
-        return kept
+        return tuning
 
     def _sift(
-        self, tried: list[tuple[Move, _Trial]], kept: list[_Trial], agenda: Agenda
+        self, tried: list[tuple[Move, _Trial]], best: _Trial, agenda: Agenda
     ) -> list[tuple[Move, _Trial]]:
-        """Those that are worth keeping, the fastest first. The ranges have grown since the last round."""
-        floor, best = (self._runs[0].errors_of(each.pilot) for each in (kept[0], kept[-1]))
-        limits = {(e.kind, e.name): max(_MARGIN, _NOISE * e.of(self._tolerance)) for e in floor}
-        before = {(e.kind, e.name): e.of(self._tolerance) for e in best}
+        """Those that are worth keeping, the fastest first."""
+        sizes = {(e.kind, e.name): e.of(self._tolerance) for e in best.errors}
+        limits = {key: _NOISE * size for key, size in sizes.items() if size > _MARGIN}
         good = []
         for move, trial in tried:
-            sizes = [(e, e.of(self._tolerance), (e.kind, e.name)) for e in trial.errors]
-            excess = [e for e, size, key in sizes if size > limits.get(key, _MARGIN)]
-            is_free = all(size <= before.get(key, 0.0) + _MARGIN / 5 for _, size, key in sizes)
+            excess = [
+                e for e in trial.errors if e.of(self._tolerance) > limits.get((e.kind, e.name), _MARGIN)
+            ]
             self._say(_line(move, trial, self._tolerance, excess))
-            gain = trial.pilot.steps_per_s / max(kept[-1].pilot.steps_per_s, 1e-9)
-            has_failed = trial.pilot.status.state == "failed"
-            if excess or has_failed:
-                if gain >= _FASTER or has_failed or move.saves_cpu:  # or a milder one is no use either
-                    agenda.retreat(move, {each.unit for each in excess})
-            elif move.saves_cpu or gain >= (_AS_FAST if is_free else _FASTER):
+            gains = move.saves_cpu or trial.pilot.steps_per_s > _FASTER * best.pilot.steps_per_s
+            if trial.pilot.status.state == "failed" or (excess and gains):  # or a milder one is no use either
+                agenda.retreat(move, {each.unit for each in excess})
+            elif gains:
                 good.append((move, trial))
         return sorted(good, key=lambda pair: -pair[1].pilot.steps_per_s)
 

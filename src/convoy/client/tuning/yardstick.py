@@ -11,6 +11,7 @@ from convoy.client.tuning.errors import Error, Rows
 from convoy.client.tuning.findings import Checked, HalfStep, Pace
 from convoy.client.tuning.pilots import Pilot
 from convoy.scenario.model.definition import Scenario
+from convoy.scenario.model.interface import FLOATS
 from convoy.scenario.model.plan import Plan
 
 
@@ -43,11 +44,11 @@ class Yardstick(NamedTuple):
         end_rows = is_final * (self.furthest.status.steps + 1)
         least = errors.LEAST_RANGE if is_final or self.furthest.is_whole else errors.LEAST_EARLY_RANGE
         of_rules = errors.of_rules(self.plan, untuned.judged(ends[0]), pilot.judged(ends[1]), rows)
-        return [
-            *errors.of_outputs(rows, pilot.rows(self.plan), self.held, end_rows, least),
-            *of_rules,
-            *self._of_end(pilot),
-        ]
+        after = pilot.rows(self.plan)
+        if not (is_final or pilot.is_whole):
+            whole_numbers = [name for name, kind in self.held.items() if kind not in FLOATS]
+            after |= {name: errors.without_worst_spell(rows[name], after[name]) for name in whole_numbers}
+        return [*errors.of_outputs(rows, after, self.held, end_rows, least), *of_rules, *self._of_end(pilot)]
 
     def _of_end(self, pilot: Pilot) -> list[Error]:
         """When a stop ends a run counts as a figure."""
@@ -63,8 +64,9 @@ class Yardstick(NamedTuple):
         last_step = max(min(errors.length(before), errors.length(after)) - 1, 0)
         steps = chosen_by_step, last_step, min(self.exact.step, last_step), self.furthest.status.steps
         chosen_by_s, compared_s, exact_s, stop_s = (each * self.plan.step_s for each in steps)
+        is_whole = self.exact.is_whole and pilot.is_whole and last_step == min(self.exact.step, pilot.step)
         return Checked(
-            self.scenario.name, chosen_by_s, compared_s, exact_s, stop_s, found, others,
+            self.scenario.name, is_whole, chosen_by_s, compared_s, exact_s, stop_s, found, others,
             _pace(self.as_submitted, self.plan), _pace(pilot, self.plan), pilot.status.error,
         )  # fmt: skip
 
