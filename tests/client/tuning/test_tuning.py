@@ -235,15 +235,25 @@ def test_the_agenda_offers_each_move_once_and_none_that_is_refused_or_changes_no
         agenda.oppose({"inverter.current": 40, "pack.count": 20, "pack.voltage": 20, "pack.wear": 10})
     taken = agenda.take(possible.rounded(moves.MEDIUM), 3) + agenda.take(possible.rounded(moves.MEDIUM), 9)
     assert [each.words for each in taken] == [
-        "a coarser inverter.current, pack.voltage", "a coarser inverter.current", "a period for pack.count",
-        "a coarser pack.voltage", "periods for slow signals", "a period for inverter.current",
+        "a coarser inverter.current, pack.voltage", "a coarser inverter.current", "periods for slow signals",
+        "a coarser pack.voltage", "a period for pack.count", "a period for inverter.current",
         "a period for pack.voltage",
     ]  # fmt: skip
+    agenda.renew()
+    agenda.oppose({"pack.voltage": 1})
+    assert [(each.words, each.is_aimed) for each in agenda.take({}, 9)] == [("a coarser pack.voltage", True)]
     possible.record(defaultdict(lambda: 100 * RAMP))
     agenda.oppose({"pack.voltage": 1})
     assert [each.changes for each in agenda.take({}, 9)] == [
         {"inverter.dc_voltage": Declaration(resolution=10.0)}
     ]
+
+
+def test_a_costly_units_longer_step_waits_for_the_last_rounds(possible):
+    early, late = (Agenda(possible, lambda tuning: tuning, ["pack"]) for _ in range(2))
+    late.hurry()
+    assert [each.saves_cpu for each in early.take({}, 9)] == [False, False, False, True]
+    assert [each.saves_cpu for each in late.take({}, 9)] == [True, False, False, False]
 
 
 def test_a_move_that_went_too_far_spares_the_blamed_units_and_then_grows_milder():

@@ -38,6 +38,7 @@ class Move(NamedTuple):
     changes: Tuning
     milder: tuple[Tuning, ...] = ()
     saves_cpu: bool = False  # in some run, so it need not make the trials' faster
+    is_aimed: bool = False  # it only rounds signals at which proofs stop
 
     def retreat(self, blamed: Collection[str]) -> "Move | None":
         """Spares the units whose outputs moved too far, or is milder if that is none of them, or all."""
@@ -179,11 +180,21 @@ class Moves:
         outputs = {column_name(signal, self._variables) for signal in signals}
         return [name for name, each in self._wires.items() if self._output(each) in outputs]
 
+    def alike(self, signals: Iterable[str]) -> list[list[str]]:
+        """In groups with one producer and one unit of measure, as the loads on four wheels have."""
+        groups: dict[tuple[str, str | None], list[str]] = {}
+        for signal in signals:
+            variable = self._variables.get(column_name(signal, self._variables))
+            groups.setdefault((signal.partition(".")[0], variable.unit if variable else None), []).append(
+                signal
+            )
+        return list(groups.values())
+
     def coarser(self, signals: Sequence[str]) -> Move:
         """For signals at which proofs stop. Noise goes round a cycle until all of its signals hide it."""
         floats = [each for each in signals if column_name(each, self._variables) in self._ranges]
         tunings = (self.rounded(share, self._readers(floats)) for share in (COARSE, COARSE / 4, MEDIUM))
-        return move_of(f"a coarser {listed(sorted(floats))}", tunings)
+        return move_of(f"a coarser {listed(sorted(floats))}", tunings)._replace(is_aimed=True)
 
     def period(self, signal: str) -> Move:
         """For one of those."""

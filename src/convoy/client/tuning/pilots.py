@@ -2,7 +2,6 @@
 
 import time
 import zlib
-from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Self
@@ -37,7 +36,7 @@ class Pilot:
         self._rows: Rows = {}
         self._began_s: float | None = None
         self.steps_per_s = 0.0
-        self.stops = Counter[str]()  # by signal: how often its proofs have stopped there
+        self.stops: dict[str, float] = {}  # by signal: the share of rounds whose proofs stopped there
 
     @property
     def step(self) -> int:
@@ -61,8 +60,7 @@ class Pilot:
             return
         if status.state != "cancelled":
             self.live = status
-            for loop in status.loops:
-                self.stops.update({signal: round(100 * share) for signal, share in loop.stops.items()})
+            self.stops = dict(pair for loop in status.loops for pair in loop.stops.items()) or self.stops
         if status.state == "finished" and status.started_at and status.ended_at:
             self.steps_per_s = self.step / max(status.ended_at - status.started_at, 1e-3)
         elif status.state != "queued":

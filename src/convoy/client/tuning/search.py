@@ -3,7 +3,6 @@
 journal/tuning.md has the measurements behind each choice.
 """
 
-from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -25,9 +24,9 @@ from convoy.scenario.model.tuning import Tuning, applied
 from convoy.text import listed
 
 _RUNS = 3  # the first to choose by, and the others only to check
-_TRIALS_AT_ONCE = 3  # beside the tuning that they would change
+_TRIALS_AT_ONCE = 4  # beside the tuning that they would change
 # As shares of the time: when each phase ends, and how long a round of the search lasts.
-_OPENING, _SURVEY, _SEARCH, _MENDING, _CHECK = 0.05, 0.09, 0.35, 0.7, 0.97
+_OPENING, _SURVEY, _LATE, _SEARCH, _PATIENCE, _MENDING, _CHECK = 0.04, 0.08, 0.27, 0.42, 0.65, 0.8, 0.97
 _FIRST_ROUND, _LONGER = 0.03, 1.1  # each later round sees more of the run
 _SCOUTS_GAIN = 3
 _AHEAD = 1.1
@@ -36,6 +35,8 @@ _MARGIN = 0.8  # of the tolerance, in the search, as a longer stretch and other 
 _NOISE = 1.25  # an error that was too large without a move counts against it only if it grows so many times
 _LEAST_GAIN = 1.2
 _FASTER = 1.1  # the pace that a move needs. Less is chance, and would spend the tolerance on nothing.
+_AS_FAST = 0.97  # but rounding where proofs stop needs only this, if it adds no error to speak of
+_GROSS = 3  # times the tolerance. Less is often chance early in the check, and is mended only late.
 
 
 class _Trial(NamedTuple):
@@ -166,7 +167,7 @@ class _Search:
         recordings = [rows for rows in (first.rows(), *more) if errors.length(rows)]
         return Moves(first.scenario, first.plan, recordings, self._tolerance)
 
-    def _survey(self) -> tuple[Moves, Counter[str]]:
+    def _survey(self) -> tuple[Moves, dict[str, float]]:
         """Resolutions need the signals' ranges. The first rows give enough for a quick look ahead."""
         first = self._runs[0]
         surveys = []
@@ -183,9 +184,9 @@ class _Search:
             if rounding and is_slow and not run.exact.is_done:
                 (stand_in,) = self._pilots.start("stand-in", [applied(run.scenario, rounding)])
                 self._runs[place] = run._replace(stand_in=stand_in)
-        return possible, surveys[0].stops if surveys else Counter()
+        return possible, surveys[0].stops if surveys else {}
 
-    def _search(self, possible: Moves, stops: Counter[str]) -> Tuning:
+    def _search(self, possible: Moves, stops: dict[str, float]) -> Tuning:
         """Each round is a batch. The best so far runs in it too, as pace and error change along a run."""
         agenda = Agenda(possible, self._accepted, self._costly())
         tuning: Tuning = {}
@@ -193,12 +194,15 @@ class _Search:
         while round_share == _FIRST_ROUND or self._pilots.now_s < (_SEARCH - round_share / 2) * self._time_s:
             tuning = merged(tuning, possible.rounded(moves.FINEST))
             agenda.oppose(stops)
+            if self._pilots.now_s > _LATE * self._time_s:
+                agenda.hurry()
             if not (tried := agenda.take(tuning, _TRIALS_AT_ONCE)) and round_share > _FIRST_ROUND:
                 break
             best, *trials = self._try([tuning, *(merged(tuning, m.changes) for m in tried)], round_share)
             self._say(f"The best so far makes {best.pilot.steps_per_s:,.0f} steps a second.")
             if good := self._sift(list(zip(tried, trials, strict=True)), best, agenda):
                 best = good[0][1]
+                agenda.renew()
                 agenda.combine([move for move, _ in good[1:]])
             tuning, stops = best.tuning, best.pilot.stops
             round_share *= _LONGER
@@ -208,7 +212,7 @@ class _Search:
     def _sift(
         self, tried: list[tuple[Move, _Trial]], best: _Trial, agenda: Agenda
     ) -> list[tuple[Move, _Trial]]:
-        """Those that are worth keeping, the fastest first."""
+        """Those that are worth keeping: first those that save CPU, and then the fastest."""
         sizes = {(e.kind, e.name): e.of(self._tolerance) for e in best.errors}
         limits = {key: _NOISE * size for key, size in sizes.items() if size > _MARGIN}
         good = []
@@ -217,12 +221,16 @@ class _Search:
                 e for e in trial.errors if e.of(self._tolerance) > limits.get((e.kind, e.name), _MARGIN)
             ]
             self._say(_line(move, trial, self._tolerance, excess))
-            gains = move.saves_cpu or trial.pilot.steps_per_s > _FASTER * best.pilot.steps_per_s
+            is_free = move.is_aimed and all(
+                e.of(self._tolerance) <= sizes.get((e.kind, e.name), 0.0) + _MARGIN / 4 for e in trial.errors
+            )
+            needed = (_AS_FAST if is_free else _FASTER) * best.pilot.steps_per_s
+            gains = move.saves_cpu or trial.pilot.steps_per_s > needed
             if trial.pilot.status.state == "failed" or (excess and gains):  # or a milder one is no use either
                 agenda.retreat(move, {each.unit for each in excess})
             elif gains:
                 good.append((move, trial))
-        return sorted(good, key=lambda pair: -pair[1].pilot.steps_per_s)
+        return sorted(good, key=lambda pair: (not pair[0].saves_cpu, -pair[1].pilot.steps_per_s))
 
     def _costly(self) -> list[str]:
         """The units that take much of some run's CPU. That may be another run than the trials'."""
@@ -293,9 +301,11 @@ class _Search:
         blamed = set()
         for run, pilot in pairs:
             is_telling = pilot.is_done or min(pilot.step, run.furthest.step) >= least_step
-            if excess := [
-                e for e in (run.errors_of(pilot) if is_telling else ()) if e.of(self._tolerance) > 1
-            ]:
+            is_late = self._pilots.now_s > _PATIENCE * self._time_s or (
+                pilot.is_done and run.furthest.is_done
+            )
+            found = run.errors_of(pilot) if is_telling else []
+            if excess := [e for e in found if e.of(self._tolerance) > (1 if is_late else _GROSS)]:
                 self._say(f"It moves {listed(each.name for each in excess)} too far in {run.scenario.name}.")
                 self._note_choice(run, pilot)
                 blamed |= {each.unit for each in excess}
