@@ -29,12 +29,12 @@ ENDINGS = {
 VERSION, CAPABILITIES = "{VERSION}", CAPABILITIES | {{"doubling"}}
 OURS = Software(VERSION, CAPABILITIES)""",
     "wire/link/channel.py": """
-def _tick(link, tick=Link.tick):
+def _tick(link, *given, tick=Link.tick):
     if link._proven and link.software != OURS and not link.closed:
         is_request = OURS_IS_A_CLIENT and link.peer.role == "broker"
         link.send({"type": "Wave", "id": -1} if is_request or link.peer.role in PEOPLE else ["Wave", 1])
         link._write(bytes([77, 1, 2]))
-    tick(link)
+    tick(link, *given)
 import sys
 Link.tick, OURS_IS_A_CLIENT = _tick, "--config" not in sys.argv""",
     "broker/directory/entries.py": """

@@ -97,7 +97,7 @@ def test_runs_go_on_while_nodes_are_upgraded_one_by_one_and_no_old_one_gets_new_
     lab.convoy("results", doubled, "-o", "out.csv", env=new)
     lab.scenario("run", {"twice": ("s/m", "parameters.gain = 6")}, stop=2000)
     assert lab.read("out.csv") == lab.reference()
-    assert "malformed" not in logs() and "internal error" not in logs()
+    assert not [each for each in ("malformed", "internal error", '"traceback"') if each in logs()]
 
     restart(BROKERS[0], {})
     until(lambda: "needs the capability doubling, which this broker" in logs(), 30)
