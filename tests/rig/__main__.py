@@ -36,6 +36,8 @@ def wind_down(clients, record, patience_s):
         going = [run for run in answer.get("runs", ()) if run[2] not in ENDED]
         if answer["outcome"] == "ok" and not answer["stale"] and not going:
             return
+        for batch in clients.large if now() - began > patience_s else ():
+            clients.cancel(None, "closer", batch)
         for id, _, _state, saved, *_ in going:
             if id not in moved or (saved is not None and saved != moved[id][0]):
                 moving.update([id] if id in moved and moved[id][0] is not None else [])
@@ -107,12 +109,14 @@ def make_record(plan, seed, seconds, folder):
             time.sleep(seconds)
             nemesis.heal()
             clients.submitting = False
-            wind_down(clients, record, patience_s=20)
+            wind_down(clients, record, plan.patience_s)
             clients.stop()
             wind_down(clients, record, patience_s=0)  # a request that was under way may have added runs
             inspect(fleet, clients)
             listed = clients.list_all(None, "closer").get("runs", ())
             for index, run in enumerate(listed):
+                if clients.large and run[3] == -1 and index % 25:  # a thousand empty results would take long
+                    continue
                 via = clients.members[index % len(clients.members)]
                 if plan.extras:
                     clients.report(via, "closer", clients.runs[run[0]], False, timeout_s=20.0)
@@ -135,7 +139,7 @@ def make_record(plan, seed, seconds, folder):
                 name: path.read_text().splitlines()
                 if (path := folder / "site" / f"{name}.log").exists()
                 else []
-                for name in ("stale", "seats", "stamps")
+                for name in ("stale", "seats", "stamps", "starts")
             }
             record.add("models", t0=now(), **logs)
             for name in clients.members:

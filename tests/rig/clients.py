@@ -18,6 +18,7 @@ from rig.fleet import ENDED, matrix, sha
 from rig.odd import SWAPPED
 
 now = time.monotonic
+SAME = "again-"  # begins the names that are used again
 
 
 class Record:
@@ -52,10 +53,12 @@ def brief(run):
                 "stopped_by",
                 "held_up",
                 "submitted_by",
+                "started_at",
+                "ended_at",
             )
             if (value := getattr(run, key)) is not None
         }
-        | ({"notes": run.notes} if run.state == "stalled" else {}),
+        | ({"notes": run.notes} if run.state == "stalled" or run.master is None else {}),
     ]
 
 
@@ -71,6 +74,8 @@ class Clients:
         self.scenarios = {s.name: s for s in load_scenarios(fleet.folder / "scenarios")}
         self.runs = {}  # id: its newest status
         self.doomed = set()  # runs and batches that somebody has tried to delete
+        self.aliases = {}  # by the id of a run whose name is used again: a name that tells its scenario
+        self.large, self.last_night, self.began = [], None, now()
         self.submitting, self.done = True, threading.Event()
         self._clients, self._lock, self._tags = {}, threading.Lock(), itertools.count(1)
         self._threads, self._details, self._rows_left = [], {}, plan.most_rows
@@ -105,6 +110,11 @@ class Clients:
         return fields
 
     def note(self, runs):
+        runs = [
+            replace(run, name=self.aliases.get(run.id, run.name))
+            for run in runs
+            if run.id in self.aliases or not run.name.startswith(SAME)
+        ]
         for run in runs:
             if ((known := self.runs.get(run.id)) is None or known.state not in ENDED) and (
                 run.units or known is None or not known.units or run.state in ENDED
@@ -136,6 +146,8 @@ class Clients:
                     "hosts": {name: unit.host for name, unit in run.units.items()},
                     "recoveries": [[r.unit, r.from_step, r.to_step, r.seconds] for r in run.recoveries],
                     "moves": len(run.moves),
+                    "moves from snapshots": sum(r.from_step > 0 for r in run.moves),
+                    "reused": any(loop.reused_steps for loop in run.loops),
                     "replays": [[r.unit, r.to_step] for r in run.moves + run.recoveries if not r.from_step],
                     "scouts": [[loop.scout_bytes > 0, loop.scouts_off] for loop in run.loops],
                 }
@@ -145,10 +157,22 @@ class Clients:
 
         return self.call("status", via, who, work, ids=ids)
 
-    def submit(self, via, who, tag, scenarios, key, scouts=True, priority=0, timeout_s=4.0, bad=None):
+    def submit(
+        self, via, who, tag, scenarios, key, scouts=True, priority=0, timeout_s=4.0, bad=None, cold=None
+    ):
+        """Unless `cold` is None, the runs have the same names as before, and the record has their aliases."""
+
         def work(client):
-            reply = client.submit(scenarios, key=key, scouts=scouts, priority=priority)
-            return {"batch": reply.batch, "ids": [[run.id, run.name] for run in reply.runs]}
+            sent = (
+                scenarios
+                if cold is None
+                else [replace(s, name=f"{SAME}{i}") for i, s in enumerate(scenarios)]
+            )
+            reply = client.submit(sent, key=key, scouts=scouts, priority=priority, cold=bool(cold))
+            if cold is not None:
+                self.aliases.update({run.id: s.name for run, s in zip(reply.runs, scenarios, strict=True)})
+            ids = [[run.id, self.aliases.get(run.id, run.name)] for run in reply.runs]
+            return {"batch": reply.batch, "ids": ids, "cold": cold}
 
         answer = self.call(
             "submit",
@@ -230,7 +254,9 @@ class Clients:
         )
 
     def cancel(self, via, who, target):
-        return self.call("cancel", via, who, lambda client: self.note(client.cancel(target)), target=target)
+        return self.call(
+            "cancel", via, who, lambda client: self.note(client.cancel(target, not_mine=True)), target=target
+        )
 
     # The clients
 
@@ -260,9 +286,63 @@ class Clients:
         names = rng.choices(list(self.scenarios), k=count)
         return tag, [replace(self.scenarios[name], name=f"{tag}~{i}~{name}") for i, name in enumerate(names)]
 
+    def _rests(self):
+        return self.plan.burst_gap_s and (now() - self.began) % self.plan.burst_gap_s > 3
+
+    def _insist(self, who, tag, scenarios, **how):
+        while True:
+            answer = self.submit(None, who, tag, scenarios, f"key-{tag}", timeout_s=20.0, **how)
+            if answer["outcome"] != "unavailable" or self.done.is_set():
+                return answer
+
+    def _nightly(self, rng, who):
+        """Submits the same names again, as they were, changed late or changed wholly. It may then delete
+        the batch whose rows they start from."""
+        if not self.submitting or len(self.live(ended=False)) > self.plan.open_runs // 2:
+            return 0.5
+        tag, scenarios = self._draw(rng, 3)
+        batch, earlier = self.last_night or (None, [])
+        for i, old in enumerate(earlier):
+            twin = old.removesuffix("-late") if old.endswith("-late") else f"{old}-late"
+            if (name := rng.choice([old, old, twin, twin, None])) in self.scenarios:
+                scenarios[i] = replace(self.scenarios[name], name=f"{tag}~{i}~{name}")
+        answer = self._insist(who, tag, scenarios, cold=rng.random() < 0.15)
+        if answer["outcome"] == "ok":
+            self.last_night = answer["batch"], [s.name.split("~")[-1] for s in scenarios]
+        if batch and rng.random() < 0.5 and not self.done.wait(rng.uniform(0, 3)):
+            for run in self.live(ended=True):
+                if run.batch == batch:
+                    self.fetch(None, who, run, True)
+            self._delete(rng, who, batch)
+        return 1.0
+
+    def _campaigner(self, rng, who):
+        """Submits large batches, in which each run notes its number when it starts. The first two only
+        crowd the brokers, so that most runs of the others wait. Those are paused now and then."""
+        if len(self.large) < self.plan.large_batches:
+            tag, scenarios = self._draw(rng, 600)
+            for i, each in enumerate(scenarios):
+                unit = replace(each.units["marked"], parameters={"at": 1000.0 * int(tag[1:]) + i})
+                scenarios[i] = replace(each, units=each.units | {"marked": unit})
+            self.large.append(self._insist(who, tag, scenarios)["batch"])
+            return 0.1
+        if not self.submitting:
+            return 1.0
+        for batch in self.large[:2]:
+            if any(run.batch == batch for run in self.live(ended=False)):
+                self.cancel(None, who, batch)
+        batch = rng.choice(self.large[2:])
+        self.call("pause", self._any(rng), who, lambda c: {"said": c.pause(batch)}, target=batch)
+        self.status(None, who, [batch])
+        self.done.wait(rng.uniform(2, 7))
+        answer = {"outcome": "unavailable"}
+        while answer["outcome"] == "unavailable":
+            answer = self.call("resume", None, who, lambda c: {"said": c.resume(batch)}, target=batch)
+        return 10.0
+
     def _submitter(self, rng, who):
         room = self.plan.open_runs - len(self.live(ended=False))
-        if not self.submitting or room <= 0 or self._rows_left <= 0:
+        if not self.submitting or room <= 0 or self._rows_left <= 0 or self._rests():
             return 0.5
         tag, scenarios = self._draw(rng, rng.randint(1, max(2, min(room // 2, 12))))
         how = {"scouts": rng.random() > self.plan.scoutless, "priority": rng.choice([0, 0, 0, 5, -5])}
@@ -388,6 +468,20 @@ class Clients:
             )
         return 0.7
 
+    def _delete(self, rng, who, target):
+        self.doomed.add(target)
+        answer = self.call(
+            "delete",
+            self._any(rng),
+            who,
+            lambda client: {"said": client.delete(target, not_mine=True)},
+            target=target,
+        )
+        if answer["outcome"] == "ok":
+            self.status(rng.choice(self.members), who, [target])
+        elif answer["outcome"] == "refused":
+            self.doomed.discard(target)
+
     def _meddler(self, rng, who):
         """Cancels, deletes and reruns."""
         going, ended, dice = self.live(ended=False), self.live(ended=True), rng.random()
@@ -397,7 +491,8 @@ class Clients:
             return 1.0
         if dice < 0.25 * self.plan.cancels and going:
             run = rng.choice(going)
-            self.cancel(self._any(rng), who, run.batch if rng.random() < 0.15 else run.id)
+            whole = rng.random() < 0.15 and not self.large
+            self.cancel(self._any(rng), who, run.batch if whole else run.id)
         elif dice < 0.75 and ended:
             early = going and rng.random() < 0.35  # it should be refused, and so must change nothing
             run = (
@@ -407,19 +502,8 @@ class Clients:
             )
             target = run.batch if rng.random() < 0.3 else run.id
             self.fetch(None, who, run, True)
-            self.doomed.add(target)
-            answer = self.call(
-                "delete",
-                self._any(rng),
-                who,
-                lambda client: {"said": client.delete(target, not_mine=True)},
-                target=target,
-            )
-            if answer["outcome"] == "ok":
-                self.status(rng.choice(self.members), who, [target])
-            elif answer["outcome"] == "refused":
-                self.doomed.discard(target)
-        elif ended and self._rows_left > 0:
+            self._delete(rng, who, run.id if self.large else target)
+        elif ended and self._rows_left > 0 and not (self.large or self.aliases or self._rests()):
             run, current = rng.choice(ended), rng.random() < 0.3
             self._rows_left -= run.steps
 
@@ -439,12 +523,18 @@ class Clients:
                 except Exception as error:
                     self.record.add("harness", t0=now(), text=f"{who}: {error!r}")
                     pause_s = 1.0
+                if self.large and step in (self._watcher, self._poller):  # their answers are long
+                    pause_s = 2.5
                 self.done.wait(pause_s * rng.uniform(0.5, 1.5))
 
         kinds = [
             (self._watcher, 1),
             (self._poller, self.plan.brokers + 1),
-            (self._submitter, 2),
+            (self._nightly, 1)
+            if self.plan.same_names
+            else (self._campaigner, 1)
+            if self.plan.large_batches
+            else (self._submitter, 2),
             (self._fetcher, 2),
             (self._meddler, 1),
         ]

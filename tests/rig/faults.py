@@ -170,6 +170,17 @@ class Nemesis:
         with self.claim(names):
             self.out(f"broker {how}", how, names, self.span(rng))
 
+    def any_broker_killed(self, rng):
+        """Status does not name the directory's master, so all take turns."""
+        with self.claim([name := next(self.turns.setdefault("brokers", itertools.cycle(self.members)))]):
+            self.out("broker kill", "kill", [name], rng.uniform(1, 4))
+
+    def broker_crawls(self, rng):
+        """It excuses nothing, as it never holds the broker for a quarter of a second."""
+        words = ["--seconds", rng.randrange(12, 22), *["--network"] * rng.randrange(2)]
+        with self.claim([name := self.some_master(rng)]):
+            self.fault("broker crawl", "harmless", [name], lambda: self.fleet.do("slow", name, *words))
+
     def broker_reboot(self, rng):
         with self.claim(names := [rng.choice(self.members)]):
             self.out("broker reboot", "reboot", names, self.span(rng))
@@ -610,8 +621,7 @@ class Nemesis:
         with self.claim([name := max(runs, key=lambda run: run.saved_step).units["pack"].host]):
             self.out("pack's host kill", "kill", [name], self.span(rng))
 
-    def costly_lost(self, rng):
-        """A costly unit in mid-run loses its host or a worker there, so that a snapshot is restored."""
+    def costly_host(self, rng):
         hosts = [
             unit.host
             for run in self.clients.live(ended=False)
@@ -622,8 +632,69 @@ class Nemesis:
         ]
         if not hosts:
             raise Busy
-        with self.claim([name := rng.choice(hosts)]):
+        return rng.choice(hosts)
+
+    def costly_lost(self, rng):
+        """A costly unit in mid-run loses its host, so that a snapshot is restored."""
+        with self.claim([name := self.costly_host(rng)]):
             self.out("host kill", "kill", [name], rng.uniform(0, 1))
+
+    def costly_emptied(self, rng):
+        with self.claim([name := self.costly_host(rng)]):
+            data = self.fleet.data(name)
+            self.out("host disk empty", "kill", [name], rng.uniform(0, 1), lambda: shutil.rmtree(data))
+
+    def costly_moved(self, rng):
+        self.drain(rng, self.costly_host(rng))
+
+    def driver(self, rng):
+        """The process whose threads serve many copies."""
+
+        def send(number):
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(process, number)
+
+        how = rng.choice(["kill", "kill", "stop"])
+        with self.claim([name := self.some_host(rng)]):
+            try:
+                process = os.pidfd_open(rng.choice(self.fleet.tree(name)["driver"]))
+            except (IndexError, ProcessLookupError):
+                raise Busy from None
+            self.fault(
+                f"driver {how}",
+                "worker",
+                [name],
+                lambda: send(signal.SIGKILL if how == "kill" else signal.SIGSTOP),
+                self.span(rng) * (how == "stop"),
+                lambda: how == "stop" and send(signal.SIGCONT),
+            )
+            os.close(process)
+
+    def driver_storm(self, rng, number=signal.SIGKILL):
+        """A supplier's drivers die again and again, so a copy may be lost often in one step."""
+
+        def begin():
+            for name in names * 8:
+                for pid in self.fleet.tree(name)["driver"]:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, number)
+                self.over.wait(2.0 * (number == signal.SIGSTOP))
+
+        with self.claim(names := self.hosts[self.fleet.nodes[self.some_host(rng)]["company"]]):
+            self.fault("driver storm", "worker", names, begin)
+
+    def drivers_left_stopped(self, rng):
+        """For their host to end. No model may be blamed."""
+        self.driver_storm(rng, signal.SIGSTOP)
+
+    def runner(self, rng):
+        """One copy of a driver, whose others must not notice."""
+        with self.claim([name := self.some_host(rng)]):
+            tree = self.fleet.tree(name)
+            if not (pids := [pid for pid in tree["worker"] if (stat(pid) or (0, 0))[1] in tree["driver"]]):
+                raise Busy
+            with contextlib.suppress(ProcessLookupError):
+                self.fault("runner kill", "worker", [name], lambda: os.kill(rng.choice(pids), signal.SIGKILL))
 
     def long_outage(self, rng):
         """A broker is out for over 5 minutes, so that its logs are copied to the others, and then returns."""
@@ -738,11 +809,11 @@ class Nemesis:
         with self.claim(["licence"]):
             self.fault("licence refused", "licence", ["osprey"], begin, self.span(rng), flag.unlink)
 
-    def drain(self, rng):
+    def drain(self, rng, name=None):
         def host(*words):
             return self.fleet.convoy("host", *words, "--config", self.fleet.nodes[name]["config"])
 
-        with self.claim([name := self.some_host(rng)]):
+        with self.claim([name := name or self.some_host(rng)]):
             self.fault(
                 "host drain",
                 "drain",
@@ -863,6 +934,13 @@ class Nemesis:
             "pack": {"pack_host_killed": 1},
             "late": {"late_request": 4},
             "costly": {"costly_lost": 1},
+            "moves": {"costly_emptied": 1, "costly_moved": 1},
+            "drivers": {"driver": 12},
+            "driver storms": {"driver_storm": 6},
+            "stopped drivers": {"drivers_left_stopped": 1},
+            "runners": {"runner": 1},
+            "any broker": {"any_broker_killed": 1},
+            "crawl": {"broker_crawls": 8},
             "long": {"long_outage": 1},
             "odd": {"licence": 2, "judge": 3},
             "full": {"broker_full": 1},

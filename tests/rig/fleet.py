@@ -185,14 +185,16 @@ class Fleet:
         return path
 
     def tree(self, host):
-        """A host's nursery, workers and scouts, by their names and parents. A runner counts as a worker."""
+        """A host's nursery, workers and scouts, by their names and parents. Runners count as workers."""
         pids = json.loads(self.do("status", "--json"))["nodes"]
         pids = next(node["pids"] for node in pids if node["name"] == host)
         parents = {pid: found[1] for pid in pids if (found := stat(pid))}
-        roles = {"nursery": [], "worker": [], "scout": []}
+        roles = {"nursery": [], "worker": [], "scout": [], "driver": []}
         for pid in parents.keys() - pids[:1]:
             with contextlib.suppress(OSError):
-                is_scout = Path(f"/proc/{pid}/comm").read_text().strip() == "convoy-scout"
+                name = Path(f"/proc/{pid}/comm").read_text().strip()
+                roles["driver"] += [pid] * (name == "convoy-driver")
+                is_scout = name == "convoy-scout"
                 roles["scout" if is_scout else "nursery" if parents[pid] == pids[0] else "worker"].append(pid)
         return roles
 

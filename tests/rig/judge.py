@@ -8,6 +8,7 @@ import hashlib
 import itertools
 import json
 import math
+import re
 import statistics
 import sys
 from collections import Counter, defaultdict
@@ -19,6 +20,7 @@ from rig import oracle
 
 ENDED = {"finished", "failed", "cancelled"}
 SETTLE_S = 10.0  # the documents allow 3 s to notice a lost supplier; `convoy fleet chaos` allows 10
+WAITS = re.compile("It waits (until|for) earlier runs|has paused its batch")  # a run that has no log yet
 
 
 def batch_of(run):
@@ -494,6 +496,59 @@ class Judge:
                 elif len(hosts) > self.facts["seats"]:
                     self.admitted["a host in trouble keeps instances over the seats"] += 1
 
+    def starts(self):
+        """Each run of a large batch starts once, unless it is paused or cancelled first."""
+        noted = defaultdict(list)
+        for event in self.ops["models"]:
+            for t, number in map(str.split, event.get("starts", ())):
+                noted[int(number)].append(float(t))
+        for run, seen in self.seen.items():
+            ends = [s for s in seen if s[2] in ENDED]
+            if len({(s[8].get("started_at"), s[8].get("ended_at")) for s in ends}) > 1:
+                self.broke(
+                    "a run starts and ends once", ends[0][0], f"{run}: {ends[0][8]}, then {ends[-1][8]}"
+                )
+            if not self.plan.get("large_batches"):
+                continue
+            tag, index, _ = self.names[run].split("~")
+            starts = noted[1000 * int(tag[1:]) + int(index)]
+            waits = [
+                s for s in seen if s[2] == "queued" and s[5] is None and WAITS.search(str(s[8].get("notes")))
+            ]
+            self.counts["runs that waited without a log"] += bool(waits)
+            self.counts["such runs that finished"] += bool(waits and ends and ends[0][2] == "finished")
+            lost = (
+                any(
+                    f["effect"] != "harmless"
+                    and not f["nodes"][-1].startswith("rotorwerk")
+                    and f["began"] < max(starts)
+                    and f["ended"] + SETTLE_S > min(starts)
+                    for f in self.faults
+                )
+                if starts
+                else False
+            )
+            if ends and (
+                any(t > ends[0][1] + 2 * SETTLE_S for t in starts)
+                or (ends[0][2] == "finished" and not starts)
+                or (len(starts) > 2 and not lost)  # it is computed twice
+            ):
+                self.broke(
+                    "a run starts and ends once",
+                    ends[0][0],
+                    f"{run} started at {[round(t - self.zero, 1) for t in starts]}",
+                )
+            if waits and starts and min(starts) < waits[-1][0]:
+                self.broke("a run starts and ends once", waits[-1][0], f"{run} waits again: {waits[-1][8]}")
+            for pause in self.ops["pause"]:
+                until = min(e["t0"] for e in self.ops["resume"] if e["t0"] > pause["t0"])
+                if (pause["outcome"], pause["target"]) == ("ok", batch_of(run)) and any(
+                    pause["t1"] < s[0] and s[1] < until for s in waits
+                ):
+                    self.counts["waiting runs that were paused"] += 1
+                    if starts and min(starts) < until:
+                        self.broke("a paused batch starts no run", min(starts), run)
+
     def others_go_on(self):
         """10 s after the last change, with nothing that it needs in trouble, a running run saves within 5
         s, or at its end repeats steps."""
@@ -722,14 +777,25 @@ class Judge:
     def rebuilds(self):
         hosts, last, rebuilt = defaultdict(set), {}, []
         no_scouts = {e["batch"] for e in self.acks if e["op"] == "submit" and not e["scouts"]}
+        cold, reused = {e["batch"] for e in self.acks if e.get("cold")}, set()
         for event in sorted(self.ops["status"], key=lambda e: e["t1"]):
             for run, details in event.get("details", {}).items():
                 known = last.get(run, {}).get("recoveries", [])
                 rebuilt += [(run, r[0], event["t1"]) for r in details["recoveries"] if r not in known]
                 last[run] = details
+                reused.update([run] if details.get("reused") else [])
                 self.placed[run].append((event["t1"], set(details["hosts"].values())))
                 for unit, host in details["hosts"].items():
                     hosts[run, unit].add(host)
+        self.counts["runs that started from earlier rows"] = len(reused)
+        for run in reused:
+            if batch_of(run) in cold:
+                self.broke("cold runs use no earlier rows", self.seen[run][0][0], run)
+        hit = {run for run, _, _ in rebuilt}
+        if self.plan["lanes"] == ["runners"] and len(hit) > len(self.faults):
+            self.broke(
+                "only lost units are rebuilt", self.zero, f"{len(self.faults)} runners cost {len(hit)} runs"
+            )
         asked = {e["batch"]: e["t0"] for e in sorted(self.acks, key=lambda e: -e["t0"])}
         for run, unit, shown in rebuilt:  # a loss may be found long after it, as when no master was there
             supplier = self.scenario(run)["units"][unit].split("/")[0]
@@ -755,6 +821,7 @@ class Judge:
             self.counts["recoveries"] += len(details["recoveries"])
             self.counts["recoveries from snapshots"] += sum(r[1] > 0 for r in details["recoveries"])
             self.counts["moves"] += details["moves"]
+            self.counts["moves from snapshots"] += details.get("moves from snapshots", 0)
             restored = [self.scenario(run)["units"][r[0]] for r in details["recoveries"] if r[1] > 0]
             self.counts["hoarders restored"] += sum("hoarder" in model for model in restored)
             if self.plan["settings"].get("defaults.images", True):  # models that share no path need no word
@@ -866,6 +933,7 @@ class Judge:
             self.listings,
             self.people,
             self.outages,
+            self.starts,
             self.others_go_on,
             self.sites,
             self.rebuilds,

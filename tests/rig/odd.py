@@ -142,6 +142,12 @@ def build_models(folder, extras):
         note(SITE "/seats.log", line); }}""",
     )
     model(
+        "marked",
+        "osprey",
+        leave="""if (REAL && R[3]) {
+        char line[80]; sprintf(line, "%.3f %.0f\\n", clock_s(), R[3]); note(SITE "/starts.log", line); }""",
+    )
+    model(
         "ender",
         "petrel",
         3,
@@ -179,7 +185,7 @@ def build_models(folder, extras):
         )
 
 
-def build_contained_models(folder):
+def build_contained_models(folder, has_ballast):
     """These share no path and make no system call, so they can have images."""
     # Its outputs hang on its time, its step's length and every input that it ever had.
     mix = "R[5] = 0.999 * R[5] + h * (R[1] + R[4]) + 1e-3 * t; R[2] = R[1] + 1e-9 * sin(R[5]);"
@@ -198,6 +204,10 @@ def build_contained_models(folder):
         double **cell = &cells[m->s.k % 64], *fresh = malloc(8 + lrand48() % 5000);
         *fresh = drand48() + R[1]; total = 0.999 * total + (*cell ? **cell : 0);
         free(*cell); *cell = fresh; R[5] = total; R[2] = R[1] + 1e-9 * sin(total);"""
+    fill = ""
+    if has_ballast:  # 12 MB of noise, of which each step changes a word and reads another
+        fill = "for (int j = 0; j < WORDS; j++) ballast[j] = drand48();"
+        hoard = "total += ballast[lrand48() % WORDS]; ballast[lrand48() % WORDS] += total;" + hoard
     for saves in 0, 1:
         build_model(
             folder,
@@ -206,8 +216,10 @@ def build_contained_models(folder):
             2 + saves,
             xml={"saves": bool(saves)},
             step=hoard,
-            top="static double total, *cells[64];",
-            new="total = 0; memset(cells, 0, sizeof cells); srand48(7);",
+            top="#define WORDS 1500000\nstatic double total, *cells[64]"
+            + ", ballast[WORDS]" * has_ballast
+            + ";",
+            new="total = 0; memset(cells, 0, sizeof cells); srand48(7);" + fill,
         )
 
 
@@ -299,7 +311,7 @@ def dress(path, index, extras, is_real, seed):
             if rng.random() < 0.1:
                 wire.update(factor=1.0001, offset=1e-5)
     late = rng.randrange(steps // 3, steps)
-    for name, at in ("slow", rng.choice([10, 10, 20, 30])), ("licensed", 1), ("seated", 1):
+    for name, at in ("slow", rng.choice([10, 10, 20, 30])), ("licensed", 1), ("seated", 1), ("marked", 0):
         if name in chosen:
             insert(name, f"osprey/{name}", at)
     if "seated" in chosen and rng.random() < 0.3:

@@ -28,6 +28,10 @@ class Plan:
     most_rows: int = 4_000_000  # bounds the disk
     extras: dict = dataclasses.field(default_factory=dict)  # oddity: its share of the scenarios. See odd.py
     others: bool = False  # a colleague and a second customer
+    patience_s: float = 20.0  # after the faults, until runs that still go on are cancelled
+    large_batches: int = 0  # of 600 runs each, which are paused, resumed and cancelled
+    same_names: bool = False  # each batch has the names of the last, changed or not
+    burst_gap_s: float = 0.0  # submissions come only this often, so that links rest between
 
 
 NIGHT = {"night": (7, 2000), "hard": (3, 1000), "open": (4, 12000), "delayed": (2, 8000)}
@@ -267,6 +271,84 @@ PLANS = {
             solo=True,
             cancels=False,
             scoutless=0,
+        ),
+        Plan(
+            "deltas",
+            {"open": (8, 6000)},
+            ("costly+moves", "hosts+stores", "brokers"),
+            gap_s=7,
+            tuned=False,
+            settings=IMAGES,
+            hosts=2,
+            open_runs=6,
+            cancels=False,
+            extras={"hoarder": 1, "ballast": 1, "checks": 0.6},
+            patience_s=90,
+            loops=False,
+        ),
+        Plan(
+            "drivers",
+            {"open": (8, 4000), "night": (4, 1500)},
+            ("drivers", "drivers+driver storms", "brokers+hosts"),
+            gap_s=3,
+            settings=IMAGES,
+            hosts=2,
+            open_runs=16,
+            extras=MEANING | {"hoarder": 0.3, "coupling": 0.5},
+        ),
+        Plan(
+            "stopped-drivers",
+            {"open": (6, 4000), "night": (3, 1500)},
+            ("stopped drivers", "stopped drivers"),
+            settings={"defaults.hang_timeout_s": 3},
+            gap_s=10,
+            hosts=1,
+            open_runs=12,
+            cancels=False,
+        ),
+        Plan("runners", {"open": (8, 4000)}, ("runners",), hosts=1, open_runs=24, gap_s=5),
+        Plan(
+            "campaign",
+            {"tiny": (3, 8)},
+            ("any broker", "brokers", "hosts"),
+            gap_s=8,
+            hosts=2,
+            extras={"marked": 1},
+            large_batches=3,
+        ),
+        *(
+            Plan(name, {"tiny": (3, 8)}, lanes, hosts=2, flips=False, extras={"marked": 1}, large_batches=3)
+            for name, lanes in [("campaign-power", ("power", "disks")), ("campaign-restores", ("two disks",))]
+        ),
+        Plan(
+            "nights",
+            {"night": (3, 3000)},
+            ("brokers+crawl", "hosts+drivers"),
+            gap_s=6,
+            hosts=2,
+            open_runs=8,
+            same_names=True,
+            extras={"resolution": 0.5, "checks": 0.5, "stop": 0.3},
+        ),
+        Plan(
+            "resting",
+            {"open": (6, 800)},
+            ("outages", "hosts", "hosts"),
+            brokers=12,
+            gap_s=9,
+            hosts=2,
+            open_runs=12,
+            burst_gap_s=24,
+            extras={"seated": 0.4, "checks": 0.3},
+        ),
+        Plan(
+            "crawl",
+            {"open": (8, 4000), "night": (4, 1500)},
+            ("crawl", "hosts+brokers"),
+            gap_s=5,
+            hosts=2,
+            open_runs=12,
+            extras={"seated": 0.4, "checks": 0.5, "stop": 0.3},
         ),
         Plan("storm", NIGHT, STORM),
         Plan("defaults", LOCKSTEP, STORM, tuned=False, open_runs=40),

@@ -38,6 +38,17 @@ def open_loops(spec, keep_cabin):
 def add_example(folder, name, runs, steps, seed, suppliers, loops):
     """Adds one workload's models and scenarios to `folder`, and its suppliers' fleet entries to
     `suppliers`."""
+    if name == "tiny":  # two meters, which cost next to nothing
+        suppliers[odd.SWAPPED.split("/")[0]] = {"round_trip_ms": 10, "models": "models/rotorwerk"}
+        for index in range(runs):
+            spec = {
+                "step": 0.01,
+                "stop": (steps + index) / 100,
+                "units": {"meter": {"model": odd.SWAPPED}, "counter": {"model": odd.SWAPPED}},
+                "connections": [{"from": "meter.y", "to": "counter.u"}],
+            }
+            (folder / "scenarios" / f"{name}-{index:02}.toml").write_text(odd.text_of(spec))
+        return
     part = folder / "part"
     subprocess.run(
         [
@@ -129,7 +140,7 @@ def build(folder, plan, seed):
             for name, entry in odd.SUPPLIERS.items()
         }
         if plan.extras.keys() & {"hoarder", "coupling"}:
-            odd.build_contained_models(folder)
+            odd.build_contained_models(folder, "ballast" in plan.extras)
             suppliers["heron"] = {"round_trip_ms": 20, "models": "models/heron"}
         reals = {
             (f"{fmu.parent.name}/{fmu.stem}", v.name)
@@ -139,6 +150,12 @@ def build(folder, plan, seed):
         }
         for index, path in enumerate(sorted(folder.glob("scenarios/*.toml"))):
             chosen[path] = odd.dress(path, index, plan.extras, lambda *key: key in reals, seed)
+    for path in list(chosen) * plan.same_names:  # a twin that differs only from some late step on
+        spec = tomllib.loads(path.read_text())
+        if "meter" in spec["units"]:
+            spec["events"] = [{"input": "meter.u", "at": spec["stop"] // 2, "add": 1e-3}]
+            (twin := path.with_stem(f"{path.stem}-late")).write_text(odd.text_of(spec))
+            chosen[twin] = chosen[path]
     if "seated" in plan.extras:
         suppliers["osprey"] = suppliers["osprey"] | {"policy.seated.seats": odd.SEATS}
         facts["seats"] = odd.SEATS
