@@ -13,6 +13,7 @@ import shutil
 import signal
 import threading
 import time
+from pathlib import Path
 
 from msgspec import structs
 
@@ -644,6 +645,22 @@ class Nemesis:
             data = self.fleet.data(name)
             self.out("host disk empty", "kill", [name], rng.uniform(0, 1), lambda: shutil.rmtree(data))
 
+    def delta_damaged(self, rng):
+        """A link of each of some chains is flipped or lost, and then somebody needs them."""
+
+        def begin():
+            for path in rng.sample(paths, 1 + len(paths) // 8):
+                with contextlib.suppress(OSError):
+                    flip([path], rng, 1) if rng.random() < 0.5 else path.unlink()
+
+        walk = os.walk(self.fleet.dir / "vaults")
+        if not (
+            paths := [Path(top, name) for top, _, names in walk for name in names if name.endswith(".delta")]
+        ):
+            raise Busy
+        self.fault("delta damaged", "harmless", ["heron"], begin, deltas=len(paths))
+        self.costly_lost(rng)
+
     def costly_moved(self, rng):
         self.drain(rng, self.costly_host(rng))
 
@@ -934,7 +951,7 @@ class Nemesis:
             "pack": {"pack_host_killed": 1},
             "late": {"late_request": 4},
             "costly": {"costly_lost": 1},
-            "moves": {"costly_emptied": 1, "costly_moved": 1},
+            "moves": {"costly_emptied": 1, "costly_moved": 1, "delta_damaged": 2},
             "drivers": {"driver": 12},
             "driver storms": {"driver_storm": 6},
             "stopped drivers": {"drivers_left_stopped": 1},
