@@ -165,6 +165,20 @@ def test_an_opened_log_that_no_broker_has_is_a_loss_and_does_not_begin_again():
     assert any(runs[-1] in loss for loss in cluster["b1"].logs.losses)
 
 
+def test_a_waiting_run_names_brokers_while_they_have_halted():
+    cluster = Cluster()
+    cut(cluster, ["birch-1"])
+    runs = cluster.submit(cases(8))
+    cluster.run(5)
+    images = back_up(cluster)
+    for image in images.values():
+        del image.heads[runs[0]], image.records[runs[0]]
+    reboot(cluster, list(images), images)
+    cluster.until(lambda: cluster["b1"].logs.losses)
+    (last,) = cluster.demand(rq.GetStatus(runs[-1:]), "b1").runs
+    assert (last.state, last.saved_step, last.waiting_for) == ("stalled", None, ["b1", "b2", "b3"])
+
+
 def test_logs_whose_admission_an_override_undid_are_taken_in_and_not_made_twice():
     (cluster, _), scenarios = with_known_hosts(brokers=5), cases(12)
     batch = batch_of(runs := cluster.submit(scenarios))

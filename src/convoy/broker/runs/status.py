@@ -256,7 +256,8 @@ class Surveyor:
 
     def _halted(self, run: str) -> RunStatus:
         status = outline(self._directory, run)
-        status.waiting_for = sorted(self._logs.members(run) or self._directory.slot(run)[1].members)
+        members = self._logs.members(run) or self._directory.slot(run)[1].members
+        status.waiting_for = sorted(members or self._directory.brokers)  # a run that waits has none yet
         status.notes = [f"It waits for an operator: {halt.explanation(self._logs)}."]
         return status
 
