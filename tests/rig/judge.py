@@ -810,7 +810,9 @@ class Judge:
             crashes = (
                 supplier == "petrel" and self.scenario(run)["units"].get("failing") == "petrel/crashing"
             )  # its own worker
-            if not blamed and not crashes:
+            if not blamed and not crashes and any(born < e["t0"] < shown for e in self.ops["override"]):
+                self.admitted["an accepted loss rebuilds every unit"] += 1
+            elif not blamed and not crashes:
                 self.broke(
                     "only lost units are rebuilt",
                     shown,
