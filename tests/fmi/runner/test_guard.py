@@ -41,6 +41,7 @@ from convoy.fmi.sandbox import namespaces
         ('fopen("../../../outside/kept", "w");', "leaves its folder"),
         ('fopen(resource("../../../../outside/kept"), "w");', "leaves its folder"),
         ('open("/usr/convoy-test-never-made", O_WRONLY);', "writes /usr"),
+        ('access("/tmp", W_OK);', "may write /tmp"),  # bug 1261
         ('readdir(opendir("/usr"));', "lists or enters /usr"),
         ('fopen("/tmp/convoy-test-never-made", "w");', "writes /tmp"),
         ('fopen("/proc/self/maps", "r");', "/proc/self/maps"),

@@ -246,6 +246,16 @@ def test_a_folders_entries_have_those_numbers_too(model, contained):
     assert take(contained(model("DIR *d;", start, step)), [0, 0]) == [500, 500]
 
 
+def test_a_listing_has_each_file_once_although_others_come_and_go(model, contained):  # bug 1260
+    start = """char name[300];
+        for (int i = 0; i < 300; i++) sprintf(name, "%0200d", i), close(creat(name, 0600));"""
+    step = """DIR *d = opendir("."); struct dirent *e; char name[300]; y = 0;
+        while ((e = readdir(d))) if (*e->d_name == '0')
+            y += 1, sprintf(name, "x%s", e->d_name), u ? unlink(e->d_name) : close(creat(name, 0600));
+        closedir(d);"""
+    assert take(contained(model("", start, step)), [0, 1, 0]) == [300, 300, 0]
+
+
 def test_the_cpu_clock_does_not_go_back_at_a_restore(model, contained, tmp_path):  # bug 884
     group = contained(model(step="while (u && clock() < 50000) {} y = clock() >= 50000;"))
     take(group, [1])

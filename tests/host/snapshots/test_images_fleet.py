@@ -5,6 +5,7 @@ import json
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y
+from support.solvers import until
 
 from convoy.fmi.runner import purity
 
@@ -39,6 +40,13 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
     assert "without images, as it writes /tmp/convoy-test-state" in next(node.rglob("*.jsonl")).read_text()
     said = lab.convoy("host", "check", "--config", node / "host.toml").stdout
     assert said.count("it has no images") == said.count("it has no images: it calls clone") == 1
+
+
+def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bug 1262
+    report = lab.folder / "report"
+    lab.fmu("m", [Y], end=f'fclose(fopen("{report}", "w"));')
+    lab.run({"a": "m"})
+    until(report.exists, 30)
 
 
 @pytest.mark.skipif(not purity.can_watch(), reason="this CPU cannot trap cpuid")

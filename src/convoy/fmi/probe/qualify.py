@@ -230,6 +230,9 @@ class _Trials:
             return verdict
         if is_python_model(Path(self._model.folder, "resources")):
             return replace(verdict, images_problem="it runs in Python")
+        if self._model.own_process and self._model.access.shared_paths:
+            # It may write there only as it is terminated, when it is too late to start it again.
+            return replace(verdict, images_problem="its policy has `shared_paths`")
         one = Pass(max(first.rows), save_at=(50,), scouts=True)
         impurity = purity.obstacle(self._model) if self._model.access.compute_once else "it is not watched"
         self._model = replace(self._model, is_contained=True, is_pure=not impurity)

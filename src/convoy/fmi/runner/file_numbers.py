@@ -33,6 +33,7 @@ class FileNumbers:
         self._root = b"/proc/%d/fd/" % pid
         self._by_inode: dict[int, int] = {}
         self._made: str | None = None
+        self._listings: dict[str, list[bytes]] = {}  # the last that each descriptor began
 
     def of(self, inode: int) -> int:
         if not self.known(inode):
@@ -45,17 +46,26 @@ class FileNumbers:
         return self._by_inode.get(inode, 0)
 
     def entries(self, folder: str, position: int, room_bytes: int) -> tuple[bytes, int]:
-        """As many as fit from that position on, as Linux lays them out, and the position after them."""
+        """As many as fit from that position on, as Linux lays them out, and the position after them.
+
+        They are those of when the listing began, or files that come and go would shift the others.
+        """
+        if not position or folder not in self._listings:
+            self._listings[folder] = list(self._list(folder))
         entries = bytearray()
-        for name in [".", "..", *os.listdir(folder)][position:]:
+        for entry in self._listings[folder][position:]:
+            if len(entries) + len(entry) > room_bytes:
+                break
+            entries += entry
+            position += 1
+        return bytes(entries), position
+
+    def _list(self, folder: str) -> Iterator[bytes]:
+        for position, name in enumerate([".", "..", *os.listdir(folder)], 1):
             found, text = os.stat(f"{folder}/{name}"), os.fsencode(name)
             size = (_ENTRY.size + len(text) + 8) & -8
-            if len(entries) + size > room_bytes:
-                break
-            position += 1
             head = _ENTRY.pack(self.of(found.st_ino), position, size, stat.S_IFMT(found.st_mode) >> 12)
-            entries += (head + text).ljust(size, b"\0")
-        return bytes(entries), position
+            yield (head + text).ljust(size, b"\0")
 
     def expect(self, path: str) -> None:
         """Before a call that may make a file, to which the kernel may give a deleted one's true number."""

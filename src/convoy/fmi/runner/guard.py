@@ -195,7 +195,7 @@ class Guard:
             case "getdents64":
                 return self._list(fd, b, c % (1 << 32))
             case "access" | "faccessat" | "faccessat2":
-                self._looked_at(a if name == "access" else b)
+                self._check_rights(*((a, b) if name == "access" else (b, c)))
             case "fchmod":
                 self._require_within(f"fd/{fd}")
             case "creat":
@@ -289,6 +289,13 @@ class Guard:
         with open(f"/proc/{self._pid}/maps", "rb", buffering=0) as maps:
             if b" %s\n" % os.fsencode(os.path.normpath(path)) in maps.readall():
                 raise Uncontained(f"it writes {path}, which it has mapped")
+
+    def _check_rights(self, address: int, rights: int) -> None:
+        """The host would say yes of much that a confined instance cannot write."""
+        path = self._looked_at(address)
+        is_hosts = not path.startswith(self._folder) and path not in _DEVICES
+        if rights & os.W_OK and is_hosts and os.path.exists(path):
+            raise Uncontained(f"it asks whether it may write {path}")
 
     def _looked_at(self, address: int) -> str:
         return self._folder if self._text(address) in _ABOVE_ITS_FOLDER else self._readable(address)
