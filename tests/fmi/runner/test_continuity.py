@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from contextlib import suppress
 
 import pytest
 from support.fmi import floats, pack, take
@@ -54,6 +55,7 @@ def test_clocks_go_on_from_a_chain_of_images(model, contained, tmp_path, monkeyp
         "clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, (void *)room, 0)",
         "syscall(202, room, 137, 1, room, 0, -1)",
         'close(open("/proc/stat", 0))',
+        'scandir(".", (void *)room, 0, 0)',  # bug 1263
     ],
 )
 def test_a_question_that_this_host_would_answer_otherwise_ends_it(model, restored, call):
@@ -69,6 +71,15 @@ def test_so_does_the_cpus_own_counter(model, restored):
     with pytest.raises(Died) as died:
         take(group, [1])
     assert died.value.exit_code == -signal.SIGSEGV
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1265: the model's own handler takes the fault")
+def test_also_in_a_model_that_survives_its_crashes(model, restored):
+    top = "#include <setjmp.h>\nsigjmp_buf back; void survive(int n) { siglongjmp(back, 1); }"
+    step = "if (sigsetjmp(back, 1)) y = -1; else y = __builtin_ia32_rdtsc() > 0;"
+    group = restored(model(top, "signal(SIGSEGV, survive);", step))
+    with suppress(Died, Uncontained):
+        assert take(group, [1]) == [1]
 
 
 def test_so_does_a_file_of_the_hosts_that_is_not_as_it_was(model, restored, monkeypatch):

@@ -197,6 +197,14 @@ def test_a_scout_gets_its_units_answer_to_any_calls_on_its_files(model, containe
             group.end_scout()
 
 
+@pytest.mark.parametrize("deed", ["abort();", "*(int *)8 = 1;", "for (;;) {}", "return 3;", "y = NAN;"])
+def test_a_guess_that_its_model_cannot_take_only_cuts_the_window_short(model, contained, deed):
+    group = contained(model(step=f"y += 1; if (u) {{ {deed} }}"))
+    assert floats(group.scout(pack([0, 0, 1, 0]), 4, 0.2).signals) in ([], [1], [1, 2])
+    assert take(group, [0, 0, 0]) == [1, 2, 3]
+    assert floats(group.scout(pack([0, 0]), 2, 60).signals) == [4, 5]
+
+
 def test_a_scout_that_would_read_what_it_cannot_know_is_ended(model, contained):
     start = 'fd = open("x", O_RDWR | O_CREAT, 0600), ftruncate(fd, 1 << 20);'
     group = contained(model("int fd;", start, "if (u) pread(fd, &y, 8, 0); else pwrite(fd, &t, 8, 0);"))

@@ -49,6 +49,10 @@ def test_the_class_falls_for_good_and_the_answer_is_true(watched, tmp_path, trut
     if restores:
         group.save(image), group.restore(image)
     assert take(group, [0]) == [0] and group.purity_problem is None
+    if restores and "getdents64" in truth:  # bug 1263: it gets no answer at all
+        with pytest.raises(Uncontained):
+            take(group, [1])
+        return
     assert take(group, [1]) == [1] and group.purity_problem
     group.save(image), group.restore(image)
     assert group.purity_problem
@@ -70,6 +74,14 @@ def test_what_cannot_be_watched_is_not_carried_out(watched, tmp_path, deed, rest
         group.save(tmp_path / "image"), group.restore(tmp_path / "image")
     with pytest.raises(Uncontained):
         take(group, [1])
+
+
+@pytest.mark.parametrize("lack", ["purity.can_watch", "process._FIXED_ADDRESSES"])
+def test_it_falls_on_a_host_where_cpuid_or_addresses_could_differ(watched, tmp_path, monkeypatch, lack):
+    (group := watched("")).save(tmp_path / "image")
+    monkeypatch.setattr(f"convoy.fmi.runner.{lack}", bool if "watch" in lack else 0)
+    group.restore(tmp_path / "image")
+    assert group.purity_problem
 
 
 def test_a_stretch_ends_in_the_same_memory_whatever_else_its_copy_did(watched, tmp_path):

@@ -31,6 +31,13 @@ def test_each_has_a_pid_and_a_folder_of_its_own(model, contained, fresh_starts):
     assert [take(group, [0]) for group in groups] == [[group.pid] for group in groups]
 
 
+def test_and_libc_knows_its_thread_by_that_pid(model, contained, fresh_starts):  # bug 1264
+    step = """clockid_t id; struct timespec now;
+        y = pthread_getcpuclockid(pthread_self(), &id) + clock_gettime(id, &now);"""
+    built = model(step=step)
+    assert [take(contained(built), [0]) for _ in range(2)] == [[0], [0]]
+
+
 def test_a_changed_environment_is_seen(model, contained, fresh_starts, monkeypatch):
     built = model(step='y = atoi(getenv("CONVOY_TEST"));')
     for value in 1, 2:

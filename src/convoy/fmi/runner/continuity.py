@@ -123,6 +123,7 @@ class Continuity:
         clock = _CPU_CLOCKS[0] if clock == _OWN_CPU_CLOCK else clock
         if name == "clock_gettime" and clock in self._offsets_ns:
             return _TIME.pack(*divmod(self._now_ns(clock), 10**9))
-        if name in (*_OF_THE_HOST, "clock_gettime", "clock_nanosleep", "futex"):
+        # The order of a folder's entries follows the file system, and how they were made.
+        if name in (*_OF_THE_HOST, "clock_gettime", "clock_nanosleep", "futex", "getdents64"):
             raise Broken(f"calls {name}")
         return None

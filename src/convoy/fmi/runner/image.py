@@ -28,6 +28,7 @@ _MAGIC = b"convoy-image-3\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
 _ACTION_BYTES = 32
+_THREAD_HEAD_BYTES = 1024  # of glibc's `struct pthread`, whose `tid` lies at 720
 _MOST_RUN_PAGES = 4096
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
 _DELETED = " (deleted)"
@@ -146,6 +147,16 @@ def memory_sum(runner: Runner) -> int:
 
     list(_regions(runner, Path(f"/proc/{runner.pid}"), add))
     return checksum.intdigest()
+
+
+def thread_id_address(runner: Runner, contents: Contents) -> int:
+    """Where libc keeps that of a runner that has just loaded it. Raises NoImage and OSError."""
+    thread_block: int = _KERNEL.unpack_from(contents.kernel)[1]
+    with open(f"/proc/{runner.pid}/mem", "rb", 0) as memory:
+        words = memoryview(_read(memory.fileno(), _THREAD_HEAD_BYTES, thread_block)).cast("i").tolist()
+    if words.count(runner.pid) != 1:
+        raise NoImage("its thread's number was not found")
+    return thread_block + 4 * words.index(runner.pid)
 
 
 def _name(runner: Runner, path: str) -> str:

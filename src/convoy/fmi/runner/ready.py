@@ -30,6 +30,7 @@ class _Blank:
         self._states = self._present_states()
         if b" (deleted)\n" in Path(f"/proc/{runner.pid}/maps").read_bytes():
             raise image.NoImage("a library has just been replaced")
+        self._thread_id_at = image.thread_id_address(runner, contents)
         self._planned = [self._plan(contents, path, is_watched) for is_watched in (False, True)]
 
     @staticmethod
@@ -50,7 +51,8 @@ class _Blank:
         with suppress(OSError, process.Died):
             if self._setting == _setting() and self._states == self._present_states():
                 runner = Runner(folder, self._planned[is_watched], is_watched=is_watched)
-                with runner.ending_on_error():
+                with runner.ending_on_error(), open(f"/proc/{runner.pid}/mem", "r+b", 0) as memory:
+                    os.pwrite(memory.fileno(), runner.pid.to_bytes(4, "little"), self._thread_id_at)
                     if self._states == self._present_states():
                         return runner
                 runner.close()
