@@ -48,7 +48,9 @@ The aim was 2. By their probes, 74 of 97 public FMUs are pure, and all 17 models
 
 ## Why it is off by default
 
-- Nobody but its author has tried to make a pure model give other rows. It has met faults in 120 seeds from 6,000,000, and on one fleet, which lost a host and a master half way and still finished on samples.
+- A tester (a model) tried 33 sources, and these reach a model that stays pure: what libc noted at its start, namely the host's locale and cache sizes; the heap's addresses and unset bytes, which follow
+  the host's environment; and `lseek` on its output. Two computations on unlike hosts would fail such a run, but a sample starts from the first one's image.
+- It has met faults in 120 seeds from 6,000,000, and on one fleet, which lost a host and a master half way and still finished on samples.
 - Memory that a model reads before setting it can hold what ld.so learnt of the host's files. The sample does not repeat initialisation, so it would not show that.
 - A host that computes wrongly now and then is caught in only a sixteenth of its steps.
 - A model that first uses `rdtsc`, `cpuid` or new code late in a run replays from step 0, and has no images after that.

@@ -10,8 +10,8 @@ An image holds the process, but not its host. Bug 884 was a clock that went back
 | --- | --- |
 | The CPU and monotonic clocks | They go on from the image's, as after a suspend. The guard answers. |
 | The wall clock | It is the host's. An image from its future is refused. |
-| `getrusage`, `times`, `sysinfo`, its CPU, its limits; a sleep until a set time | The instance is ended, and replays from step 0 as an open one. |
-| `rdtsc` | It faults, so the group replays. |
+| `getrusage`, `times`, `sysinfo`, its CPU, its limits; a sleep until a set time; [a folder's entries](bugs/1263-a-restore-reorders-a-folder.md) | The instance is ended, and replays from step 0 as an open one. |
+| `rdtsc` | It faults, so the group replays, [unless the model catches that](bugs/1265-a-handler-takes-the-counters-trap.md). |
 | A file of the host's that it has looked at before | Likewise, unless that has the same mode, time and checksum here. Nothing under `/proc` or `/sys` counts as the same. |
 | Its pid, user, host name, inodes and umask | They are the first one's. |
 | `cpuid` | **Not covered** beyond the instruction sets. Only some CPUs can trap it. |
