@@ -97,7 +97,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
 | F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | held | `sim.operations` and tests on a fleet, by the project's own tests only |
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
-| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst |
+| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
 | F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only |
 
@@ -105,10 +105,10 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | 804 and the rest of 294 are now refused, and only their author has tested that. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants, but for [two forms](../docs/known-issues.md) that are also ordinary files. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A). No record broke it at R or S |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N). No record broke it at R or S |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H). No record broke it at R or S |
@@ -146,8 +146,8 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ |
 | S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system` |
 | S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held by its author's tests | `tests/vault/test_deltas.py` |
-| S14 | A run owns its seats through any failure, until it ends or has been stalled for 60 s while others wait. | not checked yet | only the project's own `tests/master/test_seats.py` |
-| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | not checked yet | only the project's own `tests/broker/cluster/test_resting.py` and `tests/wire/link/test_shared_port.py` |
+| S14 | A run owns its seats through any failure, until it ends or has been stalled for 60 s while others wait. | **broken**: 1282 | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows |
+| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried |
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author |
 | S17 | With `compute_once`, a group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same rows and memory. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py`, one fleet and 40 seeds, by its author. [What is not shown](pure.md#why-it-is-off-by-default) |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | not checked yet | only the project's own `tests/master/test_precedents_fleet.py` |
@@ -168,17 +168,17 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while any host remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841 |
-| T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | not checked yet | only its author's `test_access_log.py` |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while any host remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed |
+| T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | held | Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
 
 ## Upgrades
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
 | U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J) |
-| U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. By the project's own tests only |
-| U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. By the project's own tests only |
-| U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md) |
+| U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
+| U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
+| U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled |
 
 ## What the checks found
 
