@@ -63,6 +63,35 @@ from a signal's usual trust gave `exported` 42 for 38: its brake controller's sp
 
 The scout tells that an output is stepped from its answers to nudges. Coarse levels give no answer at all. The master can see it: only a stepped signal goes straight back to the very bits of its previous level.
 
+## On other kinds
+
+A tester then wrote `experiments/other_plants.py`, and nothing has been tuned on it. These are its 40 systems of seed 1, wired exactly, for all 180,000 steps. Each ran once before and once after the changes, in turn, on a busy machine.
+
+| Eight of each | Before: median, slowest | After | Status names |
+| --- | --- | --- | --- |
+| Hydraulic presses, with sticking and end stops | 21, 14 | 20, 14 | the valve's flow, or the ram's speed |
+| Power grids of three machines | 42, 33 | 45, 36 | a machine's speed |
+| Heating networks | 303, 134 | 328, 250 | a radiator's heat |
+| Geared drives, with backlash and friction | 12, 2.3 | 16, 8.5 | the gear's torque |
+| Cooled reactors, with slow controllers | 137, 84 | 127, 81 | the jacket's temperature |
+| **All** | **42, 2.3** | **45, 8.5** | always `last bits` |
+
+**The aims of 100 and 40 are missed, and most of the gain does not carry over.** The geometric mean rose by a tenth, on the same CPU. Eighteen systems are below 40, where 19 were.
+None got much slower, but all eight reactors lost 4 to 14%, which was not traced. These systems have few stepped signals. They have stiff cycles, in the drives between only two suppliers, which get no echo.
+
+To test the cause that status names, we did what it advises, for 15,000 steps:
+
+| | Exact | The named signal rounded to 2^-24 | All to 2^-24 | All to 2^-16 |
+| --- | --- | --- | --- | --- |
+| The slowest press | 15 | 18 | 60 | 51 |
+| The slowest grid (one of its three speeds) | 34 | 33 | 200 | 200 |
+| A drive without backlash | 8.3 | 46 | 64 | 60 |
+| The slowest drive, with backlash | 7.5 | 9.4 | 7.8 | 8.3 |
+
+So `last bits` is true of three, though rounding the named signal alone is seldom enough. It is false of the slowest system of all ([bug 1320](bugs/1320-nudges-jump-a-gears-backlash.md)), whose nudges are too large.
+
+The solver's tests, and 6,000 rounds of random models, answers and earlier rows, gave no report under AddressSanitizer and UBSan. Nor did 10,000 fits to odd responses. The scouts' own tests passed with UBSan alone.
+
 ## Rounded loops with adaptive solvers
 
 With 12 bits on every wire, 65% of the rounds stopped in one cycle, between the chassis's acceleration and the wheels' loads. We took that for a misfit, as its fits were unclean. It is the solver's noise, at 4% of a quantum.
@@ -86,6 +115,7 @@ While the anti-lock valves chatter, a loop makes 2 to 4: that is a relay between
 
 ## What is left
 
-- The slowest systems have two stepped signals in one cycle, such as counts and levels. Each scout has its own rounding and needs the other's.
+- Stiff cycles, such as gears and hydraulics, unless they are rounded.
+- The slowest of the tuned kind have two stepped signals in one cycle, such as counts and levels. Each scout has its own rounding and needs the other's.
 - `hard` vehicles, whose limit is last bits.
 - With several stepped signals, status names the one that jumps most, which may only follow another.

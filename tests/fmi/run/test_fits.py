@@ -92,3 +92,10 @@ def test_rounding_residue_gets_no_weight_by_chance(bench, tmp_path, seed):
     dice, step = Random(seed), "x += 0.2 * (u * u + gain - x); v += 0.1 * (x - v); y += 0.02 * (v - y);"
     models = fitted(bench, tmp_path, step, lambda k: (waving(k)[0], dice.choice([0, 1e-15])), "double v, x;")
     assert [set(model.weights) for model in models] == [{0}] * BLOCKS
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1320: nudges follow the angles' range, and not their difference")
+def test_a_gear_with_backlash_is_fitted_on_the_flank_that_it_rests_on(bench, tmp_path):
+    step = "double d = u - gain; y = 40 * (d > 0.03 ? d - 0.03 : d < -0.03 ? d + 0.03 : 0);"
+    model = fitted(bench, tmp_path, step, lambda k: (k / 50 + 0.035, k / 50))[-1]
+    assert [weights[0] for weights in model.weights.values()] == pytest.approx([40, -40], rel=0.01)
