@@ -99,7 +99,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
 | F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
-| F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only |
+| F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only. A tester killed drivers on a fleet, and the rows were exact |
 
 ## What a run means
 
@@ -142,14 +142,14 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | 525, 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | held | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
-| S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed |
-| S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ |
-| S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system` |
+| S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed. A tester's 57 small models, on fleets that lost hosts with their disks, with scouts and without, as root and as an ordinary user, found 1260 to 1264, which are fixed. 1265 is open: such a run fails. Three models with megabytes of state kept 0.5.0's rows through 17 faults, with deltas and damaged objects |
+| S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ. A tester's models read seven clocks across restores, and none went back. A real difference was named as promised |
+| S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system`. On a tester's fleet, all six moves began at an image |
 | S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held by its author's tests | `tests/vault/test_deltas.py` |
 | S14 | A run owns its seats through any failure, until it ends or has been stalled for 60 s while others wait. | **broken**: 1282 | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows |
 | S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried |
-| S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author |
-| S17 | With `compute_once`, a group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same rows and memory. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py`, one fleet and 40 seeds, by its author. [What is not shown](pure.md#why-it-is-off-by-default) |
+| S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
+| S17 | With `compute_once`, a group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same rows and memory. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py`, one fleet and 40 seeds, by its author. [What is not shown](pure.md#why-it-is-off-by-default). A tester tried 33 sources. Every clock and random source ended the class, but the host's locale, cache sizes and environment can reach a pure model through libc |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows |
 
 ## Who sees and may do what
@@ -175,7 +175,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J) |
+| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled |
