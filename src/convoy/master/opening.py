@@ -64,7 +64,7 @@ class Opening:
     def awaited_suppliers(self) -> set[str]:
         """Those that it has asked for seats or a place, and that have not granted them."""
         pending = self._reserving.pending if self.phase == "reserving" else ()
-        return {slot.marks.group.supplier for slot in pending}.union(self._reserving.lacked_seats())
+        return {slot.marks.group.supplier for slot in pending}.union(self._reserving.asked_seats())
 
     @property
     def outcome(self) -> ExchangeRecord | Literal["placed"] | Failure | None:

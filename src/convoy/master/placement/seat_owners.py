@@ -113,6 +113,12 @@ class SeatOwners:
             return []
         return list(want.seats.counts) if run in self._untold else self.line.short.get(run, [])
 
+    def asked(self, run: str) -> list[str]:
+        """The suppliers whose seats it has yet to get, even if it may prove to lack none."""
+        if not (want := self._wants.get(run)) or not want.quotas or run in self.record:
+            return []
+        return self.line.short.get(run, list(want.seats.counts))
+
     def news(self, is_done: Callable[[str], bool], now_s: float) -> SeatNews | None:
         """What to tell the arbiter now. `is_done` says whether a run has no use for seats."""
         if not (self.record or self._wants or self._given_back or self._has_news):

@@ -49,12 +49,12 @@ class Reserving:
         """Each host's reason. It lapses with the offer under which it was given."""
         return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
 
-    def lacked_seats(self) -> list[str]:
-        """The suppliers of those."""
-        return self._around.seats.lacking(self._job.id)
+    def asked_seats(self) -> list[str]:
+        """The suppliers of those that it has yet to get."""
+        return self._around.seats.asked(self._job.id)
 
     def waits(self, stalled: bool) -> Iterator[str]:
-        lacking = self.lacked_seats()
+        lacking = self._around.seats.lacking(self._job.id)
         for slot in self._slots:
             units, supplier = ", ".join(slot.marks.units), slot.marks.group.supplier
             short = supplier in lacking and self._around.hosts.ration(slot.marks.group)
