@@ -32,6 +32,18 @@ def test_many_short_runs_start_a_few_at_a_time_and_the_others_say_what_they_wait
     assert all(log.rows() == toys.lockstep(scenario) for log in logs)
 
 
+def test_a_run_that_has_queued_for_long_is_not_held_up_once_it_starts():  # bug 1240
+    world, scenario = world_of(cores=0.01), toys.ring(SUPPLIERS, 100_000)
+    logs = [world.submit(scenario, scouts=False) for _ in range(10)]
+    world.run(10)
+    assert logs[-1].status().state == "queued"
+    for log in logs[:-1]:
+        world.masters.cancel(log.job.id, world.now_s)
+    while (status := logs[-1].status()).saved_step < 1:
+        assert not status.held_up
+        world.run(0.002)
+
+
 def test_a_colleague_starts_at_once_on_full_hosts_and_the_same_person_queues():
     world, scenario = world_of(cores=0.01), toys.ring(SUPPLIERS, 100_000)
     batch = [world.submit(scenario, scouts=False, submitted_by="ann") for _ in range(10)]

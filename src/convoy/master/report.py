@@ -69,9 +69,11 @@ class Report:
         self._crew: Crew | None = None
         self._repeats: Repeats | None = None
         self._forecast: Forecast | None = None
+        self._begun_s = around.clock.now_s  # its time in the queue is no standstill
 
     def note_begun(self, crew: Crew, repeats: Repeats, forecast: Forecast) -> None:
         self._crew, self._repeats, self._forecast = crew, repeats, forecast
+        self._begun_s = self._around.clock.now_s
 
     def final_status(self, opening: Opening | None, state: State, error: str | None) -> RunStatus:
         result = self.status(opening, state)
@@ -192,7 +194,7 @@ class Report:
                 )
 
     def _still_s(self) -> float:
-        moved_s = self._saver.saved_s
+        moved_s = max(self._saver.saved_s, self._begun_s)
         if self._repeats and self._exact.is_complete:
             moved_s = max(moved_s, self._repeats.moved_s)
         return self._around.clock.now_s - moved_s
