@@ -76,6 +76,23 @@ With a batch that trickles in throughout, 11 of 340 failed. None lost data, or r
 | 250 | A lost log that was begun again had one replica for up to a minute. | Likewise. It is now copied at once. |
 | 320 | A run's part had been lost, and it waited for a dead broker to say so too. That broker's removal waited for the run. | A part's saved end is final. |
 
+## Checked on fleets
+
+By a tester who wrote none of it, once each, on four busy cores. Every finished run had the rows of `convoy reference`.
+
+| Batch | What was done to it | Outcome |
+| --- | --- | --- |
+| The campaign, 2,400 runs of 40 steps | Each broker killed, then all during a pause. A disk emptied. Runs cancelled and deleted. All brokers restored from rolling backups, 350 runs back. One model closed, and another's file removed. | 2,039 finished. The 358 that needed the closed model failed, saying so. |
+| Its rerun | Two brokers added, one paused, one cut off, one given an undone backup, one emptied, a dead one removed. All rebooted. A supplier killed. | 2,396 finished. A host's audit log has 2 starts of a unit in each run, a third in 5, and none in the 2 that were cancelled. |
+| 900 with shared tables | Two brokers of three restored, 660 runs back. | No ended run changed or ran again. |
+| 100,000 with random names of 180 bytes | Paused, a disk emptied, cancelled, deleted. | Accepted in 24 s, cancelled in 9 s. |
+
+Another company's run started after 0.4 to 1.6 s, in five tries. The submitter's own single run waited for the whole batch, unless it had a higher priority.
+A million runs were refused at once from one file, and in 6 s from ten. The only fault was [1240](bugs/1240-a-run-that-had-queued-blamed-the-disks.md).
+
+Histories were parted three ways: a second founding, an undone majority, and a newcomer's undone disk. `--keep` ended each with no batch lost. The last takes two accepted restores and a disk that was kept, and the others serve meanwhile.
+The choice shows only counts of records, which were 35 against 42. Each history's newest batch would tell an operator more.
+
 ## Tried and dropped
 
 Most of a tiny run's cost is commits and wake-ups, which runs share only when many come at once. Holding commits 20 ms apart under load took it from 25 to 21 ms, once each. That is within the noise of a shared machine, and delays every save, so it was dropped.

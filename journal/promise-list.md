@@ -61,8 +61,8 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
 | G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
-| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | the project's own tests only: `tests/broker/admission`, and `sim.system` and `sim.operations` from seed 5,000,000 |
-| G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held | the project's own tests only: `tests/broker/admission` |
+| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only |
+| G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only |
 | G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md) |
 
 ## Faults
@@ -73,7 +73,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | **broken**: 117, 118, 206, 239 | Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C). No record broke it at R or S |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | held | records (A to N); chaos (C, D, E). No record broke it at R or S |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | held | records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K). No record broke it at R or S |
-| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | held | 761 is fixed but for a stall, by the project's own tests only. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N). 402 and 643 are fixed, and so is 653, by the project's own tests only |
+| F5 | A broker that returns with an empty, old or damaged disk is refilled, and gives no wrong answer meanwhile. | held | 761 is fixed but for a stall: directed. Held in records `wipes` (G, J, M), `five` (H, J, M) and `members` (H, J, L, M, N). 402 and 643 are fixed, and so is 653, by the project's own tests only |
 | F6 | If a majority returns with empty or old disks and anything shows a loss, the brokers halt rather than answer wrongly. | held | 251 is fixed: its tests pass (L). Records `two-disks` (G to J, L, M, N) and scripts 8 and 85 (H). No record broke it at R or S |
 | F7 | After an accepted loss, each log goes on from its best copy, to the same bits. | held | records `write-off` (C, J, L, M, N), and scripts 3, 85 and 98 (A, B). 540, 542, 543, 640, 645, 723 and 724 are fixed, and so is 652, by the project's own tests only. No record broke it at R or S |
 | F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | held | records `full` (G, J, M) and `io` (G, J, M, N) |
@@ -93,7 +93,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | held | records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B). No record broke it at R or S |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | held | records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | held | records `write-off` (C, M, N); scripts 9 and 231 (C) |
-| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | held | 760 and 761 are fixed, by the project's own tests only. Held in the records of F5, and scripts 8 and 74 (H). 652 and 653 are fixed, by the project's own tests only |
+| F25 | A backup restored to a minority loses nothing, and restoring data undoes no revocation. | held | 760 and 761 are fixed: [directed](late-admission.md#checked-on-fleets). Held in the records of F5, and scripts 8 and 74 (H). 652 and 653 are fixed, by the project's own tests only |
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
 | F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | held | `sim.operations` and tests on a fleet, by the project's own tests only |
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |

@@ -147,7 +147,7 @@ class Following:
         except Refused:
             if (id := self._id_of(request.target)) == request.target:
                 raise
-        raise Refused(f"only an id can be cancelled or deleted; {quoted(request.target)} now stands for {id}")
+        raise Refused(f"this takes only an id; {quoted(request.target)} now stands for {id}")
 
     def run(self, target: Target) -> RunStatus:
         """The one run of a target."""
