@@ -7,7 +7,7 @@ The open bugs 115 and 728 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -42,7 +42,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
 | G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | held | 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H). No record broke it at R or S |
-| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469). No record broke it at R or S |
+| G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | held | records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469). No record broke it at R or S. In a halt, runs without a log named nobody (V), which is fixed (1200) |
 | G3 | Every row of a partial result has the bits of a run with no fault. | **broken**: 20 | Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | held | as G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | held | as G1 |
@@ -52,7 +52,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A). No record broke it at R or S |
 | G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712, 1201 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. Since 842's fix, an accepted loss rebuilds every unit: test 1201, and records `campaign-restores` (V) and `write-off` (W) |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C). No record broke it at R or S |
@@ -61,9 +61,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
 | G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
-| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only |
-| G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only |
-| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md) |
+| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts |
+| G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
+| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0 |
 
 ## Faults
 
@@ -99,7 +99,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
 | F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
-| F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only. A tester killed drivers on a fleet, and the rows were exact |
+| F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only. A tester killed drivers on a fleet, and the rows were exact. Records `drivers`, `stopped-drivers` and `runners` (V): no run failed, and 13 runners' deaths cost 4 rebuilt units |
 
 ## What a run means
 
@@ -144,13 +144,13 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S9 | Places go by priority and then by time of submission. | held | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
 | S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed. A tester's 53 small models, on fleets that lost hosts with their disks, with scouts and without, as root and as an ordinary user, found 1260 to 1264, which are fixed. 1265 is open: such a run fails. Three models with megabytes of state kept 0.5.0's rows through kills and drains, with deltas and damaged objects |
 | S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ. A tester's models read seven clocks across restores, and none went back. A real difference was named as promised |
-| S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system`. On a tester's fleet, all six moves began at an image |
-| S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held by its author's tests | `tests/vault/test_deltas.py` |
+| S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system`. On a tester's fleet, all six moves began at an image. Records `deltas` (V, W) had exact rows, but do not judge where a copy began |
+| S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held in part | `tests/vault/test_deltas.py`. Records `deltas` (V, W): with 12 MB of state and damaged or missing links, all rows were exact. The cost was not judged |
 | S14 | A run owns its seats through any failure, until it ends or has been stalled for 60 s while others wait. | **broken**: 1282 | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows |
-| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried |
+| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried. Records `resting` (V), with 12 brokers |
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
 | S17 | With `compute_once`, a group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same rows and memory. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py`, one fleet and 40 seeds, by its author. [What is not shown](pure.md#why-it-is-off-by-default). A tester tried 33 sources. Every clock and random source ended the class, but the host's locale, cache sizes and environment can reach a pure model through libc |
-| S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows |
+| S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows. Records `nights` (V, W): the same names came again, unchanged, changed late and changed wholly, and the earlier batch was deleted meanwhile |
 
 ## Who sees and may do what
 
@@ -178,7 +178,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
-| U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled |
+| U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
 
 ## What the checks found
 
@@ -196,6 +196,10 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | O | No record had a wrong or lost row. 712, which is open. Directed tests found 710, 711 and 713 to 728. |
 | R, S | No record had a wrong or lost row. 900, since fixed, and 901. |
 | T, U | No record had a wrong or lost row. Twice, a failing run rebuilt a sound reader of a lost unit after a takeover, as in 712. A review at T found 960 and 961, which give wrong rows and are open at least in part, and 962, which is fixed. |
+| V, W, X | No record had a wrong or lost row. 1200, which is fixed, and 1201. |
+
+At V, the chaos's word `shared` was read for a driver. It acts only while a driver is stopped for over 10 s, and then excuses the standstill of every run on that host, as status does not say which copies a driver has.
+A driver's death excuses nothing by it. As in 0.5.0, any worker's fault excuses one rebuild of each unit on its host, so the chaos would not see one runner take others with it. The rig's plan `runners` would.
 
 At R, the chaos's rules were read against those of 0.5.0. A lost site now excuses less, and a failed or cancelled run's manifest must say `partial`. One with every row may now say so until its run is seen to have finished, as R18 requires. Nothing else is excused.
 
@@ -472,6 +476,31 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `images-loops` | 160025 | U | 26 | 472,789 | Only lost units are rebuilt, once: the pattern of 712 |
 | `endings` | 160026 | U | 33 | 887,371 | None |
 | `wipes` | 160027 | U | 10 | 289,868 | None |
+| chaos | 170001 | V | 12 | 242,074 | None |
+| `seats` | 170002 | V | 35 | 590,055 | A host that is cut off keeps its instances, twice: 109 |
+| `images-loops` | 170011 | V | 35 | 446,291 | None |
+| `endings` | 170012 | V | 38 | 1,140,725 | One refused cancellation: the rig lacked `not_mine`, mended for 170071 |
+| `nights` | 170021 | V | 13 | 306,225 | None |
+| `deltas` | 170022 | V | 16 | 1,095,669 | Others go on, twice: second copies waited 10 s for a place, on starved cores. No run finished before the rig cancelled it |
+| `stopped-drivers` | 170023 | V | 3 | 910,233 | None |
+| `crawl` | 170024 | V | 10 | 527,997 | None |
+| `drivers` | 170032 | V | 31 | 451,288 | None |
+| `resting` | 170033 | V | 14 | 31,245 | None |
+| `campaign` | 170034 | V | 12 | 21,691 | Others go on, 52 times, on cores that two other fleets and a full test run shared; not traced |
+| `resting` | 170035 | V | 23 | 106,963 | None |
+| chaos, 6 brokers in 3 sites | 170036 | V | 20 | 231,371 | None |
+| `stopped-drivers` | 170041 | V | 4 | 930,693 | None |
+| `runners` | 170042 | V | 13 | 1,145,033 | None |
+| `deltas` | 170043 | V | 20 | 1,763,431 | None |
+| `campaign` | 170051 | V | 15 | 6,667 | None |
+| `campaign-restores` | 170052 | V | 4 | 5,900 | Stalls name nobody: 1200. An accepted loss rebuilds every unit: 1201 |
+| `campaign-power` | 170053 | V | 19 | 6,713 | None |
+| `deltas` | 170061 | W | 30 | 1,546,766 | None |
+| `nights` | 170062 | W | 14 | 316,643 | None |
+| chaos, `--mixed` | 170063 | W | 10 | 279,668 | None |
+| `endings` | 170071 | W | 33 | 811,847 | None |
+| `write-off` | 170072 | W | 11 | 486,787 | An accepted loss rebuilds every unit: 1201 |
+| `campaign-restores` | 170073 | X | 3 | 6,983 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
