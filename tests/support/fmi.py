@@ -61,6 +61,10 @@ def started(group: Group) -> Group:
     return group
 
 
+def first_row(bench: Bench, model: Model) -> list[float]:
+    return take(started(bench.group(unit(model))), [0])
+
+
 def interface(model: Model, supplier: str) -> Interface:
     return Interface(
         supplier,

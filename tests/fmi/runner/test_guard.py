@@ -1,11 +1,13 @@
 """A call that would leave state outside an instance's memory and folder is never carried out."""
 
+import multiprocessing
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 from msgspec.structs import replace
 from support import snippets
-from support.fmi import take, unit
+from support.fmi import first_row, take
 
 from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
@@ -101,11 +103,13 @@ def test_a_model_that_looks_into_a_shared_path_is_open(model, contained, tmp_pat
 
 
 def test_a_models_objects_lie_in_one_order_in_a_runner_and_outside(model, contained, bench):
+    """Outside, it has a new process as a worker does. Other tests can move this one to another heap."""
     start = """for (int size = 24; size < 250000; size = size * 3 / 2)
         for (char *last = 0, *next, n = 0; n < 6; n++, last = next) y += (next = malloc(size)) < last;"""
     built = model(start=start)
-    (plain := bench.group(unit(built))).read(), plain.start()
-    assert take(contained(built), [0]) == take(plain, [0]) == [0]
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        plain = pool.submit(first_row, bench, built).result()
+    assert take(contained(built), [0]) == plain == [0]
 
 
 def test_what_a_model_prints_reaches_its_workers_output(model, contained, capfd):
