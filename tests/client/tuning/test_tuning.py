@@ -216,17 +216,12 @@ def test_a_signal_that_would_rest_between_two_multiples_is_rounded_more_finely(p
     assert possible.rounded(moves.COARSE, ["pack.current"]) == {"pack.current": Declaration(resolution=10.0)}
 
 
-def test_mending_begins_at_the_blamed_unit_and_ends_at_the_finest_tuning(possible):
-    finest = possible.rounded(moves.FINEST)
-    tuning = moves.merged(finest, TUNING, {"pack.current": Declaration(resolution=16.0)})
-    tuning = possible.mended(tuning, finest, {"pack"}, set())
-    assert tuning == finest | {
-        "pack.current": Declaration(resolution=2.0),
-        "inverter.dc_voltage": Declaration(resolution=0.01),
-    }
-    for _ in range(4):
-        tuning = possible.mended(tuning, finest, {"pack"}, set())
-    assert tuning == finest
+def test_mending_undoes_the_moves_that_gained_least_and_ends_with_none():
+    gains = {"a": 1.0, "b": 2.2, "cpu": 0.9, "c": 1.2, "d": 1.1, "e": 1.05}
+    kept = [moves.Kept(gain, Move(name, {}, saves_cpu=name == "cpu")) for name, gain in gains.items()]
+    for names in ["b", "cpu", "c"], ["b"], []:
+        kept = moves.better_half(kept)
+        assert [each.move.words for each in kept] == names
 
 
 def test_the_agenda_offers_each_move_once_and_none_that_is_refused_or_changes_nothing(possible):

@@ -5,7 +5,7 @@ Nothing here is believed: a move counts only once a pilot has shown its pace and
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -27,7 +27,7 @@ _HOLDS = (50, 10, 2)  # the same, for a signal that stops the proof
 _HELD_SHARES = (1 / 20, 1 / 100)  # of the tolerance: how far holding may move a signal
 _STEPPED_SHARES = (1 / 10, 1 / 30)  # the same for a unit's outputs, which its longer step holds and delays
 _UNMOVED = 0.03  # of the middle range in its unit of measure: what a signal gets that has only been 0
-_MENDED_BY = 8
+_CPU_GAIN = 1.5  # what a costly unit's longer step counts as
 _SAMPLE_ROWS = 50_000
 
 
@@ -55,6 +55,19 @@ def merged(*tunings: Tuning) -> Tuning:
         own = values.setdefault(name, {})
         own |= {key: max(value, own.get(key, 0.0)) for key, value in asdict(declared).items() if value}
     return {name: Declaration(**own) for name, own in values.items()}
+
+
+class Kept(NamedTuple):
+    """A move that its trial bore out."""
+
+    gain: float  # in pace
+    move: Move
+
+
+def better_half(kept: Sequence[Kept]) -> list[Kept]:
+    """For a tuning that goes too far. The output with the error seldom tells which move caused it."""
+    ranked = sorted(kept, key=lambda each: -max(each.gain, _CPU_GAIN * each.move.saves_cpu))
+    return ranked[: len(ranked) // 2]
 
 
 class Moves:
@@ -200,29 +213,6 @@ class Moves:
         """For one of those."""
         tunings = (self._held(dict.fromkeys(self._readers([signal]), steps)) for steps in _HOLDS)
         return move_of(f"a period for {signal}", tunings)
-
-    def mended(self, tuning: Tuning, finest: Tuning, blamed: Set[str], again: Set[str]) -> Tuning:
-        """Without periods and steps at those units and their producers, and with finer inputs for the units.
-
-        If that changes nothing, or a unit is blamed `again`, it reaches further. It ends at `finest`.
-        """
-        near = blamed | self._producers(again)
-        while True:
-            wider, found = near | self._producers(near), dict(finest)
-            for name, declared in tuning.items():
-                unit, least = name.partition(".")[0], finest.get(name, Declaration()).resolution
-                if unit not in wider:
-                    found[name] = declared
-                elif resolution := declared.resolution:
-                    resolution = float(f"{resolution / _MENDED_BY:.0e}") if unit in near else resolution
-                    if resolution > (least or self._wires[name].resolution or 0.0):
-                        found[name] = Declaration(resolution=resolution)
-            if found != tuning or wider == near:
-                return found if found != tuning else finest
-            near = wider
-
-    def _producers(self, units: Set[str]) -> set[str]:
-        return {each.units[0] for each in self._wires.values() if each.units[1] in units}
 
 
 def move_of(words: str, tunings: Iterable[Tuning], saves_cpu: bool = False) -> Move:

@@ -14,7 +14,7 @@ from convoy.client.tuning import errors, family, moves
 from convoy.client.tuning.agenda import Agenda
 from convoy.client.tuning.errors import Error, Rows
 from convoy.client.tuning.findings import Checked, Findings, too_far
-from convoy.client.tuning.moves import Move, Moves, merged
+from convoy.client.tuning.moves import Kept, Move, Moves, merged
 from convoy.client.tuning.pilots import Pilot, Pilots
 from convoy.client.tuning.yardstick import Yardstick
 from convoy.errors import ConvoyError, Refused
@@ -82,10 +82,10 @@ class _Search:
     def run(self, excepted: Sequence[str]) -> Findings:
         halved = self._begin_halved(scouts=self._begin(excepted))
         possible, stops = self._survey()
-        fastest = self._search(possible, stops)
+        kept = self._search(possible, stops)
         if halved and not self._runs[0].exact.is_done:  # or else it is likely to reach the end too
             self._pilots.end([halved])
-        tuning, pilots = self._check(possible, fastest)
+        tuning, pilots = self._check(possible, kept)
         runs = [
             run.checked(pilot, self._tolerance, self._chosen_by.get(run.scenario.name, 0))
             for run, pilot in zip(self._runs, pilots, strict=True)
@@ -186,10 +186,11 @@ class _Search:
                 self._runs[place] = run._replace(stand_in=stand_in)
         return possible, surveys[0].stops if surveys else {}
 
-    def _search(self, possible: Moves, stops: dict[str, float]) -> Tuning:
+    def _search(self, possible: Moves, stops: dict[str, float]) -> list[Kept]:
         """Each round is a batch. The best so far runs in it too, as pace and error change along a run."""
         agenda = Agenda(possible, self._accepted, self._costly())
         tuning: Tuning = {}
+        kept: list[Kept] = []
         round_share = _FIRST_ROUND
         while round_share == _FIRST_ROUND or self._pilots.now_s < (_SEARCH - round_share / 2) * self._time_s:
             tuning = merged(tuning, possible.rounded(moves.FINEST))
@@ -201,13 +202,14 @@ class _Search:
             best, *trials = self._try([tuning, *(merged(tuning, m.changes) for m in tried)], round_share)
             self._say(f"The best so far makes {best.pilot.steps_per_s:,.0f} steps a second.")
             if good := self._sift(list(zip(tried, trials, strict=True)), best, agenda):
-                best = good[0][1]
+                (move, best), before = good[0], best.pilot.steps_per_s
+                kept.append(Kept(best.pilot.steps_per_s / max(before, 1e-9), move))
                 agenda.renew()
                 agenda.combine([move for move, _ in good[1:]])
             tuning, stops = best.tuning, best.pilot.stops
             round_share *= _LONGER
             possible.record(self._runs[0].rows())
-        return tuning
+        return kept
 
     def _sift(
         self, tried: list[tuple[Move, _Trial]], best: _Trial, agenda: Agenda
@@ -265,11 +267,11 @@ class _Search:
             _Trial(own, pilot, first.errors_of(pilot)) for own, pilot in zip(tunings, started, strict=True)
         ]
 
-    def _check(self, possible: Moves, fastest: Tuning) -> tuple[Tuning, list[Pilot]]:
+    def _check(self, possible: Moves, kept: list[Kept]) -> tuple[Tuning, list[Pilot]]:
         """On all the runs. Whenever it goes too far in any but the last of several, it is mended."""
         self._say(f"It checks the fastest tuning on {count(len(self._runs), 'run')}.")
         finest, searched_step = possible.rounded(moves.FINEST), max(self._chosen_by.values())
-        tuning, blamed_before = merged(fastest, finest), set[str]()
+        tuning = merged(finest, *(each.move.changes for each in kept))
         pairs = self._start_check(tuning)
 
         def is_over() -> bool:
@@ -280,12 +282,13 @@ class _Search:
                     self._pilots.end([pilot])
             return all(run.furthest.is_done and pilot.is_done for run, pilot in pairs)
 
-        while tuning != finest and self._pilots.now_s < _MENDING * self._time_s:
+        while kept and self._pilots.now_s < _MENDING * self._time_s:
             self._wait(self._pilots.now_s / self._time_s + _FIRST_ROUND, is_over)
-            if blamed := self._blamed(pairs[:-1] or pairs, searched_step):
+            if self._is_too_far(pairs[:-1] or pairs, searched_step):
                 self._pilots.end(pilot for _, pilot in pairs)
-                tuning = possible.mended(tuning, finest, blamed, blamed & blamed_before)
-                pairs, blamed_before = self._start_check(tuning), blamed | blamed_before
+                kept = moves.better_half(kept)
+                tuning = merged(finest, *(each.move.changes for each in kept))
+                pairs = self._start_check(tuning)
             elif is_over():
                 break
         self._wait(_CHECK, is_over)
@@ -296,9 +299,8 @@ class _Search:
         pilots = self._pilots.start("check", [applied(run.scenario, tuning) for run in self._runs])
         return list(zip(self._runs, pilots, strict=True))
 
-    def _blamed(self, pairs: list[tuple[Yardstick, Pilot]], least_step: int) -> set[str]:
-        """The units whose outputs are too far. A shorter stretch than the search's is mostly chance."""
-        blamed = set()
+    def _is_too_far(self, pairs: list[tuple[Yardstick, Pilot]], least_step: int) -> bool:
+        """A shorter stretch than the search's is mostly chance."""
         for run, pilot in pairs:
             is_telling = pilot.is_done or min(pilot.step, run.furthest.step) >= least_step
             is_late = self._pilots.now_s > _PATIENCE * self._time_s or (
@@ -308,8 +310,8 @@ class _Search:
             if excess := [e for e in found if e.of(self._tolerance) > (1 if is_late else _GROSS)]:
                 self._say(f"It moves {listed(each.name for each in excess)} too far in {run.scenario.name}.")
                 self._note_choice(run, pilot)
-                blamed |= {each.unit for each in excess}
-        return blamed
+                return True
+        return False
 
     def _note_choice(self, run: Yardstick, pilot: Pilot) -> None:
         name = run.scenario.name
