@@ -351,6 +351,7 @@ class Broker:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
             elif isinstance(entry, entries.LossesSettled):
                 self._logs.close_generation(entry.generation)
+                self.held.ends_forgotten()
                 self._balancer.rehoming.audit_soon()  # a log that was begun again has one replica
         kinds = {type(entry) for entry in applied}
         if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:

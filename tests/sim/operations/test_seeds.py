@@ -13,7 +13,7 @@ def test_seeds(first):
     assert [line for seed in range(first, first + 10) if (line := failure(Operations, seed))] == []
 
 
-@pytest.mark.parametrize("seed", [WAITING_FROM + each for each in (12, 41, 193, 203, 250, 320)])
+@pytest.mark.parametrize("seed", [WAITING_FROM + each for each in (12, 41, 193, 203, 250, 320, 12086)])
 def test_seeds_that_once_halted_or_stalled_while_runs_were_admitted(seed):  # journal/late-admission.md
     assert not failure(Operations, seed)
 

@@ -171,6 +171,10 @@ class Held:
             self._stock.take(run)
         self._look_at([run for run in runs if run in self.epochs])
 
+    def ends_forgotten(self) -> None:
+        """A run that the directory called ended as soon as it was opened has not been looked at since."""
+        self._look_at(list(self.epochs))
+
     def cancel_soon(self, batch: str) -> None:
         """End those of the batch's runs that are led here, and that the directory has as cancelled."""
         if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
