@@ -63,7 +63,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 | G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
-| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0 |
+| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Two that shared their cores with no other record had none |
 
 ## Faults
 
@@ -501,6 +501,13 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `endings` | 170071 | W | 33 | 811,847 | None |
 | `write-off` | 170072 | W | 11 | 486,787 | An accepted loss rebuilds every unit: 1201 |
 | `campaign-restores` | 170073 | X | 3 | 6,983 | None |
+| `campaign` | 170100 | X | 15 | 6,989 | Others go on, 9 times: second computations, while two other fleets started on its cores |
+| `nights` | 170101 | X | 12 | 333,608 | None |
+| `drivers` | 170102 | X | 32 | 662,568 | None |
+| `deltas` | 170103 | X | 30 | 1,815,986 | None |
+| `power` | 170104 | X | 16 | 247,068 | None |
+| chaos, `--mixed`, 6 brokers in 3 sites | 170105 | X | 7 | 243,136 | None |
+| `campaign` | 170110 | X | 12 | 6,947 | None. With no other fleet of the rig on its cores, no run stood for over 1.6 s |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
