@@ -75,7 +75,7 @@ With a batch that trickles in throughout, 11 of 340 failed. None lost data, or r
 | 203 | A suspected loss outlived its acceptance, and halted all again. | An old bug, which more sets of members brought out. |
 | 250 | A lost log that was begun again had one replica for up to a minute. | Likewise. It is now copied at once. |
 | 320 | A run's part had been lost, and it waited for a dead broker to say so too. That broker's removal waited for the run. | A part's saved end is final. |
-| 12086 | Found later, among about 700 new seeds. A run's only log was restored to its job alone. Its master then read that it was opened and ended, both at once, and never started it. | Masters look at their runs again when an override voids the ends. |
+| 977, 12086 | Found later, as the only failures of about 1,000 new seeds (bug 1241). A run's only log was restored to its job alone. Its master then read that it was opened and ended, both at once, and never started it. | Masters look at their runs again when an override voids the ends. |
 
 ## Checked on fleets
 
