@@ -96,3 +96,15 @@ replay of all its units.
 ## Not done
 
 The stall that was not traced had a run waiting for two brokers after healing. Its seed is lost; it may have been 16.
+
+## What a seed does
+
+A seed draws a cluster, toy models, clients and tiny queue limits. It makes faults for 25 simulated seconds, often while a
+chosen message is on its way, and then heals them:
+
+- **Brokers and hosts** crash, pause, lose power, come and go. Messages are lost, late, doubled or cut one way.
+- **Disks** lose and tear writes, and are full, slow, empty, old or damaged. In `sim.disaster`, most are lost at once. `sim.operations` also puts in undone stores, and lets all wall clocks jump.
+- **Models** err, crash or hang. Scouts lie, and snapshots restore wrongly, at once or only in later steps.
+
+After every event the core's `validate()` must hold. Every unit's inputs and every saved row must be lockstep's, and every
+answer must keep the [guarantees](../docs/guarantees.md). In the end, all runs must have ended and left nothing behind.
