@@ -80,5 +80,37 @@ switched a moment late in a stretch of 100 s. The costly pack's longer step was 
 
 The icy taxi family, given 7 minutes after those two changes, was refused with 45 outputs and figures named, as the first table foretold. The costly pack's step was tried there.
 
-**What should come next.** A whole-number output needs a longer stretch than a trial has, so the search should leave it to the check. The stand-in, at under 10 steps a round trip, sets how much can be
-compared. A finished untuned run on the cluster would be a better yardstick, and is not used.
+## The second search
+
+A tester (a model) ran the first search on the city family, with `--minutes 10 --except 'suspension.*'`. It reached 25 and 28 steps a round trip, and was refused for `vcu.mode` at 1.5%, which 12 bits on every wire does.
+
+**What it may claim.** It exits with 0 only if every row of its checked runs met the untuned run's own. Writing nothing otherwise would have left slow families with no result at all, so it writes, says `NOT CONFIRMED`, and exits with 1.
+A finished run of the same plan is the yardstick where there is one. That has been tried only on the `exact` example, as an untuned vehicle takes two hours.
+
+City and touring, with 14 bits of the first 120 s's range on all other wires. Paces are from `loop_world.py` over 8,000 steps. Errors are from a plain loop at full length, with the desert vehicle too.
+
+| Bits on the acceleration and both wheel loads | 9 | 8 | 7 | 6 | 8, and 12 on the others | 8, and thermal units at 0.1 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steps a round trip | 31, 32 | 31, 30 | 30, 38 | 33, 40 | 42, 43 | 28, 33 |
+| Worst output but the suspension's, % | | 0.56 | | 0.56 | 1.1 | |
+
+A pack's step of 0.05 s moved no output of the pack by over 0.27%, and the energy by under 0.02%.
+
+| Why the first search missed that | Now |
+| --- | --- |
+| It compared a trial with a pilot of an earlier round. Pace rose threefold along the run, so useless periods were kept, and spent the figures' tolerance. | The best so far runs in each round, and a move must gain a tenth. |
+| It rounded each signal once, to 9 bits of an early range, and with it all that the two units exchange, the speed included. | 7 bits, only for signals that stop proofs, together and by kind, and again as ranges grow. |
+| One late switch of a whole number refused every later move. | A trial is forgiven its worst such spell. The final check is not. |
+| A longer step is a lag: 0.3 to 0.4% of the energy in the first 20 s. | A costly unit's step is tried in the last rounds. |
+| Mending made the blamed unit's inputs finer. For the speed's error, those were the harmless wheel loads. | It undoes the half of the moves that gained least. |
+
+The last row came from a held-out try (vans and coupes, seed 7391), which we stopped after three mendings had taken it from 15 to 25 steps a round trip down to 6 to 10. So we drew another seed.
+
+**On four vans of seed 52807, it found no tuning.** That was one try of 8 minutes, with the suspension excepted, on five cores of a busy machine. After one mending it made 15, 20 and 20 steps a round trip in the check, and compared 325 to 476 s.
+The compressor was off by 1.5%, and three more outputs were heading for 1.9 to 4.2%. So nothing shows yet that the second search does better than the first.
+
+By hand (14 bits, and 7 on those three), the three vans with the cheap pack made 22.5, 24.2 and 25.7, side by side in their first 45 s. At full length the suspension moved by 5.5 to 7.7%. **In the first van the compressor moved by 6.2%,** and in
+the second the cabin's figure by 0.14%. So the recipe that holds for city, touring and desert does not hold for these, and the refusal may well be right.
+
+**What should come next.** With five trials on five cores, all paces lie near 290 steps a second, and roundings of speeds are kept for gains that are noise. Steps a *round* would not depend on the CPU.
+A refused tuning is lost unless `--json` was given. Each move should be tried on a second run before it is kept.
