@@ -1,13 +1,13 @@
 # The list of promises
 
-Every promise of the brief and the manual as they stood at 0.4.0, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
+Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 110 promises, 85 held, some in part, 23 are broken in some part, and 2 had no independent check.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 127 promises, 75 held, 30 held in part, 4 held by their authors' tests, 17 are broken in some part, and 1 is not checked yet.
 The open bugs 115 and 728 break none of them.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`, or from seed 170200 `743a7bdb`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -63,7 +63,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
 | G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
-| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Two that shared their cores with no other record had none |
+| G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Three that shared their cores with no other record had none |
 
 ## Faults
 
@@ -508,6 +508,12 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `power` | 170104 | X | 16 | 247,068 | None |
 | chaos, `--mixed`, 6 brokers in 3 sites | 170105 | X | 7 | 243,136 | None |
 | `campaign` | 170110 | X | 12 | 6,947 | None. With no other fleet of the rig on its cores, no run stood for over 1.6 s |
+| `campaign` | 170200 | X | 15 | 7,089 | None |
+| `nights` | 170201 | X | 8 | 225,963 | None |
+| `drivers` | 170202 | X | 28 | 569,348 | None |
+| `deltas` | 170203 | X | 30 | 1,083,387 | None |
+| `power` | 170204 | X | 21 | 208,511 | None |
+| chaos, `--mixed`, 6 brokers in 3 sites | 170205 | X | 14 | 273,063 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
