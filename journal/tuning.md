@@ -109,7 +109,7 @@ The last row came from a held-out try (vans and coupes, seed 7391), which we sto
 **On four vans of seed 52807, it found no tuning.** That was one try of 8 minutes, with the suspension excepted, on five cores of a busy machine. After one mending it made 15, 20 and 20 steps a round trip in the check, and compared 325 to 476 s.
 The compressor was off by 1.5%, and three more outputs were heading for 1.9 to 4.2%. So nothing shows yet that the second search does better than the first.
 
-By hand (14 bits, and 7 on those three), the three vans with the cheap pack made 22.5, 24.2 and 25.7, side by side in their first 45 s. At full length the suspension moved by 5.5 to 7.7%. **In the first van the compressor moved by 6.2%,** and in
+With a fixed recipe (14 bits, and 7 on those three), the three vans with the cheap pack made 22.5, 24.2 and 25.7, side by side in their first 45 s. At full length the suspension moved by 5.5 to 7.7%. **In the first van the compressor moved by 6.2%,** and in
 the second the cabin's figure by 0.14%. So the recipe that holds for city, touring and desert does not hold for these, and the refusal may well be right.
 
 **What should come next.** With five trials on five cores, all paces lie near 290 steps a second, and roundings of speeds are kept for gains that are noise. Steps a *round* would not depend on the CPU.

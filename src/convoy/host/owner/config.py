@@ -61,8 +61,8 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
-    # A pure model is then computed once, but for a sample. Off, as nobody else has yet tried to make one give
-    # other rows. Turn it on where CPU is short. See journal/pure.md, which has what it gains.
+    # A pure model is then computed once, but for a sample. Off, as a host's locale, cache sizes and heap
+    # layout still reach it. Turn it on where CPU is short and hosts are alike. See journal/pure.md for gains.
     compute_once: bool | None = None
 
     def access(self) -> Access:
