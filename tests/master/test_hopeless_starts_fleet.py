@@ -4,7 +4,7 @@ import fcntl
 from contextlib import ExitStack
 
 import pytest
-from support.lab import GAIN, U, Y, var
+from support.lab import GAIN, U, Y, tells_of_a_failed_start, var
 
 CLAIMS = "#include <fcntl.h>\n#include <sys/file.h>"
 LOOP = [("a.y", "b.u"), ("b.y", "a.u")]
@@ -46,7 +46,7 @@ def test_one_licence_for_two_units_only_stalls_their_run(lab):
     lab.fmu("m", [U, Y], top=CLAIMS, leave=f'if (!access("{short}", F_OK)) {{ {claim(lab, "lock%d", 0)} }}')
     lab.up(more="defaults.seats = 2")
     run = lab.submit(lab.scenario("run", {"a": "m", "b": "m"}, LOOP))
-    assert lab.wait(run, lambda status: status["notes"])["state"] == "stalled"
+    assert lab.wait(run, tells_of_a_failed_start)["state"] == "stalled"
     short.unlink()
     assert lab.wait(run)["state"] == "finished"
 
@@ -78,7 +78,7 @@ def test_a_name_that_another_instance_has_taken_only_stalls_the_run(lab, unit, n
         for name in names:
             fcntl.flock(stack.enter_context((lab.folder / f"name-{name}").open("w")), fcntl.LOCK_EX)
         run = lab.submit(lab.scenario("run", {unit: "m"}))
-        assert lab.wait(run, lambda status: status["notes"])["state"] == "stalled"
+        assert lab.wait(run, tells_of_a_failed_start)["state"] == "stalled"
     assert lab.wait(run)["state"] == "finished"
 
 

@@ -1,7 +1,7 @@
 """Real models that start with difficulty, on a fleet."""
 
 import pytest
-from support.lab import U, Y, var
+from support.lab import U, Y, tells_of_a_failed_start, var
 
 AT = var("at", 3, "parameter", 0)
 
@@ -115,7 +115,7 @@ def test_a_busy_licence_stalls_the_run_of_a_model_that_does_not_start_on_its_def
     scenario = lab.scenario("good", {"a": ("m", "parameters = { at = 1 }")})
     assert lab.columns(lab.submit(scenario))["a.y"][-1] == 10
     busy.touch()
-    assert lab.wait(run := lab.submit(scenario), lambda status: status["notes"])["state"] == "stalled"
+    assert lab.wait(run := lab.submit(scenario), tells_of_a_failed_start)["state"] == "stalled"
     busy.unlink()
     assert lab.columns(run)["a.y"][-1] == 10
 
