@@ -14,7 +14,7 @@ from pathlib import Path
 
 from convoy.host.owner.config import S3, HostConfig, Policy
 from convoy.host.snapshots.open_vault import open_store
-from convoy.vault.store import Entry
+from convoy.objects.store import Entry
 from convoy.wire.trust.identity import CERTIFICATE_FILE, Authority, Identity
 
 _TOOLS = Path(__file__).parents[2] / ".tools" / "seaweedfs" / "bin"

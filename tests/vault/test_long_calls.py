@@ -9,8 +9,9 @@ from support.supplier import host_config
 
 from convoy.host.owner.config import S3
 from convoy.host.snapshots.open_vault import open_store
+from convoy.objects.store import Entry
 from convoy.vault import access
-from convoy.vault.store import Entry, VaultDown
+from convoy.vault.access import VaultDown
 
 
 def test_short_pages_and_thousands_of_keys_are_listed_and_deleted(tmp_path):

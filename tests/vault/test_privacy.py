@@ -1,6 +1,6 @@
 """Who can read a vault that is a folder."""
 
-from convoy.vault.store import DirectoryStore
+from convoy.objects.store import DirectoryStore
 
 
 def test_other_users_of_the_machine_cannot(tmp_path):

@@ -18,9 +18,9 @@ from convoy.host.owner.config import S3
 from convoy.host.snapshots import open_vault
 from convoy.host.snapshots.open_vault import open_store
 from convoy.host.snapshots.store import Snapshots
+from convoy.objects.store import DirectoryStore
 from convoy.vault import share
 from convoy.vault.access import discard
-from convoy.vault.store import DirectoryStore
 
 MB = 1_000_000
 PROOF_BYTES = 600  # a certificate and a signature

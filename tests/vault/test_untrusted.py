@@ -14,10 +14,10 @@ from support.supplier import host_config
 from convoy.host.models.vault_builds import Archive
 from convoy.host.snapshots.open_vault import Storage
 from convoy.host.snapshots.store import Snapshots
+from convoy.objects.store import DirectoryStore
 from convoy.vault import chunks
 from convoy.vault.proof import Signer
 from convoy.vault.series import Part, Series, series_name
-from convoy.vault.store import DirectoryStore
 from convoy.wire.trust.identity import Authority, Identity
 from convoy.wire.trust.revocation import Revocation
 

@@ -11,8 +11,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
-from convoy.vault import threads
-from convoy.vault.store import Entry, Store, VaultDown
+from convoy.errors import ConvoyError
+from convoy.objects import threads
+from convoy.objects.store import Entry, Store
 
 T = TypeVar("T")
 
@@ -83,6 +84,10 @@ def _remove_discarded() -> None:
             remove(_discarded.popleft())
     _removing.release()
     _start_removing()
+
+
+class VaultDown(ConvoyError):
+    """The vault failed or did not answer in time."""
 
 
 class Vault:

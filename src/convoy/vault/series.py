@@ -28,11 +28,11 @@ from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 
+from convoy.objects.store import MOST_OBJECT_BYTES, Entry
 from convoy.vault import chunks, deltas
 from convoy.vault.access import Vault, discard, in_thread
 from convoy.vault.proof import Signer
 from convoy.vault.share import Share
-from convoy.vault.store import MOST_OBJECT_BYTES, Entry
 
 T = TypeVar("T")
 

@@ -11,8 +11,8 @@ import math
 import secrets
 from collections.abc import Sequence
 
-from convoy.vault.access import Vault
-from convoy.vault.store import Entry, VaultDown
+from convoy.objects.store import Entry
+from convoy.vault.access import Vault, VaultDown
 
 PERIOD_S = 2.0
 REQUEST_BYTES = 1500  # its headers and packets

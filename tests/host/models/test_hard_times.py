@@ -17,7 +17,8 @@ from convoy.examples.build import build
 from convoy.host import distrusted_builds, service
 from convoy.host.models import library, preparer, schedule, unpacked
 from convoy.host.service import Service
-from convoy.vault import access, threads
+from convoy.objects import threads
+from convoy.vault import access
 
 
 def refuse_threads(*_):

@@ -18,7 +18,7 @@ from convoy.host.models.pins import Pinned
 from convoy.host.models.unpacked import Answer
 from convoy.host.models.vault_builds import Archive
 from convoy.host.owner.config import Policy
-from convoy.vault.store import DirectoryStore
+from convoy.objects.store import DirectoryStore
 from convoy.wire.messages.hosting import Pin, Pins
 
 

@@ -26,7 +26,7 @@ from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.open_vault import Storage
 from convoy.scenario.model.patterns import fits
 from convoy.text import listed, quoted, suggestion
-from convoy.vault.store import VaultDown
+from convoy.vault.access import VaultDown
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route, describe_proxy

@@ -19,9 +19,8 @@ import msgspec
 from convoy.host.models.pins import Key
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.open_vault import Storage
-from convoy.vault.access import in_thread
+from convoy.vault.access import VaultDown, in_thread
 from convoy.vault.series import Series, Version, series_name
-from convoy.vault.store import VaultDown
 from convoy.wire.messages.access_policy import Terms
 
 MARK_EVERY_S = 600

@@ -14,8 +14,7 @@ from convoy.host.models.schedule import FIRST_RETRY_S, Rota
 from convoy.host.models.vault_builds import Archive
 from convoy.host.owner.config import HostConfig
 from convoy.text import printable
-from convoy.vault.access import discard, in_thread
-from convoy.vault.store import VaultDown
+from convoy.vault.access import VaultDown, discard, in_thread
 from convoy.wire.link.background import Background
 from convoy.wire.messages.access_policy import Terms
 

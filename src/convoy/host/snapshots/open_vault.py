@@ -5,11 +5,11 @@ import math
 from pathlib import Path
 
 from convoy.host.owner.config import HostConfig
+from convoy.objects.store import DirectoryStore, Store
 from convoy.vault.access import Vault
 from convoy.vault.proof import Signer
 from convoy.vault.series import Series, Version
 from convoy.vault.share import Share
-from convoy.vault.store import DirectoryStore, Store
 
 _PATIENCE_S = 3.0
 _PAYLOAD_SHARE = 0.95  # the rest is packet headers
@@ -21,7 +21,7 @@ def open_store(config: HostConfig) -> Store:
     """Each supplier has a folder of its own, should several be given the same vault."""
     if not config.vault_is_s3:
         return DirectoryStore(Path(config.vault) / config.supplier)
-    from convoy.vault.s3 import S3Store
+    from convoy.objects.s3 import S3Store
 
     bucket, _, prefix = config.vault.removeprefix("s3://").partition("/")
     return S3Store(

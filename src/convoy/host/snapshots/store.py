@@ -16,10 +16,9 @@ from typing import Any, NamedTuple
 from convoy.host.owner.config import HostConfig
 from convoy.host.snapshots.open_vault import Storage
 from convoy.vault import chunks, deltas
-from convoy.vault.access import discard, in_thread
+from convoy.vault.access import VaultDown, discard, in_thread
 from convoy.vault.series import WHOLE_BYTES, Series, Version, new_name, series_name, sweep
 from convoy.vault.share import Share
-from convoy.vault.store import VaultDown
 from convoy.wire.link.background import Background
 from convoy.wire.trust.revocation import Revocation
 

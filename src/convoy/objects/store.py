@@ -1,4 +1,4 @@
-"""What a vault needs of its storage, and the simplest one: a directory that the hosts share."""
+"""What vaults and archives need of their storage, and the simplest one: a shared directory."""
 
 import contextlib
 import errno
@@ -10,15 +10,9 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
-from convoy.errors import ConvoyError
-
-MOST_OBJECT_BYTES = 64 << 20  # a larger one counts as missing. This is the manifest of about 100 GB
+MOST_OBJECT_BYTES = 80 << 20  # a larger one counts as missing. It holds any record, or a manifest of 100 GB
 _MOST_DEPTH = 4
 _ROOT_MODE = 0o770  # it holds models and states, so not for every user of the machine
-
-
-class VaultDown(ConvoyError):
-    """The vault failed or did not answer in time."""
 
 
 class Entry(NamedTuple):
@@ -49,21 +43,26 @@ class Store(Protocol):
 
 
 class DirectoryStore:
-    """Objects as files. Nothing is synced: whatever a power cut tears fails its checksum.
+    """Objects as files. Unless it is `durable`, nothing is synced: what a power cut tears fails its checksum.
 
     It follows no link below its root, or whoever can write there could have a host's own files deleted.
     """
 
     _PUT_ATTEMPTS = 5
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, durable: bool = False) -> None:
+        """A durable one never makes its root, whose absence may mean that a disk is not mounted."""
         self._root = root
+        self._durable = durable
 
     @contextlib.contextmanager
     def _folder(self, names: Sequence[str], make: bool = False) -> Iterator[int]:
         """A descriptor of the folder."""
         with contextlib.ExitStack() as opened:
-            if make:
+            if self._durable:
+                if not self._root.is_dir():
+                    raise OSError("there is no such folder")
+            elif make:
                 self._root.mkdir(mode=_ROOT_MODE, parents=True, exist_ok=True)
             folder = os.open(self._root, os.O_DIRECTORY)
             opened.callback(os.close, folder)
@@ -71,6 +70,8 @@ class DirectoryStore:
                 if make:
                     with contextlib.suppress(FileExistsError):
                         os.mkdir(name, dir_fd=folder)
+                    if self._durable:
+                        os.fsync(folder)
                 folder = os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=folder)
                 opened.callback(os.close, folder)
             yield folder
@@ -80,7 +81,7 @@ class DirectoryStore:
         for attempts_left in reversed(range(self._PUT_ATTEMPTS)):
             try:
                 with self._folder(above, make=True) as folder:
-                    _replace(folder, name, data)
+                    _replace(folder, name, data, self._durable)
                 return
             except OSError as error:  # another host's clean-up may have taken the folder or the draft
                 if not attempts_left or error.errno not in (errno.ENOENT, errno.ESTALE):
@@ -124,7 +125,7 @@ class DirectoryStore:
 def _names(key: str) -> tuple[str, ...]:
     names = tuple(key.split("/"))
     if any(name in ("", ".", "..") for name in names):
-        raise OSError(f"{key!r} is not a key of the vault")
+        raise OSError(f"{key!r} is not the key of an object")
     return names
 
 
@@ -133,12 +134,17 @@ def _open(folder: int, name: str, flags: int) -> int:
     return os.open(name, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o666, dir_fd=folder)
 
 
-def _replace(folder: int, name: str, data: bytes) -> None:
+def _replace(folder: int, name: str, data: bytes, durable: bool) -> None:
     draft = f"{secrets.token_hex(8)}.draft"
     try:
         with open(draft, "xb", opener=partial(_open, folder)) as file:
             file.write(data)
+            if durable:
+                file.flush()
+                os.fsync(file.fileno())
         os.replace(draft, name, src_dir_fd=folder, dst_dir_fd=folder)
+        if durable:
+            os.fsync(folder)
     except OSError:
         with contextlib.suppress(FileNotFoundError):
             os.unlink(draft, dir_fd=folder)

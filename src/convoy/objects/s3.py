@@ -1,4 +1,4 @@
-"""A vault in an S3 bucket. Import this module only where one is configured."""
+"""Objects in an S3 bucket. Import this module only where one is configured."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ from typing import Any
 from obstore import store
 from obstore.exceptions import BaseError
 
-from convoy.vault.store import MOST_OBJECT_BYTES, Entry
+from convoy.objects.store import MOST_OBJECT_BYTES, Entry
 
 _ROLE_VARIABLES = ("AWS_CONTAINER_", "AWS_ROLE_", "AWS_WEB_IDENTITY_")  # how a platform hands out a role
 _environment_lock = threading.Lock()
