@@ -11,11 +11,11 @@ An image holds the process, but not its host. Bug 884 was a clock that went back
 | The CPU and monotonic clocks | They go on from the image's, as after a suspend. The guard answers. |
 | The wall clock | It is the host's. An image from its future is refused. |
 | `getrusage`, `times`, `sysinfo`, its CPU, its limits; a sleep until a set time; [a folder's entries](bugs/1263-a-restore-reorders-a-folder.md) | The instance is ended, and replays from step 0 as an open one. |
-| `rdtsc` | It faults, so the group replays, [unless the model catches that](bugs/1265-a-handler-takes-the-counters-trap.md). |
+| `rdtsc` | It faults, so the group replays. [Our handler comes before the model's](bugs/1265-a-handler-takes-the-counters-trap.md). |
 | A file of the host's that it has looked at before | Likewise, unless that has the same mode, time and checksum here. Nothing under `/proc` or `/sys` counts as the same. |
 | Its pid, user, host name, inodes and umask | They are the first one's. |
-| `cpuid` | **Not covered** beyond the instruction sets. Only some CPUs can trap it. |
-| The addresses of new mappings | The same, **unless** a container refuses fixed addresses. |
+| `cpuid` | The image has a digest of its answers at the instance's birth, without the core's number. Where that differs it faults too, and a CPU that cannot trap it refuses the image. |
+| The addresses of new mappings | The same: all above 4 TiB is kept full, so the kernel's random base does not matter. From 2 MiB, kernels and file systems align a mapping as they like. So such a one ends the instance, unless it is anonymous and the kernel's release is the same. |
 
 | Option | Verdict |
 | --- | --- |
@@ -23,6 +23,8 @@ An image holds the process, but not its host. Bug 884 was a clock that went back
 | Wrap libc's clock functions in the runner | Quick, but libc's own calls pass by, so the guard would need the same logic. |
 | Audit every instance that has read a clock | 18 of 80 public FMUs read one as they start, and would lose their recovery. |
 | **More filter lines, for restored runners only** | An undisturbed runner pays nothing. A restored one pays a call of the guard for each reading, and none of those 80 reads a clock while it steps. |
+
+Fixed addresses first came from `personality`. Docker refuses that, and it still let the stack's limit move every mapping. The price of the present way is that a host with `ulimit -v` has no runners.
 
 A scout of a restored runner still reads the host's clocks. That can cost its loop the scouts, but no row.
 

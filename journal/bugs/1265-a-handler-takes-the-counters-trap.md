@@ -1,9 +1,9 @@
-# 1265: A model's own handler takes the trap on `rdtsc` (open)
+# 1265: A model's own handler takes the trap on `rdtsc`
 
-**How it shows.** In a restored runner `rdtsc` faults, so that the group replays. A model that catches `SIGSEGV` and goes on with another value then gives wrong rows.
-Its second computation fails the run, the results end before that step, and the build gets no more images. A handler that exits or returns an error costs only a replay.
-It takes a model that first reads the counter after its probe's steps, or only now and then. Found by a tester (a model) of runners.
+**How it showed.** In a restored runner `rdtsc` faults, so that the group replays. A model that caught `SIGSEGV` and went on with another value gave wrong rows, and its second computation failed the run.
+It took a model that first reads the counter after its probe's steps, or only now and then. Found by a tester (a model) of runners.
 
-**Ways to fix it.** No image while such a handler is set, and no new one after a restore. That would cost every model with a crash handler its images, for a rare habit.
+**Fix.** The loader's handler comes first (`faults.py`). A general protection fault ends the runner, and any other goes on to the model's handler. The guard answers `sigaction`, so the model cannot displace ours.
+A first fix made every fault fatal. That took the images of a model that mends its own page faults.
 
-**Test.** An expected failure under `tests/fmi/runner`, by this bug's number.
+**Tests.** `tests/fmi/runner/test_continuity.py`.

@@ -3,12 +3,13 @@
 import os
 import signal
 import time
-from contextlib import suppress
+from resource import RLIMIT_STACK, getrlimit, setrlimit
 
 import pytest
 from support.fmi import floats, pack, take
 
 from convoy.errors import Refused
+from convoy.fmi.runner import continuity
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.process import Died
 
@@ -73,13 +74,77 @@ def test_so_does_the_cpus_own_counter(model, restored):
     assert died.value.exit_code == -signal.SIGSEGV
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1265: the model's own handler takes the fault")
-def test_also_in_a_model_that_survives_its_crashes(model, restored):
+@pytest.mark.parametrize("is_set_late", [False, True])
+def test_also_in_a_model_that_survives_its_crashes(model, restored, is_set_late):
+    """Bug 1265."""
     top = "#include <setjmp.h>\nsigjmp_buf back; void survive(int n) { siglongjmp(back, 1); }"
     step = "if (sigsetjmp(back, 1)) y = -1; else y = __builtin_ia32_rdtsc() > 0;"
-    group = restored(model(top, "signal(SIGSEGV, survive);", step))
-    with suppress(Died, Uncontained):
-        assert take(group, [1]) == [1]
+    setting = "signal(SIGSEGV, survive);"
+    group = restored(model(top, setting * (not is_set_late), setting * is_set_late + step))
+    with pytest.raises(Died):
+        take(group, [1])
+
+
+def test_a_model_that_swaps_crash_handlers_keeps_its_images_and_scouts(model, restored, tmp_path):
+    top = "void a(int n) { _exit(1); } void b(int n) { _exit(2); } int n;"
+    group = restored(model(top, "signal(SIGSEGV, a);", "y = signal(SIGSEGV, ++n % 3 ? b : a) == a;"))
+    assert take(group, [1, 1]) == [0, 0]
+    group.save(tmp_path / "next"), group.restore(tmp_path / "next")
+    group.scout(pack([1]), 1, 5, insist=True)  # one that rewinds cannot set a handler
+    assert take(group, [1]) == [1]
+    assert floats(group.scout(pack([1] * 3), 3, 5, insist=True).signals) == take(group, [1] * 3) == [0, 0, 1]
+
+
+CPUID = 'if (u) __asm__ volatile("cpuid" ::: "eax", "ebx", "ecx", "edx"); y = 1;'
+
+
+@pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
+def test_cpuid_ends_it_only_on_another_kind_of_cpu(model, restored, monkeypatch, tmp_path):
+    built = model(step=CPUID)
+    assert take(restored(built), [1]) == [1]
+    group = restored(built, lambda: monkeypatch.setattr(continuity, "this_cpu", int))
+    group.save(tmp_path / "next"), group.restore(tmp_path / "next")
+    assert take(group, [0]) == [1]
+    with pytest.raises(Died):
+        take(group, [1])
+
+
+def test_another_kind_of_cpu_that_cannot_trap_cpuid_refuses_the_image(model, restored, monkeypatch):
+    monkeypatch.setattr(continuity, "can_trap_cpuid", bool)
+    built = model(step=CPUID)
+    assert take(restored(built), [1]) == [1]
+    with pytest.raises(Refused, match="another kind of CPU"):
+        restored(built, lambda: monkeypatch.setattr(continuity, "this_cpu", int))
+
+
+def test_new_mappings_lie_where_they_would_have(model, contained, restored):
+    """The kernel begins them at a random distance below the stack's limit."""
+    built, limits = model(step="y = (long)mmap(0, u * 3e6, 3, 0x22, -1, 0);"), getrlimit(RLIMIT_STACK)
+    expected = take(contained(built), [1, 0.01, 2])
+    try:
+        group = restored(built, lambda: setrlimit(RLIMIT_STACK, (limits[1], limits[1])))
+    finally:
+        setrlimit(RLIMIT_STACK, limits)
+    assert take(group, [0.01, 2]) == expected[1:]
+
+
+@pytest.mark.parametrize(
+    ("mapping", "release"),
+    [
+        ("mmap(0, n, 3, 0x22, -1, 0)", "5.9"),
+        ("mremap(mmap(0, 1, 3, 0x22, -1, 0), 1, n, 1)", "5.9"),
+        ('mmap(0, n, 1, 2, open("/etc/passwd", 0), 0)', os.uname().release),
+    ],
+)
+def test_a_mapping_that_this_host_might_align_otherwise_ends_it(
+    model, restored, monkeypatch, mapping, release
+):
+    other = os.uname_result(("Linux", "other", release, "", "x86_64"))
+    built = model(step=f"long n = u * 1e6; y = {mapping} != MAP_FAILED;")
+    group = restored(built, lambda: monkeypatch.setattr(os, "uname", lambda: other))
+    assert take(group, [1]) == [1]
+    with pytest.raises(Uncontained, match="large mapping"):
+        take(group, [3])
 
 
 def test_so_does_a_file_of_the_hosts_that_is_not_as_it_was(model, restored, monkeypatch):

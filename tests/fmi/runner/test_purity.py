@@ -76,10 +76,9 @@ def test_what_cannot_be_watched_is_not_carried_out(watched, tmp_path, deed, rest
         take(group, [1])
 
 
-@pytest.mark.parametrize("lack", ["purity.can_watch", "process._FIXED_ADDRESSES"])
-def test_it_falls_on_a_host_where_cpuid_or_addresses_could_differ(watched, tmp_path, monkeypatch, lack):
+def test_it_falls_on_a_host_that_cannot_trap_cpuid(watched, tmp_path, monkeypatch):
     (group := watched("")).save(tmp_path / "image")
-    monkeypatch.setattr(f"convoy.fmi.runner.{lack}", bool if "watch" in lack else 0)
+    monkeypatch.setattr("convoy.fmi.runner.continuity.can_trap_cpuid", bool)
     group.restore(tmp_path / "image")
     assert group.purity_problem
 

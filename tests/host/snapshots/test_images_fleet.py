@@ -7,7 +7,7 @@ from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y
 from support.solvers import until
 
-from convoy.fmi.runner import purity
+from convoy.fmi.runner import continuity
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
 LOGS = """
@@ -49,7 +49,7 @@ def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bu
     until(report.exists, 30)
 
 
-@pytest.mark.skipif(not purity.can_watch(), reason="this CPU cannot trap cpuid")
+@pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
 def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
     step = "R[2] += h; for (volatile int i = 0; i < 100000; i++) {} if (R[3] > 1 && t > 30) R[2] = clock();"
     lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)

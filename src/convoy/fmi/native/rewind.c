@@ -106,17 +106,24 @@ static void steady_the_heap(void) {
     free(spare);
 }
 
+/* libc's call could wait for a runner's guard. The action that scout.c has set has all else that the kernel needs. */
+static bool catch_faults(void) {
+    struct { void *handler; long flags, restorer, mask; } action;
+    if (OWN_CALL(SYS_rt_sigaction, SIGSEGV, NULL, &action, sizeof action.mask)) return false;
+    action.handler = on_fault, action.flags |= SA_SIGINFO | SA_ONSTACK;
+    return !OWN_CALL(SYS_rt_sigaction, SIGSEGV, &action, NULL, sizeof action.mask);
+}
+
 bool rewind_begin(const Scout *scout, void *live_stack) {
     steady_the_heap();
-    tracker = mmap(NULL, sizeof *tracker, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    tracker = (void *)OWN_CALL(SYS_mmap, NULL, sizeof *tracker, PROT_READ | PROT_WRITE, flags, -1);
     if (tracker == MAP_FAILED) return false;
     madvise(tracker, sizeof *tracker, MADV_NOHUGEPAGE);
     tracker->page_bytes = (size_t)sysconf(_SC_PAGESIZE);
     tracker->live_stack = (uintptr_t)live_stack;
     stack_t stack = {.ss_sp = tracker->signal_stack, .ss_size = sizeof tracker->signal_stack};
-    struct sigaction action = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK};
-    if (sigaltstack(&stack, NULL) || sigaction(SIGSEGV, &action, NULL) || !each_mapping(note_mapping, NULL))
-        return false;
+    if (sigaltstack(&stack, NULL) || !catch_faults() || !each_mapping(note_mapping, NULL)) return false;
     /* The thread's control block holds its restartable-sequence area, which the kernel writes at every
      * context switch. It is at pthread_self(), or for glibc 2.41 and later, among the thread's variables. */
     uintptr_t pin_start = page_of((uintptr_t)pthread_self() - THREAD_BLOCK_BYTES);

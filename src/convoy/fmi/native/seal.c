@@ -118,10 +118,12 @@ static bool tell_time(int call, const long argument[4], long *result) {
     return false;
 }
 
-/* Answers in the kernel's place. The call itself is never made. */
+/* Answers in the kernel's place. */
 static bool answer(int call, const long argument[4], long *result) {
     if (call == SYS_getpid) return *result = real_process, true;
     if (call == SYS_gettid) return *result = real_thread, true;
+    if (call == SYS_rt_sigaction && !map_is_fixed)
+        return *result = OWN_CALL(call, argument[0], argument[1], argument[2], argument[3]) ? -errno : 0, true;
     return logs_answer(call, argument, result) || tell_time(call, argument, result);
 }
 
@@ -166,6 +168,7 @@ bool seal_calls(const Scout *scout) {
         OURS(clock_gettime),
 #ifdef RUNNER
         OURS(openat), OURS(pread64), OURS(fstat), OURS(close), /* for scout_folder.c */
+        OURS(rt_sigaction), WHEN(rt_sigaction, 0, ~0u, SIGSEGV, end), /* or it could wait for the guard */
 #endif
         ALWAYS(rt_sigreturn, allow),
         ALWAYS(exit_group, allow),

@@ -4,15 +4,19 @@ Its CPU and monotonic clocks go on from the image's, as after a suspend. Any oth
 may have changed with the host is not answered: the instance is ended, and replays from step 0.
 """
 
+import mmap
 import os
 import stat
 import struct
 import time
+from functools import cache
 
+import xxhash
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
+from convoy.fmi._native import describe_cpu
+from convoy.fmi.runner import bpf, faults
 from convoy.fmi.runner.own_folder import Checksums
 
 _WALL_CLOCKS = (0, 5)  # CLOCK_REALTIME, and its coarse form
@@ -22,6 +26,9 @@ _OWN_CPU_CLOCK = -6  # as clock_getcpuclockid(0) makes it
 _OF_THE_HOST = ("getrusage", "times", "sysinfo", "sched_getaffinity", "getcpu", "prlimit64")
 _TIMER_ABSTIME, _FUTEX_WAIT_BITSET, _FUTEX_COMMAND = 1, 9, 0x17F  # with FUTEX_CLOCK_REALTIME it is another
 _EVER_CHANGING = ("/proc/", "/sys/")
+# From this size, some kernels and file systems move a mapping to where a huge page would begin.
+_ALIGNED_BYTES = (2 << 20) - mmap.PAGESIZE
+_MAP_FIXED = 0x10
 _MOST_FILES = 10_000
 _TIME = struct.Struct("qq")
 
@@ -35,35 +42,52 @@ class Readings(Struct, array_like=True):
 
     clocks_ns: dict[int, int]
     files: dict[bytes, tuple[int, ...]] | None  # None if they are too many
+    cpu: int  # a digest of what `cpuid` said where it was born
+    kernel: str  # the release there
 
 
-def _filter() -> bytes:
+_NOTIFY, _LOW = bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
+
+
+def _if_large(argument: int) -> bytes:
+    tests = bpf.at_least(_LOW[argument], _ALIGNED_BYTES), bpf.at_least(bpf.TOP_HALVES[argument], 1)
+    return b"".join(bpf.when(test, _NOTIFY) for test in tests)
+
+
+def filter_for(readings: Readings) -> bytes:
     """Goes before the guard's filter, which gets each call that this one does not send to the guard."""
-    load, mask, equal, give = 0x20, 0x54, 0x15, 0x06
-    notify, number = (give, 0, 0, 0x7FC00000), (load, 0, 0, 0)
-    argument = [(load, 0, 0, 16 + 8 * index) for index in range(6)]
-    code = [number]
-    for name in _OF_THE_HOST:
-        code += (equal, 0, 1, NUMBERS[name]), notify
-    for name, bits, value in (
-        ("clock_nanosleep", _TIMER_ABSTIME, _TIMER_ABSTIME),
-        ("futex", _FUTEX_COMMAND, _FUTEX_WAIT_BITSET),
-    ):
-        code += number, (equal, 0, 4, NUMBERS[name]), argument[1], (mask, 0, 0, bits)
-        code += (equal, 0, 1, value), notify
-    code += number, (equal, 0, 4, NUMBERS["clock_gettime"]), argument[0]
-    code += (equal, 2, 0, _WALL_CLOCKS[0]), (equal, 1, 0, _WALL_CLOCKS[1]), notify
-    code[:0] = argument[5], (equal, len(code), 0, OWN_CALL_MARK)
-    return b"".join(struct.pack("HBBI", *line) for line in code)
+    wall, coarse = (bpf.equals(_LOW[0], clock) for clock in _WALL_CLOCKS)
+    is_same_kernel = readings.kernel == os.uname().release
+    lies_alike = bpf.has_bits(_LOW[3], _MAP_FIXED | mmap.MAP_ANONYMOUS * is_same_kernel)
+    return bpf.unless(
+        bpf.IS_OURS,
+        bpf.on(_OF_THE_HOST, _NOTIFY),
+        bpf.on(["clock_nanosleep"], bpf.when(bpf.has_bits(_LOW[1], _TIMER_ABSTIME), _NOTIFY)),
+        bpf.on(["futex"], bpf.when(bpf.equals(_LOW[1], _FUTEX_WAIT_BITSET, _FUTEX_COMMAND), _NOTIFY)),
+        bpf.on(["clock_gettime"], bpf.unless(wall, bpf.unless(coarse, _NOTIFY))),
+        faults.FILTER,
+        bpf.on(["mmap"], bpf.unless(lies_alike, _if_large(1))),
+        b"" if is_same_kernel else bpf.on(["mremap"], _if_large(2)),
+    )
 
 
-FILTER = _filter()
+@cache
+def this_cpu() -> int:
+    return xxhash.xxh3_64_intdigest(describe_cpu())
+
+
+@cache
+def can_trap_cpuid() -> bool:
+    with open("/proc/cpuinfo") as lines:
+        return " cpuid_fault" in next((line for line in lines if line.startswith("flags")), "")
 
 
 def check(readings: Readings) -> None:
     """Raises Refused. The wall clock is the one clock that is always given as the host has it."""
     if time.time_ns() < readings.clocks_ns[_WALL_CLOCKS[0]]:
         raise Refused("the image is from a host whose clock is ahead")
+    if readings.cpu != this_cpu() and not can_trap_cpuid():
+        raise Refused("the image is from another kind of CPU, and this one cannot trap `cpuid`")
 
 
 class Continuity:
@@ -98,7 +122,15 @@ class Continuity:
             files = files | {os.fsencode(path): self._state_of(path) for path in self._named}
         else:
             files = None
-        return Readings(clocks_ns | {_WALL_CLOCKS[0]: time.time_ns()}, files)
+        clocks_ns[_WALL_CLOCKS[0]] = time.time_ns()
+        if self._before:
+            return Readings(clocks_ns, files, self._before.cpu, self._before.kernel)
+        return Readings(clocks_ns, files, this_cpu(), os.uname().release)
+
+    def note_mapping(self, size_bytes: int) -> None:
+        """Before the runner makes one that a filter has sent here. Raises Broken."""
+        if self._before and size_bytes >= _ALIGNED_BYTES:
+            raise Broken("makes a large mapping, which could lie elsewhere on this host")
 
     def note_file(self, path: str) -> None:
         """Before the runner looks at one of the host's. Raises Broken."""

@@ -20,8 +20,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError
-from convoy.fmi.runner import purity, script
-from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK, name_of
+from convoy.fmi.runner import bpf, faults, purity, script
+from convoy.fmi.runner.calls import name_of
 from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
 
@@ -35,7 +35,7 @@ _ALLOWED = """
 """
 # So with these, if an argument has one of some values under a mask.
 _ALLOWED_IF = {
-    "mmap": (3, 0x4010F, [2]),  # private, of ordinary pages, and not growing
+    "mmap": (3, 0x4014F, [2]),  # private, of ordinary pages, not growing, and not at a low address
     "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
     "fcntl": (1, 0xFFFFFFFF, [fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL]),
     "ioctl": (1, 0xFFFFFFFF, [0x5401, 0x802C542A]),  # "is this a terminal?"
@@ -54,6 +54,7 @@ _UNAME = struct.Struct("65s" * 6)
 _RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 0x40082104
 _ADD_FD, _IN_ITS_PLACE, _ADDED_FD = 0x40182103, 1, struct.Struct("Q4I")
 _SWITCH_AT_ONCE = 1
+_X86_64 = 0xC000003E
 _WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
 _FROM_A_FOLDER = [
     "openat",
@@ -87,6 +88,7 @@ class Identity(Struct, array_like=True):
     file_numbers: SavedNumbers
     readings: Readings | None = None  # only in an image
     is_pure: bool = False  # likewise
+    fault_action: bytes = bytes(script.ACTION_BYTES)  # what its models have set for SIGSEGV
 
 
 def identity_here(pid: int) -> Identity:
@@ -95,23 +97,19 @@ def identity_here(pid: int) -> Identity:
 
 
 def _filter() -> bytes:
-    load, mask, equal, at_least, give = 0x20, 0x54, 0x15, 0x35, 0x06
-    allow, notify, fail = (give, 0, 0, 0x7FFF0000), (give, 0, 0, 0x7FC00000), 0x50000
-    number, architecture = (load, 0, 0, 0), (load, 0, 0, 4)
-    argument = [(load, 0, 0, 16 + 8 * index) for index in range(6)]
-    code = [architecture, (equal, 1, 0, 0xC000003E), notify, number]
-    for name in _ALLOWED.split():
-        code += (equal, 0, 1, NUMBERS[name]), allow
-    code += argument[5], (equal, 0, 1, OWN_CALL_MARK), allow, number
+    allow, notify, low = bpf.give(bpf.ALLOW), bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
+    rules = [
+        bpf.unless(bpf.equals(bpf.ARCHITECTURE, _X86_64), notify),
+        bpf.on(_ALLOWED.split(), allow),
+        bpf.when(bpf.IS_OURS, allow),
+    ]
     for name, (index, bits, values) in _ALLOWED_IF.items():
-        tests = [line for value in values for line in ((equal, 0, 1, value), allow)]
-        code += (equal, 0, len(tests) + 3, NUMBERS[name]), argument[index], (mask, 0, 0, bits), *tests, notify
+        rules += [bpf.on([name], *(bpf.when(bpf.equals(low[index], each, bits), allow) for each in values))]
     # With restartable sequences the kernel writes into the process. glibc does without, as on an old kernel.
     # So do those who would rather call `statx`.
-    for name in "rseq", "statx":
-        code += (equal, 0, 1, NUMBERS[name]), (give, 0, 0, fail | errno.ENOSYS)
-    code += (equal, 0, 3, NUMBERS["close"]), argument[0], (at_least, 1, 0, script.CONTROL_FD), allow, notify
-    return b"".join(struct.pack("HBBI", *line) for line in code)
+    rules += [bpf.on(["rseq", "statx"], bpf.give(bpf.FAIL | errno.ENOSYS))]
+    rules += [bpf.on(["close"], bpf.unless(bpf.at_least(low[0], script.CONTROL_FD), allow)), notify]
+    return b"".join(rules)
 
 
 FILTER = _filter()
@@ -122,7 +120,7 @@ class Guard:
 
     def __init__(self, listener: int, pid: int, folder: Path, identity: Identity) -> None:
         self.listener = listener
-        self._identity = identity
+        self._identity, self._planned_action = identity, identity.fault_action
         self.numbers = FileNumbers(pid)
         self._continuity = Continuity(pid, identity.readings)
         self.purity = purity.Purity()
@@ -174,6 +172,8 @@ class Guard:
         """The call's result if it is answered here, or None to have the kernel make it."""
         fd = a % (1 << 32)
         self._base = f"fd/{fd}" if name in _FROM_A_FOLDER and fd != _WORKING_FOLDER else "cwd"
+        if name in ("mmap", "mremap") and not self.shares_memory:
+            self._continuity.note_mapping(b if name == "mmap" else c)
         if now := self._continuity.tell_time(name, a):
             return 0 if self._write(b, now) else -errno.EFAULT
         match name:
@@ -211,6 +211,8 @@ class Guard:
             case "rename":
                 self._require_own(a)
                 self._require_own(b)
+            case "rt_sigaction":
+                return self._swap_fault_action(b, c)
             case "getcwd":
                 return self._tell_working_folder(a, b)
             case "getpid" | "gettid":
@@ -238,16 +240,29 @@ class Guard:
                 raise Uncontained(f"it calls {name}")
         return None
 
+    def _swap_fault_action(self, new_address: int, old_address: int) -> int:
+        old = self._identity.fault_action
+        if new_address:
+            action = self._read(new_address, len(old))
+            self._identity = replace(self._identity, fault_action=action)
+            self._write(faults.NEXT_HANDLER_AT, faults.next_handler(self._planned_action, action))
+        return 0 if not old_address or self._write(old_address, old) else -errno.EFAULT
+
     def _is_read_only(self, fd: int) -> bool:
         """The link's mode tells how it was opened; see proc(5)."""
         return not os.lstat(f"/proc/{self._caller}/fd/{fd}").st_mode & stat.S_IWUSR
 
-    def _text(self, address: int) -> str:
+    def _read(self, address: int, size: int) -> bytes:
         with open(f"/proc/{self._caller}/mem", "rb", buffering=0) as memory:
-            try:
-                return os.fsdecode(os.pread(memory.fileno(), script.PAGE_BYTES, address).partition(b"\0")[0])
-            except OSError as error:
+            return os.pread(memory.fileno(), size, address)
+
+    def _text(self, address: int) -> str:
+        try:
+            return os.fsdecode(self._read(address, script.PAGE_BYTES).partition(b"\0")[0])
+        except OSError as error:
+            if error.errno in (errno.EIO, errno.EINVAL):
                 raise Uncontained("it names a file by a bad address") from error
+            raise
 
     def _write(self, address: int, data: bytes) -> bool:
         with open(f"/proc/{self._caller}/mem", "r+b", buffering=0) as memory, suppress(OSError):
@@ -376,8 +391,7 @@ class Guard:
 
     def _tell_numbers(self, address: int, count: int) -> int:
         """Puts the numbers that the runner has been told in the place of true ones, and gives the last."""
-        with open(f"/proc/{self._caller}/mem", "rb", buffering=0) as memory:
-            inodes = memoryview(os.pread(memory.fileno(), 8 * count, address)).cast("Q")
+        inodes = memoryview(self._read(address, 8 * count)).cast("Q")
         self._write(address, struct.pack(f"{len(inodes)}Q", *map(self.numbers.known, inodes)))
         return self.numbers.last
 

@@ -17,17 +17,17 @@ from pathlib import Path
 import msgspec
 import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.runner import continuity, guard, own_folder, purity, script
+from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script
 from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
-from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
+from convoy.fmi.runner.script import ACTION_BYTES, FIRST_FREE_FD, PAGE_BYTES, Script
 
-_MAGIC = b"convoy-image-3\0\0"
+_MAGIC = b"convoy-image-4\0\0"
 _TRAILER = struct.Struct("<QQ")
 _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kernel_state in runner.c
-_ACTION_BYTES = 32
 _THREAD_HEAD_BYTES = 1024  # of glibc's `struct pthread`, whose `tid` lies at 720
 _MOST_RUN_PAGES = 4096
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
@@ -109,6 +109,9 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         descriptors = list(_descriptors(runner, process, numbers, deleted, out))
         files = {each.file for each in regions} | {each.file for each in descriptors}
         hosts = (name for name in files if name and not name.startswith(script.FOLDER))
+        identity = runner.identity
+        if not runner.has_traps:
+            identity = replace(identity, fault_action=_action(kernel, signal.SIGSEGV))
         contents = Contents(
             note,
             _instructions(),
@@ -118,7 +121,7 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
                 if not name.startswith("/dev/")
             },
             runner.entry,
-            runner.identity,
+            identity,
             kernel,
             regions,
             descriptors,
@@ -188,7 +191,8 @@ def _regions(runner: Runner, process: Path, add: Callable[[int, bytes], Span]) -
         for line in os.fsdecode((process / "maps").read_bytes()).split("\n")[:-1]:
             span, rights, offset, _, inode, *path = line.split(maxsplit=5)
             start, end = (int(each, 16) for each in span.split("-"))
-            if not script.is_models(start):
+            end = min(end, script.MAPPINGS_TOP) if rights == "---p" else end
+            if start >= end or not script.is_models(start):
                 continue
             entries = os.pread(page_map.fileno(), (end - start) // PAGE_BYTES * 8, start // PAGE_BYTES * 8)
             if len(entries) * PAGE_BYTES != (end - start) * 8:
@@ -250,23 +254,25 @@ def read(path: Path, checksums: Checksums) -> Contents:
 
 def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
     """In an empty `folder`, which gets its unchanged files from `pristine`. Raises Refused and OSError."""
-    is_watched, entries = contents.identity.is_pure and purity.can_watch(), contents.folder + contents.deleted
-    plan = Script(continuity.FILTER + purity.FILTER * is_watched + guard.FILTER)
+    identity, entries = contents.identity, contents.folder + contents.deleted
+    readings = identity.readings
+    assert readings
+    is_watched = identity.is_pure and continuity.can_trap_cpuid()
+    plan = Script(continuity.filter_for(readings) + purity.FILTER * is_watched + guard.FILTER)
     with path.open("rb") as file:
         own_folder.unpack_folder(entries, file, pristine, checksums, folder)
     plan_memory(plan, contents.regions, path.resolve())
     plan_kernel(plan, contents.kernel)
+    faults.plan_handler(plan, identity.fault_action)
     plan.call("chdir", contents.working_folder)
     plan.call("umask", contents.umask)
-    plan.trap_cycle_counter()  # it cannot go on from the image's
-    if is_watched:
-        purity.set_traps(plan)
+    plan.set_traps(has_cpuid=not is_watched and readings.cpu == continuity.this_cpu())
     # Each is opened as the first free one, and then moved. So that one comes last.
     for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
         _plan_descriptor(plan, each)
     for number in contents.closed:
         plan.call("close", number)
-    runner = Runner(folder, plan.finish(contents.entry), contents.identity, is_watched)
+    runner = Runner(folder, plan.finish(contents.entry), identity, is_watched)
     with runner.ending_on_error():
         own_folder.set_modes_and_times(entries, folder)
         for entry in contents.deleted:
@@ -287,13 +293,18 @@ def plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
     plan.call("close", FIRST_FREE_FD)
 
 
+def _action(kernel: bytes, signal_number: int) -> bytes:
+    at = _KERNEL.size + (signal_number - 1) * ACTION_BYTES
+    return kernel[at : at + ACTION_BYTES]
+
+
 def plan_kernel(plan: Script, kernel: bytes) -> None:
     heap_end, thread_block, *robust_list, blocked, signal_stack = _KERNEL.unpack_from(kernel)
     plan.end_heap_at(heap_end)
     plan.call("arch_prctl", 0x1002, thread_block)  # ARCH_SET_FS
     plan.call("set_robust_list", *robust_list)
-    for number, at in enumerate(range(_KERNEL.size, len(kernel), _ACTION_BYTES), 1):
-        if any(action := kernel[at : at + _ACTION_BYTES]):
+    for number in range(1, signal.NSIG):
+        if number != signal.SIGSEGV and any(action := _action(kernel, number)):
             plan.call("rt_sigaction", number, action, 0, len(blocked))
     plan.call("sigaltstack", signal_stack, 0)
     plan.call("rt_sigprocmask", signal.SIG_SETMASK, blocked, 0, len(blocked))

@@ -14,7 +14,13 @@ __asm__(".text\n"
         "      mov 8(%rsp),%r9; syscall; xor %r9d,%r9d; ret\n"
         ".lcomm stack,4096\n" /* the kernel's is about to be unmapped */
         ".globl _start\n"
-        "_start: lea stack+4096,%rsp; and $-16,%rsp; call run");
+        "_start: lea stack+4096,%rsp; and $-16,%rsp; call run\n"
+        /* SIGSEGV comes here first, and goes on to the models' handler with every register as it was. See faults.py. */
+        ".org _start+32\n"
+        "      cmpq $13,200(%rdx); je 1f\n" /* the context's trap number: general protection */
+        "      cmpq $1,0x3ff000; jbe 1f; jmp *0x3ff000\n"
+        "1:    push $-1; mov %rsp,%rsi; xor %edi,%edi; xor %edx,%edx; mov $8,%r10d; mov $14,%eax; syscall\n"
+        "      hlt"); /* with all signals blocked, that is fatal */
 
 /* Each line of the script is a call's number and six arguments. The last has -1, a stack pointer and an address. */
 void run(void) {

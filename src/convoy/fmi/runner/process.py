@@ -7,7 +7,7 @@ import signal
 import socket
 import struct
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
@@ -16,12 +16,11 @@ from convoy.fmi.runner import calls, guard, owner, script
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import OWN_FOLDERS
 
-PROGRAM, _LOADER = (Path(__file__).with_name(name + EXTENSION_SUFFIXES[0]) for name in ("_runner", "_loader"))
+PROGRAM = Path(__file__).with_name("_runner" + EXTENSION_SUFFIXES[0])
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _WORD = struct.Struct("q")
 _READ_BYTES = 64 << 10
-_FIXED_ADDRESSES, _QUERY = 0x40000, 0xFFFFFFFF  # for personality(2)
 _MFD_CLOEXEC = 1
 _SIGNALS = signal.valid_signals()
 
@@ -40,17 +39,6 @@ def memory_file(name: bytes) -> int:
     if fd < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return fd
-
-
-@contextmanager
-def _fixed_addresses() -> Iterator[None]:
-    """For the programs started meanwhile. Containers may refuse that, and images work all the same."""
-    before = _LIBC.personality(ctypes.c_ulong(_QUERY))
-    _LIBC.personality(before | _FIXED_ADDRESSES)
-    try:
-        yield
-    finally:
-        _LIBC.personality(before)
 
 
 def start(folder: Path) -> "Runner":
@@ -75,6 +63,7 @@ class Runner:
         self.folder = folder.resolve()
         self.pid = 0
         self._is_watched = is_watched  # see purity.py
+        self.has_traps = is_watched or identity is not None  # see faults.py
         self._owner = owner.CURRENT.get()
         self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
         self._guard: guard.Guard | None = None
@@ -96,14 +85,12 @@ class Runner:
             self._guard.numbers.restore(identity.file_numbers)
             self.purity = self._guard.purity
             if is_watched:
-                self.purity.begin(self.pid)
+                self.purity.begin()
 
     def _spawn(self, planned: bytes, control: socket.socket) -> None:
-        with ExitStack() as stack:
-            file = stack.enter_context(open(memory_file(b"convoy-script"), "wb"))
+        with open(memory_file(b"convoy-script"), "wb") as file:
             file.write(planned)
             file.flush()
-            stack.enter_context(_fixed_addresses())
             files = [
                 *((os.POSIX_SPAWN_DUP2, fd, to) for to, fd in enumerate(self._owner.output_fds, 1)),
                 (os.POSIX_SPAWN_DUP2, file.fileno(), 0),  # in a driver, it may have the number of the next
@@ -114,7 +101,7 @@ class Runner:
                 (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
             ]
             self.pid = os.posix_spawn(
-                _LOADER,
+                script.LOADER,
                 ["convoy-runner"],
                 {},
                 file_actions=files,

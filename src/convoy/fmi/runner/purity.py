@@ -6,14 +6,11 @@ it is pure no more. It cannot go on from `rdtsc`, `cpuid` or new code, so those 
 
 import os
 import re
-import struct
-from functools import cache
 from pathlib import Path
 
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model
-from convoy.fmi.runner import script
-from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
+from convoy.fmi.runner import bpf, continuity, faults, script
 
 # The guard's own filter lets these pass.
 CALLS = (
@@ -28,43 +25,24 @@ _FOR_THE_LOADER = re.compile(r"ld\.so\.cache|lib(c|m|mvec|dl|rt|pthread)\.so\.\d
 # No system call shows these: the environment is the host's, and a handler would catch the traps.
 _UNSEEN_NAMES = re.compile(rb"(secure_)?getenv|_*environ|getauxval|_*(sysv_|bsd_)?signal|sig(action|set)")
 _UNSEEN_CODE = re.compile(rb"\x0f\xc7[\xf0-\xff]")  # rdrand, rdseed and rdpid, which cannot be trapped
-_FIXED_ADDRESSES = 0x40000
-_ARCH_SET_CPUID = 0x1012
 
 
 def _filter() -> bytes:
     """Goes before the guard's filter. What ld.so and our own code call is not watched."""
-    load, equal, has_bits, give = 0x20, 0x15, 0x45, 0x06
-    notify, number = (give, 0, 0, 0x7FC00000), (load, 0, 0, 0)
-    argument = [(load, 0, 0, 16 + 8 * index) for index in range(6)]
-    code = [number]
-    for name in CALLS:
-        code += (equal, 0, 1, NUMBERS[name]), notify
-    for name in "mmap", "mprotect":
-        code += number, (equal, 0, 3, NUMBERS[name]), argument[2], (has_bits, 0, 1, script.EXECUTE), notify
-    code[:0] = argument[5], (equal, len(code), 0, OWN_CALL_MARK)
-    for top_half in 0, script.INTERPRETER_AT >> 32:  # of the caller's address, in loader.c or ld.so
-        code[:0] = (load, 0, 0, 12), (equal, len(code), 0, top_half)
-    return b"".join(struct.pack("HBBI", *line) for line in code)
+    notify = bpf.give(bpf.NOTIFY)
+    new_code = bpf.on(["mmap", "mprotect"], bpf.when(bpf.has_bits(bpf.LOW_HALVES[2], script.EXECUTE), notify))
+    rules = bpf.unless(bpf.IS_OURS, bpf.on(CALLS, notify), new_code, faults.FILTER)
+    for top_half in 0, script.INTERPRETER_AT >> 32:  # in loader.c or ld.so
+        rules = bpf.unless(bpf.equals(bpf.CALLERS_TOP_HALF, top_half), rules)
+    return rules
 
 
 FILTER = _filter()
 
 
-@cache
-def can_watch() -> bool:
-    return " cpuid_fault" in Path("/proc/cpuinfo").read_text()
-
-
-def set_traps(plan: script.Script) -> None:
-    """Only for a runner that starts from an image, as ld.so needs both instructions."""
-    plan.trap_cycle_counter()
-    plan.call("arch_prctl", _ARCH_SET_CPUID, 0)
-
-
 def obstacle(model: Model) -> str | None:
     """Why no watch could show it to be pure."""
-    if not can_watch():
+    if not continuity.can_trap_cpuid():
         return "this host's CPU cannot trap `cpuid`"
     for file in model.stock.files:
         with Path(model.folder, file.path).open("rb") as opened:
@@ -86,10 +64,9 @@ class Purity:
         self.problem: str | None = "it is not watched"
         self._is_loader = False
 
-    def begin(self, pid: int) -> None:
+    def begin(self) -> None:
         """Once a watched runner has started, and before it loads a model."""
-        is_fixed = int(Path(f"/proc/{pid}/personality").read_text(), 16) & _FIXED_ADDRESSES
-        self.problem = None if is_fixed else "this host refuses it fixed addresses"
+        self.problem = None
 
     def note_call(self, name: str, callers_address: int, is_models: bool) -> None:
         """The methods below are about this call. No model makes those that fork a scout."""

@@ -40,7 +40,7 @@ class _Blank:
         image.plan_kernel(plan, contents.kernel)
         plan.call("chdir", script.FOLDER)
         if is_watched:
-            purity.set_traps(plan)
+            plan.set_traps(has_cpuid=False)
         return plan.finish(contents.entry)
 
     def _present_states(self) -> list[tuple[int, int]]:

@@ -6,10 +6,12 @@ import signal
 import socket
 import struct
 from collections.abc import Mapping
+from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
 
+LOADER = Path(__file__).with_name("_loader" + EXTENSION_SUFFIXES[0])
 PAGE_BYTES = 4096
 CONTROL_FD, SCRIPT_FD, FOLDER_FD, PROGRAM_FD = range(900, 904)  # these are in layout.h too
 FIRST_FREE_FD = 3
@@ -17,19 +19,23 @@ FIRST_FREE_FD = 3
 FOLDER = f"/proc/self/fd/{FOLDER_FD}"
 PROGRAM = f"/proc/self/fd/{PROGRAM_FD}"
 READ, WRITE, EXECUTE = 1, 2, 4
+ACTION_BYTES = 32  # of what the kernel keeps for a signal
 
 # Addresses, all far from where the kernel puts mappings. No image holds what lies in the first two ranges.
 _LOADER = range(0x200000, 0x400000)
 _OWN = range(1 << 36, 7 << 36)  # see layout.h
 PROGRESS_AT = 6 << 36
-_STACK_TOP, INTERPRETER_AT, _HEAP_AT, _CEILING = 15 << 40, 16 << 40, 17 << 40, (1 << 47) - PAGE_BYTES
+_STACK_TOP, INTERPRETER_AT, _HEAP_AT, _CEILING = 2 << 38, 3 << 38, 4 << 38, (1 << 47) - PAGE_BYTES
+# The kernel fills the highest gap below a base that it draws by lot. All from here up is kept full, and that
+# base always lies above this, so mappings have the same addresses on every host.
+MAPPINGS_TOP = 4 << 40
 
 _INTERPRETER = "/lib64/ld-linux-x86-64.so.2"  # as the ABI has it
 _STACK_BYTES = range(8 << 20, 1 << 30)
 _PRIVATE_AND_FIXED, _ANONYMOUS_AND_UNRESERVED = 0x12, 0x4020
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_NO_NEW_PRIVS = 1, 15, 35, 14, 38
 _SET_MODE_FILTER, _NEW_LISTENER, _KEEP_SPECULATION = 1, 8, 4
-_PR_SET_TSC, _PR_TSC_SIGSEGV = 26, 2
+_PR_SET_TSC, _PR_TSC_SIGSEGV, _ARCH_SET_CPUID = 26, 2, 0x1012
 _LOADABLE = 1
 
 Argument = int | str | bytes | Path
@@ -54,6 +60,8 @@ class Script:
         self.call("prctl", _PR_SET_NAME, "convoy-runner")
         self.call("munmap", _LOADER.stop, _OWN.start - _LOADER.stop)
         self.call("munmap", _OWN.stop, _CEILING - _OWN.stop)
+        self.map(MAPPINGS_TOP, _CEILING, 0)
+        self.map(_LOADER.stop - PAGE_BYTES, _LOADER.stop, READ | WRITE)
         self.call("close_range", FIRST_FREE_FD, CONTROL_FD - 1)
         self.call("close_range", PROGRAM_FD + 1, -1)
         self._guard(seccomp_filter)
@@ -86,8 +94,11 @@ class Script:
             self.call("mmap", start, end - start, protection, _PRIVATE_AND_FIXED, FIRST_FREE_FD, offset)
             self.call("close", FIRST_FREE_FD)
 
-    def trap_cycle_counter(self) -> None:
+    def set_traps(self, has_cpuid: bool) -> None:
+        """Makes `rdtsc` fault, and perhaps `cpuid`. Only for a start from an image, as ld.so needs both."""
         self.call("prctl", _PR_SET_TSC, _PR_TSC_SIGSEGV)
+        if not has_cpuid:
+            self.call("arch_prctl", _ARCH_SET_CPUID, 0)
 
     def end_heap_at(self, end: int) -> None:
         """Or `brk` would move the loader's heap. This form of the call needs no privilege."""
@@ -97,11 +108,8 @@ class Script:
 
     def finish(self, entry: int, stack: int = 0) -> bytes:
         """It ends with a jump. With no `stack`, it lends one."""
-        if not stack:
-            self.map(_LOADER.stop - PAGE_BYTES, _LOADER.stop, READ | WRITE)
-            stack = _LOADER.stop - 8
         self.call("dup3", PROGRAM_FD, SCRIPT_FD)  # no model may get that number, as images leave it out
-        self._lines += _words(-1, stack, entry)
+        self._lines += _words(-1, stack or _LOADER.stop - 8, entry)
         self._data[:8] = _words(len(self._data))
         return bytes(self._data + self._lines)
 
