@@ -29,3 +29,6 @@ The test is now in `tests/scenario/read/tables/test_blocks_and_times.py`.
 **Closed.** By structure: an unused column may be a second table's times if it rises in every row (two rows may be equal, as in a jump), differs from the table's times, and states no unit
 of another kind. Then the scenario must give `time`, and that is the user's statement for the whole block. Only a column that no layout could make such times is exempt: one before the time and all
 used columns, or after them all where the time comes first. In a MAT-file any unused vector of that length counts. The cost is one line for a log with a plain `distance` before its speed.
+
+**The last form** was `time,w,v,x`, where `x` holds the times of `v`. A rising column after all used ones is now exempt only if no other numbers stand before the last used one, as in `time,v,distance`:
+the first table would then have no values. A wider log with a plain `distance` at its end needs `time`, or a unit in that heading.

@@ -35,9 +35,9 @@ def driven(folder, csv, options=""):
      "time,v,,Notes\n0,1,,dry\n2,3\n,,,by the track", "time,w,,time,v\n0,9,,0,1\n5,9,,2,3\n7,9,,,",
      "CYCLE.TXT\tA schedule\nTime, secs v, mph\n0\t1\n2\t3", "t,a,s [m],v\n0,1,0,1\n2,1,200,3",
      "Speed in km/h, flow in l / min, 1/min\ntime,v" + ROWS, "stamp,t,v\n23:59:59,0,1\n00:00:01,2,3",
-     "time,gear,clock [ms],T_min,v,distance\n0,1,0,9,1,0\n2,1,2000,8,3,4",
+     "time,gear,clock [ms],T_min,v,distance [m]\n0,1,0,9,1,0\n2,1,2000,8,3,4", "time,v,x\n0,1,0\n2,3,4",
      "No,T,v\n-,s,m\n1,0,1\n2,2,3"],
-    ids=range(15),
+    ids=range(16),
 )  # fmt: skip
 def test_a_table_is_found_by_its_structure(tmp_path, csv):
     assert read(tmp_path, csv) == ([0, 2], [1, 3])
@@ -203,7 +203,7 @@ def test_extend_is_not_advised_for_a_table_that_the_run_never_reaches(tmp_path):
 def test_a_row_of_sums_is_no_sample(tmp_path, label):  # bug 497
     csv = f"phase,time,speed\ntown,0,0\ntown,10,5\nroad,20,30\n{label},30,35"
     assert "line 5" in refusal(tmp_path, driven(tmp_path, csv))
-    assert plans(tmp_path, driven(tmp_path, csv.replace("road", label)))
+    assert plans(tmp_path, driven(tmp_path, csv.replace("road", label).replace("35", "36")))
     assert plans(tmp_path, driven(tmp_path, csv.replace(",30,35", ",,")))
 
 
@@ -223,6 +223,7 @@ def test_a_second_table_is_noticed_within_a_range_or_by_its_length(tmp_path, csv
     ["time,w,x,v\n0,0,0,1\n9,5,2,3", "time,x,w,v\n0,0,0,1\n9,2,0,3", "x,v,time,w\n0,1,0,0\n2,3,9,0",
      "w,time,v,x\n0,0,1,0\n0,9,3,2", "time,w,x [ms],v\n0,0,0,1\n9,0,9,3",
      "time,w,x,v\n0,0,900,1\n9,0,909,3", "time,w,x,v\n0,0,0:00:00,1\n9,0,0:00:02,3",
+     "time,w,v,x\n0,5,1,0\n9,0,3,2", "time,w,v,u,x\n0,,1,7,0\n9,5,3,7,2",
      "time,w,x,v\n0,0,0,1\n1,0,2,1\n2,0,2,3\n9,0,4,3"],
 )  # fmt: skip
 def test_so_is_one_of_the_same_length_whatever_the_headings(tmp_path, csv):  # bug 294
@@ -239,6 +240,34 @@ def test_a_row_of_maxima_is_no_sample(tmp_path):  # bug 804
     assert read(tmp_path, csv, range="A1:C4") == ([0, 2], [7, 3])
     assert read(tmp_path, csv, range="A1:C5") == ([0, 2, 2], [7, 3, 7])
     assert read(tmp_path, csv.replace("Max,2,7", "end,2,3"))[1] == [7, 3, 3]
+
+
+def test_the_range_that_is_named_reads_a_second_table_whose_times_follow_it(tmp_path):  # bug 294
+    csv = "time,w,v,x\n0,5,1,0\n9,0,3,2"
+    with pytest.raises(Refused, match='time = "x" and range = "C1:D"'):
+        read(tmp_path, csv)
+    assert read(tmp_path, csv, time="x", range="C1:D", time_unit="s") == ([0, 2], [1, 3])
+
+
+@pytest.mark.parametrize(
+    ("values", "last"),
+    [([7, 3, 5], "3,15"), ([7, -9, 5, 1], "6,4"), ([33.33] * 4, "6,133.33"), ([2, 4] * 5, "45,3"),
+     ([2, 4] * 5, "10,30")],
+    ids=["short", "signed", "rounded", "beside a mean", "beside a count"],
+)  # fmt: skip
+def test_nor_is_a_row_of_sums_with_no_label(tmp_path, values, last):  # bug 804
+    csv = "".join(["time,v\n", *(f"{time},{value}\n" for time, value in enumerate(values)), last])
+    without, whole = f"A1:B{len(values) + 1}", f"A1:B{len(values) + 2}"
+    with pytest.raises(Refused, match=f'"{without}" if it is a summary.*"{whole}" if it is a sample'):
+        read(tmp_path, csv)
+    assert read(tmp_path, csv, range=without)[1] == values
+    assert read(tmp_path, csv, range=whole)[1][:-1] == values
+
+
+@pytest.mark.parametrize("values", [[0, 0, 5, 5], [0, 5, 9, 2], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6]])
+def test_numbers_that_add_up_by_chance_are_samples(tmp_path, values):
+    csv = "".join(["time,v\n", *(f"{time},{value}\n" for time, value in enumerate(values))])
+    assert read(tmp_path, csv)[1] == values
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="bugs 370, 386 and 448")

@@ -3,9 +3,9 @@
 import itertools
 import math
 import re
-from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures
@@ -26,6 +26,8 @@ from convoy.scenario.read.tables.table_block import Block
 from convoy.text import quoted
 
 _WORD = re.compile(r"[\w°/]{2,}|%")
+_SHOWN_DIGITS = 1e-3  # a sheet adds up more digits than it shows
+_NO_CHANCE = 8  # so many numbers do not add up to the next one by chance, as 0, 1 and 2 do
 
 
 def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
@@ -53,7 +55,7 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
         for name, place in zip(names, block.used, strict=True)
     }
     if sheet.header.line and not cell_range.has_last_line(entry.range):  # a MAT-file's vectors have no lines
-        _refuse_last_jump(sheet, block, times_s, columns.values())
+        _refuse_summary(sheet, block, np.array(times_s), [each.values for each in columns.values()])
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     return samples.series(entry, columns, ends_count=True)
 
@@ -105,12 +107,17 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
 def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[float]) -> None:
     """Two tables with no empty column between them look like one, but the second has times of its own.
 
-    Those may follow its values only where the first table's do, so never if the times are the first numbers.
+    Those may follow its values, unless that would leave the first table nothing but times.
     """
     cells, used = sheet.header.cells, set(block.used)
     start = block.columns.start if min(used) < block.time else block.time + 1
-    is_leading = not any(map(numerals.starts_number, sheet.rows[0].cells[block.columns.start : block.time]))
-    stop = max(used) if is_leading else block.columns.stop
+    earlier = {*range(block.columns.start, max(used))} - {block.time}
+    has_other_values = max(used) < block.time or any(
+        numerals.starts_number(row.cells[place]) or row.cells[place].lower() in numerals.TRUTH
+        for row in sheet.rows
+        for place in earlier
+    )
+    stop = block.columns.stop if has_other_values else max(used)
     last = sheet.rows[-1].cells
     for place in reversed(range(start, stop)):
         is_shorter = not last[place] and not all(last[each] for each in used if each > place)
@@ -120,25 +127,44 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
             and cells[place]
             and time_columns.may_start_table(sheet, place, block.units[place], mark, times_s, is_shorter)
         ):
-            second = cell_range.line_to_add(range(place, block.columns.stop), sheet.header.line)
+            own = range(min(used), place + 1) if place > max(used) else range(place, block.columns.stop)
+            second = cell_range.line_to_add(own, sheet.header.line)
             raise Refused(
                 f"line {sheet.header.line}: both {quoted(cells[block.time])} and {quoted(cells[place])} "
                 f"may hold the times; add time = {quoted(cells[block.time])} if this is one table, or "
-                f"time = {quoted(cells[place])} and {second} if a second one starts there"
+                f"time = {quoted(cells[place])} and {second} if that is a second one"
             )
 
 
-def _refuse_last_jump(sheet: Sheet, block: Block, times_s: list[float], columns: Iterable[Samples]) -> None:
-    """A row of maxima repeats the last time, just as a jump does."""
-    if times_s[-2:-1] == times_s[-1:] and any(
-        each.values[-1] != each.values[-2] and not math.isnan(each.values[-1]) for each in columns
-    ):
-        top = min(row.line for row in (*sheet.above, sheet.header))  # a row of units may stand above
-        before, last = (cell_range.line_to_add(block.columns, top, row.line) for row in sheet.rows[-2:])
-        raise Refused(
-            f"line {sheet.rows[-1].line}: repeats the last time with other values; add {before} if it is a "
-            f"summary, such as a row of maxima, or {last} if it is a jump"
-        )
+def _refuse_summary(
+    sheet: Sheet, block: Block, times_s: NDArray[np.float64], columns: list[NDArray[np.float64]]
+) -> None:
+    """A row of maxima repeats the last time, just as a jump does. A row of sums passes for a late sample."""
+    if len(times_s) < 2 or all(each[-1] == each[-2] or math.isnan(each[-1]) for each in columns):
+        return
+    sums = [each for each in columns if _ends_in_sum(each)]
+    if times_s[-1] == times_s[-2]:
+        doubt, summary, sample = "repeats the last time with other values", "maxima", "a jump"
+    elif (_ends_in_sum(times_s) and (sums or _is_no_chance(times_s))) or any(map(_is_no_chance, sums)):
+        doubt, summary, sample = "holds the sum of the numbers above it", "sums", "a sample"
+    else:
+        return
+    top = min(row.line for row in (*sheet.above, sheet.header))  # a row of units may stand above
+    before, last = (cell_range.line_to_add(block.columns, top, row.line) for row in sheet.rows[-2:])
+    raise Refused(
+        f"line {sheet.rows[-1].line}: {doubt}; add {before} if it is a summary, such as a row of {summary}, "
+        f"or {last} if it is {sample}"
+    )
+
+
+def _ends_in_sum(numbers: NDArray[np.float64]) -> bool:
+    return math.isclose(numbers[-1], np.nansum(numbers[:-1]), rel_tol=_SHOWN_DIGITS, abs_tol=1e-12)
+
+
+def _is_no_chance(numbers: NDArray[np.float64]) -> bool:
+    """Whether the last one is a sum of many, and not of some that cancel each other."""
+    sizes = np.abs(np.nan_to_num(numbers))
+    return bool(np.count_nonzero(sizes[:-1]) >= _NO_CHANCE and sizes[-1] > sizes[:-1].max())
 
 
 def _refuse_change_of_unit(sheet: Sheet, block: Block) -> None:
