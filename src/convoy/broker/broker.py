@@ -152,7 +152,7 @@ class Broker:
         self.membership = desk.operators.membership
         self._leaving = leaving_hosts.LeavingHosts(cluster, probation, self.membership.record)
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
-        masters.on_bug = shell.crashed
+        masters.on_bug, masters.on_lead = shell.crashed, precedents.Precedents(cluster).note_led
         masters.on_pulse = self._send_receipts  # so that the two share a frame
 
     def start(self) -> None:
@@ -170,7 +170,6 @@ class Broker:
         self._tasks.repeat(0.25, self.held.share_room)
         self._tasks.repeat(1.0, self.held.repin)
         self._tasks.repeat(reruns.PERIOD_S, reruns.Reruns(self.cluster).review)
-        self._tasks.repeat(precedents.PERIOD_S, precedents.Precedents(self.cluster).review)
         self._tasks.repeat(pins.PERIOD_S, self._pinning.survey)
         self._tasks.repeat(admitter.PERIOD_S, self._when_sure(admitter.Admitter(self.cluster).review))
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))

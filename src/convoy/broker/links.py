@@ -17,7 +17,8 @@ from convoy.errors import Refused
 from convoy.log.messages import BriefEnvelope, Envelope
 from convoy.master.copies.roster import run_of
 from convoy.wire.link.abridging import Abridging
-from convoy.wire.link.channel import PIECE_BYTES, Link, is_of_unknown_kind
+from convoy.wire.link.channel import Link
+from convoy.wire.link.parcels import PIECE_BYTES, is_of_unknown_kind
 from convoy.wire.messages.hosting import Load, Message, Offer, OfferPart
 from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts

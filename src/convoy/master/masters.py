@@ -52,6 +52,7 @@ class Masters:
         self.is_over: Callable[[str], bool] = lambda run_id: False
         self.epoch_if_placeless: Callable[[str], int | None] = lambda run_id: None
         self.on_pulse: Callable[[], None] = lambda: None
+        self.on_lead: Callable[[Job], None] = lambda job: None
         self.on_bug: Callable[[Exception], None] = _raise
         self.seats = SeatOwners(self.hosts)
         self._around = Surroundings(name, send, self.hosts, self.seats)
@@ -223,6 +224,7 @@ class Masters:
         if numbers and earlier_epoch == epoch:
             tenure.numbers = numbers
         self._guard(job.id, partial(self._build, tenure))
+        self.on_lead(job)
 
     def _build(self, tenure: Tenure) -> None:
         if tenure.has_end or not tenure.is_saved:
@@ -282,9 +284,11 @@ class Masters:
         runs = (self._runs.get(run_id) for run_id, tenure in self._tenures.items() if not tenure.comparison)
         return [(run.job, run.exact.end_step) for run in runs if run and run.exact.is_complete]
 
-    def precedents(self) -> list[tuple[Precedent, Job]]:
-        """Of the scouted loops that may still use an earlier run's rows."""
-        return [(each, run.job) for run in self._runs.values() for each in run.precedents()]
+    def precedents(self, run_id: str) -> list[Precedent] | None:
+        """Of its scouted loops that may still use an earlier run's rows. None if it is not led here."""
+        if run := self._runs.get(run_id):
+            return run.precedents()
+        return [] if run_id in self._tenures else None
 
     def note_compared(self, run_id: str, comparison: Comparison) -> None:
         if tenure := self._tenures.get(run_id):

@@ -14,7 +14,7 @@ from support.net import Keys, Recorder, broker, on_uvloop, until
 
 from convoy.broker import links
 from convoy.broker.base.tasks import Future
-from convoy.wire.link import channel
+from convoy.wire.link import parcels
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
 from convoy.wire.messages import requests as rq
@@ -152,10 +152,10 @@ def test_hosts_messages_beyond_the_budget_are_taken_at_once_and_in_order(monkeyp
 
 
 def test_a_parcel_of_more_messages_than_any_sender_makes_is_not_decoded():
-    lane = channel._Lane(0)
+    lane = parcels.Lane(0)
     while not lane.sealed:
         lane.add(0)
-    parcel, decode = bytes(lane.sealed[0][1:]), channel.parcel_decoder(int)
+    parcel, decode = bytes(lane.sealed[0][1:]), parcels.parcel_decoder(int)
     assert len(decode(parcel)) > 32_000
     with pytest.raises(Exception, match="length <="):
         decode(b"\xdd" + (40_000).to_bytes(4) + bytes(40_000))

@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire._native import decoded_bytes
-from convoy.wire.link import channel
+from convoy.wire.link import channel, parcels
 from convoy.wire.messages import offers
 from convoy.wire.messages.access_policy import Statement, Terms
 from convoy.wire.messages.hosting import Offer, Offered
@@ -71,13 +71,13 @@ def test_the_largest_offer_of_a_sound_host_fits(kind):
     terms = {"m": Terms(outputs=("ab",) * (offers.MAX_STATEMENT_BYTES // 3 - 100))}
     assert offers.stated(terms) == terms
     small, large, builds = offered(1 << 20), offered(offers.MAX_INTERFACE_BYTES), ["0" * 64] * 10_000
-    neighbours = msgpack.encode([Strays({})] * (channel.PIECE_BYTES // 9))
+    neighbours = msgpack.encode([Strays({})] * (parcels.PIECE_BYTES // 9))
     for models in [small, large], [large, small]:
         for part in offers.in_parts(Offer(models, 1.0, 1, Statement(1, terms), builds, builds, builds)):
             parcel = neighbours + msgpack.encode(part)
-            assert len(parcel) + decoded_bytes(parcel) < channel.DECODED_LIMIT_BYTES
+            assert len(parcel) + decoded_bytes(parcel) < parcels.DECODED_LIMIT_BYTES
 
 
 def test_as_do_its_largest_rows():
     parcel = msgpack.encode(Outputs("copy", 1, 1, 1, bytes(channel.MESSAGE_LIMIT_BYTES["host"]), 0, 0, False))
-    assert len(parcel) + decoded_bytes(parcel) < channel.DECODED_LIMIT_BYTES
+    assert len(parcel) + decoded_bytes(parcel) < parcels.DECODED_LIMIT_BYTES

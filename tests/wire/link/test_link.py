@@ -12,7 +12,7 @@ from picows import WSMsgType
 from support.net import Keys, Note, Recorder, broker, on_uvloop, relay, until
 
 from convoy.fleet.layout import Line
-from convoy.wire.link import channel, dialer
+from convoy.wire.link import channel, dialer, parcels
 from convoy.wire.link.dialer import Dialer, dial
 from convoy.wire.link.route import Route
 from convoy.wire.link.server import listen
@@ -29,27 +29,27 @@ async def connect(keys, server, handler=None, name="voltcell-1", **options):
 
 
 @settings(max_examples=60, derandomize=True, deadline=None)
-@given(st.lists(st.integers(0, 40) | st.integers(-30, 30).map(lambda n: 2 * channel.PIECE_BYTES + n)))
+@given(st.lists(st.integers(0, 40) | st.integers(-30, 30).map(lambda n: 2 * parcels.PIECE_BYTES + n)))
 def test_a_lane_cuts_parcels_into_frames_that_join_up_again(sizes):
-    lane = channel._Lane(0)
+    lane = parcels.Lane(0)
     notes = [Note(number, random.Random(number).randbytes(size)) for number, size in enumerate(sizes)]
     for note in notes:
         lane.add(note)
     parcel, received = b"", []
     while lane.count or lane.sealed:
         frame = lane.take_frame()
-        assert 1 < len(frame) <= channel.FRAME_LIMIT_BYTES
+        assert 1 < len(frame) <= parcels.FRAME_LIMIT_BYTES
         parcel += frame[1:]
         if frame[0] == 0:
             received += msgspec.msgpack.decode(parcel, type=list[Note])
             parcel = b""
-    assert received == notes and lane.sealed_bytes == 0
+    assert received == notes and lane.size_bytes == 0
 
 
 @on_uvloop
 async def test_each_lane_keeps_its_order_and_bulk_overtakes_nothing(keys):
     chance, far = random.Random(1), Recorder()
-    sizes = [0, 100, channel.PIECE_BYTES - 16, 100_000, 700_000]
+    sizes = [0, 100, parcels.PIECE_BYTES - 16, 100_000, 700_000]
     notes = [Note(number, chance.randbytes(chance.choice(sizes))) for number in range(200)]
     bulk = {note.number for note in notes if chance.random() < 0.5}
     async with broker(keys, far) as server:
@@ -166,7 +166,7 @@ async def test_damaged_frames_close_their_link_and_harm_no_other(keys, caplog):
     chance, far = random.Random(3), Recorder()
     sound = b"\x00" + msgspec.msgpack.encode([Note(7, b"data"), Note(8)])
     certain = [b"", b"\x09", b"\x05cert", b"\x00", b"\x00\xdd\xff\xff\xff\xff", b"\x00" + b"\x91" * 30_000]
-    certain += [bytes(channel.FRAME_LIMIT_BYTES + 1), bytes(1 << 20), sound + b"\x00", sound[:-1]]
+    certain += [bytes(parcels.FRAME_LIMIT_BYTES + 1), bytes(1 << 20), sound + b"\x00", sound[:-1]]
 
     def mutated():
         frame = bytearray(sound)
@@ -223,7 +223,7 @@ async def test_a_dialer_drops_a_silent_link_and_comes_back_after_the_heal(keys, 
 @on_uvloop
 async def test_a_frame_that_takes_longer_than_the_silence_limit_keeps_its_link(keys, tmp_path, monkeypatch):
     monkeypatch.setattr(dialer, "SILENCE_LIMIT_S", 1.0)
-    near, far, note = Recorder(), Recorder(), Note(1, bytes(channel.PIECE_BYTES - 100))
+    near, far, note = Recorder(), Recorder(), Note(1, bytes(parcels.PIECE_BYTES - 100))
     async with broker(keys, far) as server:
         with relay(tmp_path / "fleet", [server.address], {"voltcell": Line(10, 0.08)}) as fleet:
             link = await connect(keys, server, near, route=Route(fleet.layout.proxy_for("voltcell-1")))

@@ -1,7 +1,9 @@
 """Reads each scouted loop the rows of its company's latest earlier run of the same name."""
 
+from functools import partial
 from itertools import islice
 
+from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.runs.reading import Cursor, Gone
@@ -10,31 +12,46 @@ from convoy.master.scouts.precedent import Precedent
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.records import Job
 
-PERIOD_S = 0.1
+_PERIOD_S = 0.1
 _MOST_BATCHES, _MOST_RUNS = 2000, 200_000  # through which it looks back: all companies', and its own
 _KEPT_BYTES, _NAME_BYTES = 64 << 20, 200
 
 
 class Precedents:
-    """Call `review` every PERIOD_S."""
+    """Looks for a run's earlier one when this broker becomes its master."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._cursors: dict[Precedent, Cursor] = {}
-        self._busy: set[Precedent] = set()
+        self._followed: set[str] = set()
         self._earlier = Cache[str, dict[str, str]](_KEPT_BYTES)  # by batch, then by the name of a run
+        self._searches: dict[str, Future[dict[str, str]]] = {}  # likewise, while they go on
 
-    async def review(self) -> None:
-        jobs = dict(self._cluster.masters.precedents())
-        self._cursors = {each: cursor for each, cursor in self._cursors.items() if each in jobs}
-        for precedent, job in jobs.items():
-            if precedent.wants_rows and precedent not in self._busy:
-                if precedent in self._cursors or (run := (await self._earlier_runs(job)).get(job.plan.name)):
-                    self._busy.add(precedent)
-                    cursor = self._cursors.get(precedent) or Cursor(self._cluster, job.customer, run or "")
-                    self._cluster.tasks.spawn(self._read(precedent, cursor))
-                else:
-                    precedent.end()
+    def note_led(self, job: Job) -> None:
+        if job.scouts and job.id not in self._followed:
+            self._followed.add(job.id)
+            self._cluster.tasks.spawn(self._follow(job))
+
+    async def _follow(self, job: Job) -> None:
+        tasks = self._cluster.tasks
+        try:
+            if job.batch not in self._searches:
+                self._searches[job.batch] = tasks.spawn(self._earlier_runs(job))
+                self._searches[job.batch].when_done(partial(self._searches.__delitem__, job.batch))
+            run = (await self._searches[job.batch]).get(job.plan.name)
+            cursors: dict[Precedent, Cursor] = {}
+            while run and (loops := self._cluster.masters.precedents(job.id)) is not None:
+                cursors = {each: cursor for each, cursor in cursors.items() if each in loops}
+                for precedent in loops:
+                    try:
+                        if precedent not in cursors:
+                            cursors[precedent] = Cursor(self._cluster, job.customer, run)
+                            precedent.begin(await cursors[precedent].plan())
+                        await self._read(precedent, cursors[precedent])
+                    except (Gone, Unavailable):
+                        precedent.is_read = True
+                await tasks.sleep(_PERIOD_S)
+        finally:
+            self._followed.remove(job.id)
 
     async def _earlier_runs(self, job: Job) -> dict[str, str]:
         if (found := self._earlier.get(job.batch)) is not None:
@@ -61,15 +78,7 @@ class Precedents:
         return found
 
     async def _read(self, precedent: Precedent, cursor: Cursor) -> None:
-        try:
-            if precedent not in self._cursors:
-                self._cursors[precedent] = cursor
-                precedent.begin(await cursor.plan())
-            while precedent.wants_rows:
-                step = precedent.end_step + 1
-                precedent.add(step, await cursor.rows_from(step))
-                await self._cluster.tasks.pause()
-        except (Gone, Unavailable):
-            precedent.is_read = True
-        finally:
-            self._busy.remove(precedent)
+        while precedent.wants_rows:
+            step = precedent.end_step + 1
+            precedent.add(step, await cursor.rows_from(step))
+            await self._cluster.tasks.pause()

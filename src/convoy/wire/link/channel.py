@@ -1,8 +1,6 @@
 """One open connection: batching, two lanes, size limits and silence.
 
-A WebSocket frame is one byte of kind, then a piece of a parcel. A parcel is a MessagePack array of
-messages. Each lane's parcels arrive in order, and the lanes interleave piece by piece. A proxy may cut a
-frame into fragments, and put pings between them (RFC 6455, 5.4).
+A proxy may cut a frame into fragments, and put pings between them (RFC 6455, 5.4).
 """
 
 import asyncio
@@ -10,31 +8,27 @@ import logging
 import socket
 import struct
 import weakref
-from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import cache, partial
-from typing import Annotated, Any, Protocol
+from functools import partial
+from typing import Any, Protocol
 
 import msgspec
 from picows import WSCloseCode, WSFrame, WSListener, WSMsgType, WSTransport
 
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
-from convoy.wire._native import decoded_bytes
+from convoy.wire.link import parcels
+from convoy.wire.link.parcels import BULK, FRAME_LIMIT_BYTES, KEEPALIVE, MORE, PIECE_BYTES, PROMPT, Lane
 from convoy.wire.trust.handshake import WriteOff
 from convoy.wire.trust.identity import PEOPLE, Identity
 
 log = logging.getLogger(__name__)
 
 MIB = 1 << 20
-PIECE_BYTES = 32 * 1024  # a step waits behind a few of these at most: each is 1.3 ms at 200 Mbit/s
-FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
 STRANGER_LIMIT_BYTES = 8192  # half of it is room for capabilities
 # The largest message, by the role of its sender.
 MESSAGE_LIMIT_BYTES = {"broker": 160 * MIB, "host": 64 * MIB} | dict.fromkeys(PEOPLE, 80 * MIB)
-# Of a host's parcel and its objects. A sound part of an offer has 5 MiB, which grow 40 times at most.
-DECODED_LIMIT_BYTES = 224 * MIB
 BUDGET_BYTES = 4 * MIB  # with more than this queued, a link `is_full`, and those who can must wait
 BACKLOG_LIMIT_BYTES = 1024 * MIB  # the last resort: senders watch `backlog_bytes`
 HANDSHAKE_LIMIT_S = 5.0
@@ -47,12 +41,7 @@ _PASS_LIMIT_BYTES = MIB  # in one pass of the event loop, so that other links ar
 _RESTING_TICKS = 8  # a link that rests is looked at so seldom
 _LINGER_S = 2.0
 _PATIENT_TICKS = 5  # longer than the gap between any two heartbeats
-_PROMPT, _BULK, _MORE, _KEEPALIVE, _CERTIFICATE, _WRITE_OFFS = 0, 1, 2, 4, 5, 6  # _MORE is added to a lane
-_HEADER = bytes(6)  # room for the kind, MessagePack's mark of a long array, and its length
-_ARRAY = 0xDD
-_pack_header = struct.Struct(">BBI").pack_into
 _BINARY = WSMsgType.BINARY
-_encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 class Handler(Protocol):
@@ -64,88 +53,6 @@ class Handler(Protocol):
 
     def disconnected(self, link: "Link", /) -> None:
         """Called once for each `connected`, and never from inside a method of the link."""
-
-
-@cache
-def parcel_decoder(message_type: Any) -> Callable[[Any], list[Any]]:
-    """A sender seals a parcel once it passes PIECE_BYTES, so none has more messages than that."""
-    most = msgspec.Meta(max_length=PIECE_BYTES)
-    return msgspec.msgpack.Decoder(Annotated[list[message_type], most]).decode
-
-
-def is_of_unknown_kind(error: msgspec.ValidationError) -> bool:
-    """Whether a message, or a part of it, has a tag that this release does not know."""
-    return str(error).startswith("Invalid value")
-
-
-def _decode_what_is_known(message_type: Any, parcel: bytes | bytearray) -> list[Any]:
-    """For a peer of another release. One of this release that speaks out of its role gets no such grace."""
-    with suppress(msgspec.ValidationError):
-        return parcel_decoder(message_type)(parcel)
-    known = []
-    for message in parcel_decoder(msgspec.Raw)(parcel):
-        try:
-            known += parcel_decoder(message_type)(b"\x91" + message)  # an array of one
-        except msgspec.ValidationError as error:
-            if not is_of_unknown_kind(error):
-                raise
-    return known
-
-
-def _decode_if_it_fits(decode: Callable[[Any], list[Any]], parcel: bytes | bytearray) -> list[Any]:
-    if len(parcel) + decoded_bytes(parcel) > DECODED_LIMIT_BYTES:
-        raise ValueError(f"a message that would take more than {DECODED_LIMIT_BYTES} bytes once decoded")
-    return decode(parcel)
-
-
-class _Lane:
-    """Encoded parcels that wait for the socket."""
-
-    def __init__(self, kind: int) -> None:
-        self.kind = kind
-        self.filling = bytearray(_HEADER)
-        self.count = 0
-        self.sealed: deque[bytearray] = deque()
-        self.sealed_bytes = 0
-        self._sent_bytes = 0  # of the first sealed parcel
-
-    def add(self, message: object) -> None:
-        filling = self.filling
-        size_bytes = len(filling)
-        try:
-            _encode_into(message, filling, -1)
-        except BaseException:
-            del filling[size_bytes:]
-            raise
-        self.count += 1
-        if len(filling) > PIECE_BYTES:
-            self.seal()
-
-    def seal(self) -> None:
-        self.sealed_bytes += len(self.filling) - 1
-        self.sealed.append(self._take_parcel())
-
-    def _take_parcel(self) -> bytearray:
-        parcel = self.filling
-        _pack_header(parcel, 0, self.kind, _ARRAY, self.count)
-        self.filling, self.count = bytearray(_HEADER), 0
-        return parcel
-
-    def take_frame(self) -> bytearray:
-        if not self.sealed:
-            return self._take_parcel()
-        parcel, start = self.sealed[0], self._sent_bytes
-        # The byte before each piece makes room for its kind.
-        frame = parcel if len(parcel) <= FRAME_LIMIT_BYTES else parcel[start : start + FRAME_LIMIT_BYTES]
-        self.sealed_bytes -= len(frame) - 1
-        if start + len(frame) == len(parcel):
-            frame[0] = self.kind
-            self.sealed.popleft()
-            self._sent_bytes = 0
-        else:
-            frame[0] = self.kind + _MORE
-            self._sent_bytes += PIECE_BYTES
-        return frame
 
 
 class Link(WSListener):
@@ -172,11 +79,11 @@ class Link(WSListener):
         self._loop = asyncio.get_running_loop()
         self._finished = asyncio.Event()
         self._handler = greeter
-        self._decode = parcel_decoder(greeting_type)
+        self._decode = parcels.parcel_decoder(greeting_type)
         self._limit_bytes = STRANGER_LIMIT_BYTES
         self._silence_limit_s = HANDSHAKE_LIMIT_S
         self._proven = False
-        self._prompt, self._bulk = _Lane(_PROMPT), _Lane(_BULK)
+        self._prompt, self._bulk = Lane(PROMPT), Lane(BULK)
         self._arriving = [bytearray(), bytearray()]
         self._fragments: bytearray | None = None  # of a frame that has not ended yet
         self._ping: bytes | None = None  # the latest, until it is answered
@@ -226,14 +133,12 @@ class Link(WSListener):
     @property
     def backlog_bytes(self) -> int:
         """What is queued in both lanes, and not yet with the socket."""
-        prompt, bulk = self._prompt, self._bulk
-        filling_bytes = len(prompt.filling) + len(bulk.filling) - 2 * len(_HEADER)
-        return prompt.sealed_bytes + bulk.sealed_bytes + filling_bytes
+        return self._prompt.size_bytes + self._bulk.size_bytes
 
     @property
     def arriving_bytes(self) -> int:
         """What it holds of messages that have not come whole."""
-        return len(self._arriving[_PROMPT]) + len(self._arriving[_BULK])
+        return len(self._arriving[PROMPT]) + len(self._arriving[BULK])
 
     @property
     def is_full(self) -> bool:
@@ -282,11 +187,11 @@ class Link(WSListener):
         self.peer = peer
         self._proven = True
         self._handler = handler
-        self._decode = parcel_decoder(message_type)
+        self._decode = parcels.parcel_decoder(message_type)
         if self.software != OURS:
-            self._decode = partial(_decode_what_is_known, message_type)
+            self._decode = partial(parcels.decode_what_is_known, message_type)
         if peer.role == "host":  # people's requests stay encoded until their budget has room
-            self._decode = partial(_decode_if_it_fits, self._decode)
+            self._decode = partial(parcels.decode_if_it_fits, self._decode)
         self._limit_bytes = MESSAGE_LIMIT_BYTES[peer.role] + PIECE_BYTES
         self._silence_limit_s = silence_limit_s
         self._call(handler.connected)
@@ -298,11 +203,11 @@ class Link(WSListener):
 
     def send_certificate(self, der: bytes) -> None:
         if not self.closed:
-            self._write(bytes([_CERTIFICATE]) + der)
+            self._write(bytes([parcels.CERTIFICATE]) + der)
 
     def send_write_offs(self, notices: Iterable[WriteOff]) -> None:
         for notice in () if self.closed else notices:
-            self._write(bytes([_WRITE_OFFS]) + msgspec.msgpack.encode([notice]))
+            self._write(bytes([parcels.WRITE_OFFS]) + msgspec.msgpack.encode([notice]))
 
     # What picows and the ticker call.
 
@@ -364,7 +269,7 @@ class Link(WSListener):
         self._sent_by_tick = self.sent_bytes
         is_due = self._idle_ticks >= self._keepalive_ticks + self._rest_s / TICK_S
         if is_due and self._proven and not self._socket_full:
-            self._write(bytes([_KEEPALIVE]))
+            self._write(bytes([KEEPALIVE]))
 
     def _is_receiving(self) -> bool:
         """On a line that many share, one frame can take seconds. Only the kernel sees its bytes come."""
@@ -416,28 +321,28 @@ class Link(WSListener):
             raise ValueError("empty or oversized")
         self.received_bytes += size_bytes
         kind = payload[0]
-        if kind < _KEEPALIVE:
+        if kind < KEEPALIVE:
             if self.on_arriving:
                 self.on_arriving()
                 if self.closed:
                     return []
-            lane = kind & _BULK
+            lane = kind & BULK
             parcel = self._arriving[lane]
             self.parcel_bytes = len(parcel) + size_bytes
             if self.parcel_bytes > self._limit_bytes:
                 raise ValueError(f"a message of more than {self._limit_bytes} bytes")
-            if kind < _MORE and not parcel:
+            if kind < MORE and not parcel:
                 # A copy, because a decoded Raw or memoryview points into it and picows reuses its buffer.
                 return self._decode(bytes(payload[1:]))
             parcel += payload[1:]
-            if kind < _MORE:
+            if kind < MORE:
                 self._arriving[lane] = bytearray()
                 return self._decode(parcel)
-        elif kind == _CERTIFICATE and self.on_certificate:
+        elif kind == parcels.CERTIFICATE and self.on_certificate:
             self.on_certificate(bytes(payload[1:]))
-        elif kind == _WRITE_OFFS and self.on_write_offs:
-            self.on_write_offs(parcel_decoder(WriteOff)(payload[1:]))
-        elif kind != _KEEPALIVE and (self.software == OURS or not self._proven):
+        elif kind == parcels.WRITE_OFFS and self.on_write_offs:
+            self.on_write_offs(parcels.parcel_decoder(WriteOff)(payload[1:]))
+        elif kind != KEEPALIVE and (self.software == OURS or not self._proven):
             raise ValueError(f"kind {kind}")
         return []
 
@@ -475,7 +380,7 @@ class Link(WSListener):
         if not self.closed:
             self.closed = True
             self.close_reason = reason
-            self._prompt, self._bulk = _Lane(_PROMPT), _Lane(_BULK)
+            self._prompt, self._bulk = Lane(PROMPT), Lane(BULK)
             self._arriving = [bytearray(), bytearray()]
             self._loop.call_soon(self._finish)
 

@@ -8,7 +8,8 @@ from typing import Any
 import picows
 from picows.url import WSParsedURL
 
-from convoy.wire.link.channel import FRAME_LIMIT_BYTES, HANDSHAKE_LIMIT_S
+from convoy.wire.link.channel import HANDSHAKE_LIMIT_S
+from convoy.wire.link.parcels import FRAME_LIMIT_BYTES
 
 _log = logging.getLogger("convoy.wire.picows")
 _log.setLevel(logging.ERROR)  # it tells of every connection
