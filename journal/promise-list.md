@@ -142,7 +142,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | 525, 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | held | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
-| S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed. A tester's 53 small models, on fleets that lost hosts with their disks, with scouts and without, as root and as an ordinary user, found 1260 to 1264, which are fixed. 1265 is open: such a run fails. Three models with megabytes of state kept 0.5.0's rows through kills and drains, with deltas and damaged objects |
+| S10 | A contained unit has images with no setting. One that is restored from an image gives the rows of an undisturbed one, and its run saves on with no replay from step 0. S4 and S6 are about a model's own saved state. | held in part | `tests/fmi/runner`, and [separate machines](figures/power-loss-and-images.md), both by its author. Records `images` and `images-loops` (R, S): the rows were exact after 19 restores of models with state in globals, the heap and libc. They do not judge whether a replay followed. A tester's 53 small models, on fleets that lost hosts with their disks, with scouts and without, as root and as an ordinary user, found 1260 to 1265, which are fixed. Three models with megabytes of state kept 0.5.0's rows through kills and drains, with deltas and damaged objects |
 | S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. [Two things](recovery-from-images.md#what-a-restored-instance-can-learn) can still differ. A tester's models read seven clocks across restores, and none went back. A real difference was named as promised |
 | S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system`. On a tester's fleet, all six moves began at an image. Records `deltas` (V, W) had exact rows, but do not judge where a copy began |
 | S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held in part | `tests/vault/test_deltas.py`. Records `deltas` (V, W): with 12 MB of state and damaged or missing links, all rows were exact. The cost was not judged |
