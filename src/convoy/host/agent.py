@@ -67,7 +67,7 @@ class Agent:
         self._shedding = Shedding(config.cores)
         self.draining = self.disk_failed = self.disk_hangs = False
         self.has_restarted = False  # so runs under way may have lost their places here
-        self.awaits_closings = False  # that the brokers may have lost. Meanwhile it runs nothing
+        self.awaits_closings = False  # that the brokers may have lost. Meanwhile its copies are paused
         self.probes_behind_runs: set[str] = set()  # models whose probes may have to wait until a run ends
         self._stuck: dict[str, Stuck] = {}
         self.receipts = KeptReceipts()
@@ -162,13 +162,13 @@ class Agent:
         for tenant in list(self.tenants.values()):
             place, master = tenant.place, tenant.master
             tenant.follow_policy()
-            outdated = self.awaits_closings or any(
-                self._is_outdated(unit, before) for unit in place.spec.units
-            )
+            outdated = any(self._is_outdated(unit, before) for unit in place.spec.units)
             if outdated or self.library.refusal(place.customer, place.spec, Counter(), has_started=True):
                 self.evict(tenant)
                 if master:
                     self.shell.send(master, Lost(place.copy))
+            else:
+                tenant.pause(self.awaits_closings)
         reserved = [place for place, _ in self._reservations.values()]
         starting = [place for place in reserved if place.copy in self._unseated]
         waiting = [place for place in reserved if not (place.urgent or place.copy in self._unseated)]
@@ -444,7 +444,7 @@ class Agent:
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.
             tenant.tick(min(elapsed_s, 2 * TICK_S), crowd)
-        stuck = ((copy, why) for copy, tenant in self.tenants.items() if (why := tenant.standstill.why))
+        stuck = ((copy, why) for copy, tenant in self.tenants.items() if (why := tenant.stuck))
         self._stuck = dict(islice(stuck, MOST_STUCK))
         self._shed(elapsed_s, crowd)
         take_due([tenant.snapshotting for tenant in self.tenants.values()], crowd, self.config, now_s)

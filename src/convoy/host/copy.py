@@ -37,7 +37,7 @@ from convoy.host.workers.pending_replies import Dues
 from convoy.host.workers.stuck_worker import Standstill
 from convoy.scenario.model.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
 from convoy.scenario.model.plan import GroupSpec, UnitSpec
-from convoy.wire.messages.hosting import Message
+from convoy.wire.messages.hosting import Message, Stuck
 from convoy.wire.messages.stepping import (
     Attach,
     Attached,
@@ -64,6 +64,8 @@ _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long 
 _IDLE_S = 10.0
 _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 
+_FromMaster = Inputs | Guess | Exchange | Attach | Resume
+
 
 class Landlord(Protocol):
     """What a tenant needs of its agent."""
@@ -74,6 +76,7 @@ class Landlord(Protocol):
     shell: Shell
     unlike_scouts: set[str]
     disk_hangs: bool
+    tenants: dict[str, "Tenant"]
 
     def trusts_snapshots(self, spec: GroupSpec, are_images: bool) -> bool: ...
 
@@ -106,6 +109,7 @@ class Tenant:
         if place.second:
             self.snapshotting.keep_apart(start.line if self.has_images else None)
         self._held: list[ToWorker] | None = None  # while its snapshot is fetched
+        self._paused: list[_FromMaster] | None = None  # what has come while its host awaits closings
         if self.has_images:  # no later one could be checked against the log
             checked_step = start.input_sum[0] if start.input_sum else 0
             start.snapshot_step = min(start.snapshot_step or start.image_step, checked_step)
@@ -197,7 +201,24 @@ class Tenant:
         cpu_s = self._initialising_s + self._step_cpu_s + self._scout_cpu_s + self._unreported_cpu_s
         return self._identity() | {"cpu_s": round(cpu_s, 6), "scout_cpu_s": round(self._scout_cpu_s, 6)}
 
-    def receive(self, message: Inputs | Guess | Exchange | Attach | Resume) -> None:
+    @property
+    def stuck(self) -> Stuck | None:
+        return self.standstill.why if self._paused is None else "closings"
+
+    def pause(self, is_paused: bool) -> None:
+        """Its models get no more work, and keep their state. To its master, its link is merely slow."""
+        if is_paused:
+            self._paused = self._paused or []
+            return
+        waiting, self._paused = self._paused or [], None
+        for message in waiting:
+            if self.place.copy in self._agent.tenants:  # one of them may end it
+                self.receive(message)
+
+    def receive(self, message: _FromMaster) -> None:
+        if self._paused is not None:
+            self._paused.append(message)
+            return
         if isinstance(message, Exchange | Resume):
             self._initialise(message)
             return

@@ -163,7 +163,7 @@ class Rulebook:
             self._note_closed(own, shared)
         if self._agent.awaits_closings:
             library.overruled = library.held() or set()
-            has_changed |= not awaited
+        has_changed |= awaited != self._agent.awaits_closings
         if has_news := has_news or has_changed or library.overruled != overruled:
             self._agent.offer()
         if has_changed:

@@ -9,7 +9,7 @@ from support.closings import PolicyHost, recorded
 
 from convoy.broker.directory import closings
 from convoy.broker.directory.catalogue import Catalogue
-from convoy.broker.directory.entries import AnyEntry, GenerationBegun, ModelKnown, Revoked, Stated
+from convoy.broker.directory.entries import AnyEntry, GenerationBegun, Invited, ModelKnown, Revoked, Stated
 from convoy.broker.directory.identities import Register
 from convoy.broker.directory.state import Directory
 from convoy.scenario.model.interface import Interface, Variable
@@ -270,6 +270,23 @@ def test_a_loss_opens_nothing_of_a_supplier_that_has_only_short_lived_hosts(monk
     assert fresh.serves() == "" and "reopen MODEL" in fresh.rulebook.problems["toy"]
     ash.settle(fresh.reopen())
     assert fresh.serves() == "ab"
+
+
+@pytest.mark.parametrize("invited", ["before the backup", "after it"])
+def test_a_loss_opens_nothing_that_only_short_lived_hosts_heard_closed(ash, monkeypatch, invited):  # bug 1281
+    monkeypatch.setattr(Register, "is_short_lived", lambda _, __, host: host == "pod")
+    lasting, length = set(ash.hosts.values()), len(ash.log) + (invited == "before the backup")
+    ash.down = set(lasting if invited == "before the backup" else ())
+    ash.settle(ash.save(Invited("token", "host", "ash", 1e18, 9, lapse_s=60)))
+    ash.down = lasting
+    pod = ash.add("pod")
+    ash.settle(pod.edit("a"))
+    ash.down = {pod}
+    ash.accept_loss(ash.log[:length])
+    one = ash.hosts["ash-1"]
+    assert one.serves() == "" and "a short-lived host may know" in one.rulebook.problems["toy"]
+    ash.settle(one.reopen())
+    assert {host.serves() for host in lasting} == {"ab"}
 
 
 def test_a_loss_brings_back_no_closing_that_was_lifted_before_the_backup(ash):

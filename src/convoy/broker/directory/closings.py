@@ -42,6 +42,7 @@ class Closings:
     def __init__(self) -> None:
         self.statements: dict[str, Statement] = {}  # by host
         self.short_lived: set[str] = set()  # of those hosts
+        self.may_have_short_lived = False  # since its first invitation for such hosts
         self.by_subject: dict[str, dict[Closing, _Made]] = {}
         self.position: Position = (0, 0)  # of the entry that is being applied, or last was
         self.holders: Counter[str] = Counter()  # by subject: how many statements name it
@@ -51,6 +52,11 @@ class Closings:
     def lasting(self) -> list[str]:
         """The hosts that may be waited for."""
         return sorted(self.statements.keys() - self.short_lived)
+
+    @property
+    def witnesses(self) -> list[str]:
+        """Who must answer after a loss. Short-lived hosts may be gone, so `reopen` answers for them."""
+        return self.lasting + ["a short-lived host"] * self.may_have_short_lived
 
     def terms_of(self, subject: str) -> list[Terms]:
         return list(dict.fromkeys(each.terms for each in self.by_subject.get(subject, ())))

@@ -33,7 +33,7 @@ class LostClosings:
     def begin(self, ended: GenerationId, last: Position) -> None:
         """`last` is the position of that generation's last entry in this directory."""
         self._complete_to[ended], self._began = last, self._closings.position
-        self._missing = {*self.awaited, *(self._closings.lasting or [_ANY_HOST])}
+        self._missing = {*self.awaited, *(self._closings.witnesses or [_ANY_HOST])}
         self._answered, self._is_given_up = set(), False
 
     def retire(self, host: str) -> None:

@@ -186,6 +186,8 @@ class Directory:
                 self._state(entry)
             case Invited():
                 self.register.invite(entry)
+                if entry.lapse_s:
+                    self._closings_to_change(entry.company).may_have_short_lived = True
             case Withdrawn():
                 self.register.withdraw(entry.token_sha256)
             case Enrolled():

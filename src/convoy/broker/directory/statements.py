@@ -122,7 +122,7 @@ class Statements:
         closings, (saved, unsaved, _, files) = self._saved(supplier), self._closings(supplier)
         revision = closings.statements[host].revision if host in closings.statements else 0
         message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
-        message.generation, message.hosts = self._generation, closings.lasting
+        message.generation, message.hosts = self._generation, closings.witnesses
         if self._generation != self._directory.generation:
             message.awaited = None
         elif lost := self._directory.lost_closings.get(supplier):

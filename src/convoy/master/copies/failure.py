@@ -28,7 +28,11 @@ _DEEDS = {
     "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
     "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
 }
-_STANDSTILLS = {"stopped": "has been stopped", "disk": "waits for a disk that does not answer"}
+_STANDSTILLS = {
+    "closings": "waits, after the brokers' loss, until its supplier's hosts have given back their closings",
+    "stopped": "has been stopped",
+    "disk": "waits for a disk that does not answer",
+}
 _TROUBLES = {
     "crashed": "crashed",
     "hung": "hung",

@@ -12,7 +12,7 @@ PLACE_STEPS_PER_S = 100  # a place is sized for a run of this pace
 
 MOST_STUCK = 2000
 
-Stuck = Literal["stopped", "disk"]  # why a worker does not get on, through no fault of a model's
+Stuck = Literal["stopped", "disk", "closings"]  # why a worker does not get on, through no fault of a model's
 
 # Hosts are other companies' machines, and masters compute with their figures. The decoder enforces these
 # bounds, which also keep NaN out, and a figure beyond them closes the link.
