@@ -49,7 +49,7 @@ Revoking a host does not end the wait. `reopen` does, and first closes all that 
 | Wait, as a closing that admits nobody | A queued run fails if its host refuses it, so the wait itself would fail runs. Hosts offer nothing instead. |
 | Hosts remember, and all are waited for | Chosen. With all hosts up it takes about a second and no command. |
 
-It costs the supplier's running copies, which are rebuilt, and a `reopen` if a host is dead. A closing that was made and lifted in the undone time can come back from a host that heard only the first.
+It costs a pause of the supplier's running copies, and a `reopen` if a host is dead. A closing that was made and lifted in the undone time can come back from a host that heard only the first.
 No rule but the second can keep a closing of which every trace is gone: the brokers, its host and all hosts that heard it were all put back, or its host is away and no other ever heard of that host.
 
 ## The upgrade

@@ -13,5 +13,5 @@ invitation with `--lapse`, once it has counted that long without any broker hear
 | Lifting what the host had closed | [Only an owner's act opens](closing-is-a-record.md), and a pod's end is none. `leave` names the models, and `reopen` on any host lifts them. |
 | Draining and stopping within `leave` | A service manager would start the agent again. |
 
-**What it costs.** A closing that only short-lived hosts have heard can be forgotten in an accepted loss, until one of them dials. Each host still enforces its own file, and a supplier with no lasting host [must reopen](bugs/1281-a-loss-with-no-lasting-host.md).
+**What it costs.** Short-lived hosts may take a closing with them. So after an accepted loss, a supplier that was ever invited for them [must reopen](bugs/1281-a-loss-with-no-lasting-host.md).
 When a supplier's last host goes, its models are forgotten, as nothing would tell which of them are still held. Each short-lived host leaves a few hundred bytes in the directory for good.

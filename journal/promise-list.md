@@ -52,7 +52,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A). No record broke it at R or S |
 | G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712, 1201 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. Since 842's fix, an accepted loss rebuilds every unit: test 1201, and records `campaign-restores` (V) and `write-off` (W) |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C). No record broke it at R or S |
@@ -168,7 +168,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while any host remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while a host that the brokers or another host know of remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | held | Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
 
 ## Upgrades
@@ -196,7 +196,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | O | No record had a wrong or lost row. 712, which is open. Directed tests found 710, 711 and 713 to 728. |
 | R, S | No record had a wrong or lost row. 900, since fixed, and 901. |
 | T, U | No record had a wrong or lost row. Twice, a failing run rebuilt a sound reader of a lost unit after a takeover, as in 712. A review at T found 960 and 961, which give wrong rows and are open at least in part, and 962, which is fixed. |
-| V, W, X | No record had a wrong or lost row. 1200, which is fixed, and 1201. |
+| V, W, X | No record had a wrong or lost row. 1200 and 1201, which are fixed. |
 
 At V, the chaos's word `shared` was read for a driver. It acts only while a driver is stopped for over 10 s, and then excuses the standstill of every run on that host, as status does not say which copies a driver has.
 A driver's death excuses nothing by it. As in 0.5.0, any worker's fault excuses one rebuild of each unit on its host, so the chaos would not see one runner take others with it. The rig's plan `runners` would.

@@ -4,9 +4,12 @@
 
 **How it showed.** All of a supplier's hosts were short-lived, and one closed a model. They ended while the brokers were restored, and the next host served it.
 
-**Fix.** A supplier with no lasting host waits after a loss until it runs `reopen`.
+**What failed.** At first only a supplier with no lasting host had to `reopen`. That left a closing which only short-lived hosts heard, while every lasting one was down.
 
-**What is left.** A closing that only short-lived hosts heard, while every lasting one was down, comes back only once one of them dials.
+**Fix.** From a supplier's first invitation with `--lapse`, for good, only `reopen` ends its wait after a loss. The directory has that fact, and so has every host's memory.
+It hangs on the invitation, not on the hosts, since a backup may be from a moment when there were none.
+
+**The limit** is that of any host: if the invitation is newer than the backup, and every lasting host has been down since before it, nothing that is left knows of it. The closing then returns when such a host dials.
 
 **Found with it,** on a fleet with one host dead:
 
