@@ -32,7 +32,7 @@ class Precedent:
 
     def __init__(self, stage: Stage, plan: Plan, sheet: Sheet) -> None:
         self.is_over = self.is_read = False  # the latter: no more rows will come
-        self.reused_steps = 0
+        self.is_in_use, self.reused_steps = False, 0  # the former: the window's guesses come from it
         self._plan, self._sheet, self._groups = plan, sheet, stage.groups
         self._signals = [
             (marks.index, cell) for marks in stage.groups for cell in array("i", marks.signal_cells)
@@ -80,9 +80,13 @@ class Precedent:
                 front
             ):
                 self.end()
+            elif self.is_in_use and not self.is_over:
+                self.reused_steps += front + 1 - self._first_step
             self._first_step, self._rows = front + 1, self._rows[front + 1 - self._first_step :]
         self._ahead_steps = max(_AHEAD_WINDOWS * window_steps, self._least_ahead_steps)
-        return self._rows[:window_steps].tobytes() if self._first_step == front + 1 else b""
+        rows = self._rows[:window_steps].tobytes() if self._first_step == front + 1 else b""
+        self.is_in_use = bool(rows)
+        return rows
 
     def _proven(self, step: int) -> bytes:
         rows = {marks.index: self._sheet.rows[marks.index].get(step, 1) for marks in self._groups}

@@ -60,7 +60,6 @@ class Scouting:
         self._all = list(self._members.values())
         self._diagnosis = Diagnosis(stage, self._all, exact.plan)
         self.precedent = Precedent(stage, exact.plan, exact.sheet)
-        self._is_recalled, self._recalled_front = False, 0  # whether the window's guesses come from that
         step_bytes = sum(member.slot.step_bytes for member in self._all)
         self.window = Window(
             _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, layout.plain_steps(stage), off
@@ -195,7 +194,7 @@ class Scouting:
     def _round(self, solver: Solver) -> None:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
         supply = min([self._feeder.ceiling, *[marks.outer_limit for marks in self._stage.groups]])
-        earlier = self._recall(front)
+        earlier = self._earlier_rows(front)
         wanted = min(front + self.window.steps, self.precedent.end_step if earlier else UNLIMITED)
         self._starved |= wanted > supply
         # A block of inputs takes about as many rounds as a trickle does.
@@ -236,16 +235,12 @@ class Scouting:
         self._starved |= wanted > supply
         self._stop()
 
-    def _recall(self, front: int) -> bytes:
+    def _earlier_rows(self, front: int) -> bytes:
         """An earlier run's rows after the front. Once they end, the window starts afresh."""
-        earlier = self.precedent.after(front, self.window.steps)
-        if self._is_recalled and not self.precedent.is_over:
-            self.precedent.reused_steps += front - self._recalled_front
-        self._recalled_front = front
-        if self._is_recalled and not earlier:
+        was_in_use, earlier = self.precedent.is_in_use, self.precedent.after(front, self.window.steps)
+        if was_in_use and not earlier:
             self.window.forget_pace()
             self._most_end = front + self.window.steps
-        self._is_recalled = bool(earlier)
         return earlier
 
     def _ask(self, member: Member, solver: Solver, end: int, usual_s: float) -> bool:
@@ -285,7 +280,7 @@ class Scouting:
         if self._rounds:
             awaited = [member for member in self._all if member.awaited] or self._all
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
-            cut_to = self._window_steps() if self._starved or self._is_recalled else None
+            cut_to = self._window_steps() if self._starved or self.precedent.is_in_use else None
             self.window.note_round(Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to))
         self._round_scout_steps = scout_steps
         self._progress.held_s += (now_s - self._round_s) * self._starved
