@@ -9,12 +9,13 @@ from setuptools.command.build_ext import build_ext
 SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
 NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c", "addresses.c"}
+NOT_UNDER_WINE = {"brought.c", "libc_names.c", "loader.c", "object.c", "own_names.c"}
 # A fused multiply-add would round `factor * x + offset` once, not twice.
 FLAGS = ["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-Wall"]
 
 
 class Program(Extension):
-    """An executable. It has a module's file name, so that it is built, packed and installed as one."""
+    """It has no Python, but a module's file name, so that it is built, packed and installed as one."""
 
 
 class Build(build_ext):
@@ -43,10 +44,20 @@ def programs():
     loop = [path for path in SOURCE.glob("fmi/native/*.c") if path.name not in NOT_IN_RUNNER]
     # It exports own_names.c's hooks, and has libm loaded, as some models use that without saying so.
     linking = "-pie -rdynamic -Wl,-z,now,--wrap=loop_step,--wrap=monotonic_s,--no-as-needed -lm -ldl"
-    sources = [RUNNER / "runner.c", RUNNER / "stack.c", RUNNER / "scout_folder.c", *loop]
+    sources = [
+        RUNNER / "runner.c",
+        RUNNER / "channel.c",
+        RUNNER / "stack.c",
+        RUNNER / "scout_folder.c",
+        *loop,
+    ]
     yield described(
         Program, "convoy.fmi.runner._runner", sources, ["-DRUNNER"], extra_link_args=linking.split()
     )
+    shared = [path for path in loop if path.name not in NOT_UNDER_WINE]
+    sources = [SOURCE / "fmi/wine/serve.c", RUNNER / "channel.c", SOURCE / "fmi/native/logs.c", *shared]
+    linking = "-shared -Wl,-z,now,-z,defs -lm"
+    yield described(Program, "convoy.fmi.wine._loop", sources, ["-DWINE"], extra_link_args=linking.split())
     linking = "-static -nostdlib -no-pie -Wl,-Ttext-segment=0x200000"
     sources, flags = [RUNNER / "loader.c"], ["-fno-stack-protector"]
     yield described(Program, "convoy.fmi.runner._loader", sources, flags, extra_link_args=linking.split())

@@ -86,7 +86,7 @@ def _resolved(
 ) -> tuple[list[Plan], dict[str, Model]]:
     """The plans, and their models by SHA-256."""
     models = {
-        name: replace(unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes), access=access)
+        name: replace(unpack(fmu, scratch / f"{number}-{text_bytes}", text_bytes, wine=True), access=access)
         for number, (name, fmu) in enumerate(fmus.items())
     }
     for model in models.values():

@@ -10,8 +10,8 @@ from support.fmi import floats, pack, take
 
 from convoy.errors import Refused
 from convoy.fmi.runner import continuity
+from convoy.fmi.runner.channel import Died
 from convoy.fmi.runner.guard import Uncontained
-from convoy.fmi.runner.process import Died
 
 
 @pytest.fixture

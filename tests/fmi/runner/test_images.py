@@ -10,7 +10,7 @@ from support.fmi import floats, lag, pack, take, unit
 from convoy.errors import Refused
 from convoy.fmi.run.state import Unsaved
 from convoy.fmi.runner import image
-from convoy.fmi.runner.process import Died
+from convoy.fmi.runner.channel import Died
 from convoy.scenario.model.plan import Feed
 
 PLUGINS = {f"lib{n}.so": f"static double x; double f(double u) {{ return x += {n} * u; }}" for n in (2, 3)}

@@ -3,11 +3,12 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "abi.h"
 #include "loop.h"
 
-typedef Status Access2(void *, const uint32_t *, size_t, void *values);
-typedef Status Access3(void *, const uint32_t *, size_t, void *values, size_t);
-typedef Status AccessBinary(void *, const uint32_t *, size_t, size_t *sizes, void *values, size_t);
+typedef FMI Status Access2(void *, const uint32_t *, size_t, void *values);
+typedef FMI Status Access3(void *, const uint32_t *, size_t, void *values, size_t);
+typedef FMI Status AccessBinary(void *, const uint32_t *, size_t, size_t *sizes, void *values, size_t);
 
 static const char *const NAMES2[TYPE_COUNT] = {
     [FLOAT64] = "Real", [INT32] = "Integer", [BOOLEAN] = "Boolean", [STRING] = "String"};

@@ -10,7 +10,11 @@
 
 #if defined(__x86_64__)
 
+#ifdef WINE /* a Windows process begins with the x87 rounding to 53 bits */
+#define DEFAULT_FLOAT_MODES (0x027full << 32 | 0x1f80)
+#else
 #define DEFAULT_FLOAT_MODES (0x037full << 32 | 0x1f80)
+#endif
 
 enum { X87_FLAGS = 0x3f };
 

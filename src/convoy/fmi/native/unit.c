@@ -12,6 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "abi.h"
 #include "brought.h"
 #include "loader.h"
 #include "own_names.h"
@@ -28,7 +29,7 @@ static __thread struct {
 } gravest;
 static bool any_has_logged; /* until then, no step need look that up */
 
-static void log3(void *environment, Status status, const char *category, const char *message) {
+static FMI void log3(void *environment, Status status, const char *category, const char *message) {
     if (!message) return;
     fprintf(stderr, "[%s] %s\n", category ? category : "", message);
     if (status < gravest.status) return;
@@ -37,14 +38,14 @@ static void log3(void *environment, Status status, const char *category, const c
     snprintf(gravest.text, sizeof gravest.text, "%.*s", DETAIL_BYTES - 1, message);
 }
 
-static void log2_(void *environment, const char *name, Status status, const char *category,
-                  const char *format, ...) {
+static FMI void log2_(void *environment, const char *name, Status status, const char *category,
+                      const char *format, ...) {
     if (!format) return;
     char message[4 * DETAIL_BYTES];
-    va_list arguments;
-    va_start(arguments, format);
-    vsnprintf(message, sizeof message, format, arguments);
-    va_end(arguments);
+    MODELS_VA(list) arguments;
+    MODELS_VA(start)(arguments, format);
+    MODELS(vsnprintf)(message, sizeof message, format, arguments);
+    MODELS_VA(end)(arguments);
     log3(environment, status, category, message);
 }
 
@@ -100,7 +101,7 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
         if ((part = strstr(symbol, "Deserialize"))) part[2] = 'S';
     }
     snprintf(prefixed, sizeof prefixed, "%s%s", unit->prefix, symbol);
-    void *function = dlsym(unit->library, prefixed);
+    void *function = MODELS(dlsym)(unit->library, prefixed);
     if (!function) unit_fail(loop, unit, "load", "its library does not export %s", symbol);
     return function;
 }
@@ -109,7 +110,7 @@ void *unit_function(Loop *loop, Unit *unit, const char *name) {
 #define CALL(name, types, ...)                                                                            \
     ({                                                                                                    \
         void *function = unit_function(loop, unit, name);                                                 \
-        function && unit_check(loop, unit, ((Status(*) types)function)(unit->instance, ##__VA_ARGS__), name); \
+        function && unit_check(loop, unit, ((Status(FMI *) types)function)(unit->instance, ##__VA_ARGS__), name); \
     })
 
 bool unit_call(Loop *loop, Unit *unit, const char *name) { return CALL(name, (void *)); }
@@ -137,7 +138,7 @@ static bool load(Loop *loop, Unit *unit, const char *path) {
     brought_check(path);
     fill_heaps_gaps();
     unit->library = loader_load(path);
-    if (!unit->library) return unit_fail(loop, unit, "load", "%s", dlerror());
+    if (!unit->library) return unit_fail(loop, unit, "load", "%s", MODELS(dlerror)());
     return (unit->do_step = unit_function(loop, unit, "DoStep"));
 }
 
@@ -146,14 +147,14 @@ static bool instantiate(Loop *loop, Unit *unit) {
     if (!function) return false;
     fill_heaps_gaps();
     if (unit->version == 2) {
-        typedef void *Instantiate(const char *, int, const char *, const char *, void *, int visible, int logging);
-        void *callbacks[] = {log2_, calloc, free, NULL, unit};
+        typedef FMI void *Instantiate(const char *, int, const char *, const char *, void *, int visible, int logging);
+        void *callbacks[] = {log2_, MODELS(calloc), MODELS(free), NULL, unit};
         memcpy(unit->callbacks, callbacks, sizeof callbacks);
         unit->instance = ((Instantiate *)function)(unit->name, FMI2_CO_SIMULATION, unit->token, unit->resources,
                                                    unit->callbacks, 0, 0);
     } else {
-        typedef void *Instantiate(const char *, const char *, const char *, bool visible, bool logging, bool events,
-                                  bool early_return, const uint32_t *, size_t, void *, void *log, void *update);
+        typedef FMI void *Instantiate(const char *, const char *, const char *, bool visible, bool logging, bool events,
+                                      bool early_return, const uint32_t *, size_t, void *, void *log, void *update);
         unit->instance = ((Instantiate *)function)(unit->name, unit->token, unit->resources, false, false,
                                                    unit->uses_events, false, NULL, 0, unit, log3, NULL);
     }
@@ -243,7 +244,7 @@ enum { NO_EARLIER_STATE = 1 };
 static bool has_reached2(Unit *unit, double time) {
     char symbol[1024];
     snprintf(symbol, sizeof symbol, "%sfmi2GetRealStatus", unit->prefix);
-    Status (*query)(void *, int, double *) = dlsym(unit->library, symbol);
+    Status (FMI *query)(void *, int, double *) = MODELS(dlsym)(unit->library, symbol);
     double reached = NAN;
     if (!query || query(unit->instance, FMI2_LAST_SUCCESSFUL_TIME, &reached) > WARNING) return true;
     return isnan(reached) || (reached == 0 && time > 0) || has_reached(unit, reached, time + unit->step);
@@ -251,7 +252,7 @@ static bool has_reached2(Unit *unit, double time) {
 
 /* An FMI 2.0 step may go on after its call. The wait counts as part of that call, and so has its hang timeout. */
 static Status await_step2(Loop *loop, Unit *unit) {
-    Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetStatus");
+    Status (FMI *query)(void *, int, int *) = unit_function(loop, unit, "GetStatus");
     for (long ns = 1000; query; ns = 2 * ns < LONGEST_POLL_NS ? 2 * ns : LONGEST_POLL_NS) {
         int status = FMI2_PENDING;
         Status asked = query(unit->instance, FMI2_DO_STEP_STATUS, &status);
@@ -263,11 +264,11 @@ static Status await_step2(Loop *loop, Unit *unit) {
 }
 
 static bool step2(Loop *loop, Unit *unit, double time) {
-    typedef Status DoStep(void *, double, double, int);
+    typedef FMI Status DoStep(void *, double, double, int);
     Status status = ((DoStep *)unit->do_step)(unit->instance, time, unit->step, NO_EARLIER_STATE);
     if ((int)status == FMI2_PENDING) status = await_step2(loop, unit);
     if (status == DISCARD) {
-        Status (*query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
+        Status (FMI *query)(void *, int, int *) = unit_function(loop, unit, "GetBooleanStatus");
         int ends = 0;
         if (query && query(unit->instance, FMI2_TERMINATED, &ends) == OK && ends)
             return asked_to_end(loop, unit, loop->step + 1 == unit->last_step && has_reached2(unit, time));
@@ -289,7 +290,7 @@ static double length_to(double from, double to) {
 /* A step ends early at a time event if the model can take it in parts; otherwise the event waits for its end.
  * Early return is never allowed. A model that returns early all the same is given the rest of its step. */
 static bool step3(Loop *loop, Unit *unit, double time) {
-    typedef Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
+    typedef FMI Status DoStep(void *, double, double, bool, bool *, bool *, bool *, double *);
     double from = time, length = unit->step, end = time + length, slack = slack_at(unit, end);
     for (int round = 0; round < MOST_ROUNDS; round++) {
         double next = unit->events.next_time;
@@ -341,12 +342,12 @@ void unit_close(Loop *loop, Unit *unit) {
     unit_enter(loop, unit);
     setstate((char *)unit->own.random_state); /* a state that the model gave is about to be freed */
     if (unit->instance) {
-        Status (*terminate)(void *) = unit_function(loop, unit, "Terminate");
-        void (*release)(void *) = unit_function(loop, unit, "FreeInstance");
+        Status (FMI *terminate)(void *) = unit_function(loop, unit, "Terminate");
+        void (FMI *release)(void *) = unit_function(loop, unit, "FreeInstance");
         if (terminate && loop->phase == STEPPING && !failed) terminate(unit->instance);
         if (release) release(unit->instance);
     }
-    dlclose(unit->library);
+    MODELS(dlclose)(unit->library);
     unit->library = unit->instance = NULL;
     unit_leave(loop, unit);
 }

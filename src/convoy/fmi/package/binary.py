@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from convoy.fmi.package import elf, library_copies, sources, symbols
+from convoy.fmi.package import elf, library_copies, sources, symbols, windows
 from convoy.fmi.package.description import Description
 from convoy.fmi.package.model import Binary
 
@@ -13,15 +13,30 @@ _ELF_MACHINES = {"x86_64": 62, "aarch64": 183}
 _DO_STEP = (b"fmi2DoStep", b"fmi3DoStep")
 
 
-def find(folder: Path, description: Description) -> Binary:
+def find(folder: Path, description: Description, wine: bool) -> Binary:
+    """One for Windows is the last choice, and only with `wine`."""
+    try:
+        path = _for_linux(folder, description)
+    except ValueError as error:
+        if not (library := windows.library(folder, description.identifier)):
+            raise
+        if not wine:
+            raise ValueError(
+                f"{error}. Or, to run its Windows library, add `wine = true` to host.toml"
+            ) from error
+        return windows.prepare(folder, library)
+    return _inspect(folder, path)
+
+
+def _for_linux(folder: Path, description: Description) -> Path:
     identifier = description.identifier
     paths = [folder / "binaries" / name / f"{identifier}.so" for name in _FOLDERS]
     for path in paths:
         if path.is_file() and _runs_here(path):
-            return _inspect(folder, path)
+            return path
     if (configuration := sources.configuration(folder, description)) is not None:
         sources.build(folder, configuration, paths[0])
-        return _inspect(folder, paths[0])
+        return paths[0]
     for path in paths:
         if misnamed := sorted(other.name for other in path.parent.glob("*.so") if _runs_here(other)):
             raise ValueError(

@@ -24,12 +24,12 @@ class Damaged(ConvoyError):
     """A model's file is not as it was unpacked, and its archive cannot put that right."""
 
 
-def take_stock(folder: Path, archive: Path) -> Stock:
-    """Call it once, when `folder` has been filled from `archive` and its library is built."""
+def take_stock(folder: Path, archive: Path, library: str) -> Stock:
+    """Call it once, when `folder` has been filled from `archive` and its `library` is built."""
     folders, files = [], []
     for parent, below, names in os.walk(folder):
         within = Path(parent).relative_to(folder)
-        below[:] = sorted(name for name in below if _is_for_instances(within / name))
+        below[:] = sorted(name for name in below if _is_for_instances(within / name, library))
         folders += [str(within / name) for name in below]
         for name in names:
             path = Path(parent, name)
@@ -39,9 +39,9 @@ def take_stock(folder: Path, archive: Path) -> Stock:
     return Stock(str(archive.absolute()), tuple(folders), tuple(files))
 
 
-def _is_for_instances(folder: Path) -> bool:
+def _is_for_instances(folder: Path, library: str) -> bool:
     if folder.parent.name == "binaries" and len(folder.parts) == 2:
-        return not folder.name.endswith(_OTHER_SYSTEMS)
+        return folder == Path(library).parent or not folder.name.endswith(_OTHER_SYSTEMS)
     return str(folder) not in _NOT_FOR_INSTANCES
 
 

@@ -18,6 +18,10 @@ class Binary(Struct, frozen=True, omit_defaults=True):
     has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
     allocators: tuple[str, ...] = ()  # those of its libraries that define malloc
 
+    @property
+    def is_for_windows(self) -> bool:
+        return self.path.lower().endswith(".dll")
+
 
 class Pace(NamedTuple):
     """How an instance is stepped, in its model's unit of time."""

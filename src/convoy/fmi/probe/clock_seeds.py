@@ -16,7 +16,7 @@ _OTHER_CODE = re.compile(rb"dlm?open|system|popen|exec[lv]\w*|posix_spawnp?")
 
 def are_possible(model: Model) -> bool:
     """Whether it imports a clock, or runs other code that might."""
-    if is_python_model(Path(model.folder, "resources")):
+    if model.binary.is_for_windows or is_python_model(Path(model.folder, "resources")):
         return True
     try:
         content = Path(model.folder, model.binary.path).read_bytes()

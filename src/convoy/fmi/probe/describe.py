@@ -22,10 +22,10 @@ _PUBLIC = ("input", "output", "parameter", "structuralParameter")
 _SECOND = tuple(int(dimension == "s") for dimension in measures.DIMENSIONS)
 
 
-def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
+def unpack(fmu: Path, folder: Path, text_bytes: int = 256, wine: bool = False) -> Model:
     """Unpacks into `folder`, which must be absent or empty, and is left so if the FMU is refused.
 
-    Each String or Binary value gets room for `text_bytes` in a row.
+    Each String or Binary value gets room for `text_bytes` in a row. `wine` allows a Windows library.
     """
     folder = folder.absolute()
     folder.mkdir(parents=True, exist_ok=True)
@@ -35,8 +35,8 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
         with fmu.open("rb") as file:
             sha256 = hashlib.file_digest(file, "sha256").hexdigest()
             archive.extract(file, folder)
-        model = _describe(fmu.stem, sha256, folder, text_bytes)
-        model = replace(model, stock=checksums.take_stock(folder, fmu))
+        model = _describe(fmu.stem, sha256, folder, text_bytes, wine)
+        model = replace(model, stock=checksums.take_stock(folder, fmu, model.binary.path))
         return replace(model, own_process=sharing.obstacle(model))
     except (ValueError, OSError) as error:
         shutil.rmtree(folder)
@@ -44,7 +44,7 @@ def unpack(fmu: Path, folder: Path, text_bytes: int = 256) -> Model:
         raise Refused(f"{fmu}: {problem}") from error
 
 
-def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
+def _describe(name: str, sha256: str, folder: Path, text_bytes: int, wine: bool) -> Model:
     description = Description(folder / "modelDescription.xml")
     root = description.root
     has_clocks = any(source.type == "Clock" for source in description.variables)
@@ -85,7 +85,7 @@ def _describe(name: str, sha256: str, folder: Path, text_bytes: int) -> Model:
         fmi_version=description.fmi_version,
         identifier=description.identifier,
         guid=root.get("instantiationToken", root.get("guid", "")),
-        binary=binary.find(folder, description),
+        binary=binary.find(folder, description, wine),
         inputs=tuple(roles["input"]),
         outputs=tuple(roles["output"]),
         parameters=tuple(roles["parameter"]),

@@ -230,6 +230,8 @@ class _Trials:
             return verdict
         if is_python_model(Path(self._model.folder, "resources")):
             return replace(verdict, images_problem="it runs in Python")
+        if self._model.binary.is_for_windows:
+            return replace(verdict, images_problem=self._model.own_process)
         if self._model.own_process and self._model.access.shared_paths:
             # It may write there only as it is terminated, when it is too late to start it again.
             return replace(verdict, images_problem="its policy has `shared_paths`")

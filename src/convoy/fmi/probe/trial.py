@@ -190,6 +190,8 @@ class _Life:
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)
         outcome.memory_bytes = max(_resident_bytes() - self._resident_before, 0)
+        if self._model.binary.is_for_windows:
+            outcome.memory_bytes += _resident_bytes(group.pid)
         outcome.scouts_off = outcome.scouts_off or group.scouts_off
         group.end_scout()
         purity_problem = group.purity_problem
@@ -295,8 +297,8 @@ def _sweep(variable: Variable, start: Value, cell: int, step: int) -> Value:
     return start + abs(wave) * ((variable.maximum if wave > 0 else variable.minimum) - start)
 
 
-def _resident_bytes() -> int:
-    return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+def _resident_bytes(pid: int | str = "self") -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize()
 
 
 if __name__ == "__main__":

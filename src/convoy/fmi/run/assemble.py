@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Collection, Iterable, Sequence
+from pathlib import PurePath
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from convoy.fmi.run.deferred_init import Member
 from convoy.fmi.run.homes import Home
 from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.progress import noting_full_disk
+from convoy.fmi.wine.process import on_drive_c
 from convoy.scenario.model import sized_variables
 from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Variable
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
@@ -175,12 +177,17 @@ def _add_feed(loop: Loop, index: int, member: Member, feed: Feed, placed: Placed
 
 def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pace) -> None:
     own = home.quarters(model)
-    folder = own.resources
+    folder: PurePath = own.resources
+    library: PurePath = own.library
+    separator = "/"
+    if model.binary.is_for_windows:
+        folder, library = on_drive_c(own.folder, own.resources), on_drive_c(own.folder, own.library)
+        separator = "\\"
     resources: str | None = folder.as_uri()
     if model.major_version == 3:
-        resources = f"{folder}/" if own.has_resources else None
+        resources = f"{folder}{separator}" if own.has_resources else None
     loop.add_unit(
-        os.fsencode(own.folder), os.fsencode(own.library),
+        os.fsencode(own.folder), os.fsencode(library),
         model.binary.prefix, model.major_version, unit.instance_name,
         model.guid, resources, model.uses_events, pace,
     )  # fmt: skip

@@ -33,7 +33,7 @@ class _Bare(InRunner):
 
 
 class ContainedGroup(Group):
-    """Any call that runs its models can also raise guard.Uncontained or process.Died. It is then gone."""
+    """Any call that runs its models can also raise guard.Uncontained or channel.Died. It is then gone."""
 
     has_images = True
 
@@ -56,11 +56,6 @@ class ContainedGroup(Group):
         except BaseException:
             self._home.runner.close()
             raise
-
-    @property
-    def pid(self) -> int:
-        """Of its runner, or 0 once that has ended. A restore changes it."""
-        return self._home.runner.pid
 
     @property
     def purity_problem(self) -> str | None:

@@ -8,10 +8,10 @@ from pathlib import Path
 
 from convoy.errors import ConvoyError, Refused
 from convoy.fmi.package.model import Model
-from convoy.fmi.run import state
+from convoy.fmi.run import homes, state
 from convoy.fmi.run.assemble import assemble
 from convoy.fmi.run.deferred_init import Waking
-from convoy.fmi.run.homes import Home, ThisProcess
+from convoy.fmi.run.homes import Home
 from convoy.fmi.run.loop import Failure
 from convoy.fmi.run.loop import Rows as Rows
 from convoy.fmi.run.scout_process import ScoutProcess, Window
@@ -61,27 +61,31 @@ class Group:
         care: Care | None = None,
         first_index: int = 0,
     ) -> None:
-        """With a folder for a `home`, it lives in this process. Its units show from `first_index` on."""
-        home = ThisProcess(home) if isinstance(home, Path) else home
+        """With a folder for a `home`, it lives here or under Wine. Its units show from `first_index` on."""
+        progress_fd = -1 if progress_fd is None else progress_fd
+        self._process = home = homes.for_open(home, models, progress_fd) if isinstance(home, Path) else home
         self.failure: ModelError | None = None
         self._spec = spec
         self._watch = host_libraries.Watch(models, home.count_loads)
         self._reading: bytes | None = None
         self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
-        other_threads, care = thread_ids() if isinstance(home, ThisProcess) else None, care or Care()
+        other_threads, care = None if self.has_images else thread_ids(home.pid), care or Care()
         try:
             with self._naming_failures():
-                self._loop, self._members = assemble(
-                    spec, models, home, -1 if progress_fd is None else progress_fd, care, first_index
-                )
+                self._loop, self._members = assemble(spec, models, home, progress_fd, care, first_index)
                 self._waking = Waking(self._loop, self._members, care.asleep)
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error
-        self._scouts = Scouts(self._loop, spec.input_cells, other_threads)
+        self._scouts = Scouts(self._loop, spec.input_cells, other_threads, home.pid)
         if any(model.needs_tool for model in models):
             self._scouts.off = "a model needs an external tool, which its copies would share"
+
+    @property
+    def pid(self) -> int:
+        """Of the process that has its models. A runner's is 0 once it has ended, and a restore changes it."""
+        return self._process.pid
 
     @property
     def scouts_off(self) -> str | None:

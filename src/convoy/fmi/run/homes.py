@@ -1,9 +1,9 @@
-"""The two places in which a group's models can live: this process, or a runner."""
+"""The places in which a group's models can live: this process, a runner, or Wine."""
 
 import os
 import shutil
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Protocol
 
@@ -17,6 +17,7 @@ from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.sandbox import confinement, isolate, namespaces, python_models
 from convoy.fmi.sandbox.isolate import Quarters
+from convoy.fmi.wine.process import WineRunner
 
 
 class Home(Process, Protocol):
@@ -49,6 +50,40 @@ class ThisProcess:
 
     def count_loads(self) -> int:
         return _native.count_loads()
+
+
+class UnderWine:
+    """For one Windows unit. Its caller confines this process first, and Wine inherits that."""
+
+    progress_address = 0
+
+    def __init__(self, work_dir: Path, model: Model, progress_fd: int) -> None:
+        self._progress_fd = progress_fd
+        with progress.noting_full_disk(progress_fd):
+            self._own = isolate.quarters(model, work_dir)
+            self._runner = WineRunner(self._own.folder, self._own.library)
+        self.pid = self._runner.pid
+        self._loads = 0
+
+    def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes:
+        if self._progress_fd >= 0:
+            progress.sign(self._progress_fd, self.pid)
+        self._loads += not takes_long  # so Wine's files are looked at after each call but a block of steps
+        return self._runner.ask(command, *fds)
+
+    def quarters(self, model: Model) -> Quarters:
+        return self._own
+
+    def count_loads(self) -> int:
+        return self._loads
+
+
+def for_open(work_dir: Path, models: Sequence[Model], progress_fd: int) -> Home:
+    """For a group that is not contained."""
+    if not any(model.binary.is_for_windows for model in models):
+        return ThisProcess(work_dir)
+    (model,) = models
+    return UnderWine(work_dir, model, progress_fd)
 
 
 class InRunner:

@@ -46,13 +46,14 @@ def thread_ids(pid: int | str = "self") -> set[str]:
 class Scouts:
     """One group's scouts, of which one lives at a time."""
 
-    def __init__(self, loop: Loop, input_cells: int, other_threads: set[str] | None) -> None:
-        """`other_threads` were there before the models were loaded. A runner's models can start none."""
+    def __init__(self, loop: Loop, input_cells: int, other_threads: set[str] | None, pid: int) -> None:
+        """`other_threads` were in `pid` before its models were. A contained model can start none."""
         self.off: str | None = None
         self.process: ScoutProcess | None = None
         self._loop = loop
         self._input_cells = input_cells
         self._other_threads = other_threads
+        self._pid = pid
         self._dying: list[ScoutProcess] = []
         self._forking_s = 0.0  # CPU time that no answer has counted yet
         self._failed_rewinders = 0  # that ended soon after their fork, in a row
@@ -150,7 +151,7 @@ class Scouts:
     def _keeps_threads(self) -> bool:
         """A thread that a model needed only to start up (PythonFMU has one) gets time to end."""
         deadline_s = time.monotonic() + THREAD_GRACE_S
-        while self._other_threads is not None and thread_ids() - self._other_threads:
+        while self._other_threads is not None and thread_ids(self._pid) - self._other_threads:
             if time.monotonic() > deadline_s:
                 return True
             time.sleep(0.001)

@@ -23,6 +23,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError, Rows
+from convoy.fmi.runner.channel import Died
 from convoy.fmi.sandbox import confinement, isolate, network
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
@@ -44,12 +45,13 @@ class Household:
         self.is_bare = False  # see ContainedGroup
         self._forked: dict[int, Remote] = {}
         self._contained: list[ContainedGroup] = []
+        self.under_wine: list[int] = []  # the pids of those runners
         self._vacant: dict[tuple[str, str], list[Remote]] = {}
         self._callers: list[tuple[str, Model, int]] = []
 
     @property
     def pids(self) -> list[int]:
-        return list(self._forked) + [group.pid for group in self._contained if group.pid]
+        return [*self._forked, *self.under_wine, *(group.pid for group in self._contained if group.pid)]
 
     @property
     def stepping_pids(self) -> list[int]:
@@ -96,7 +98,8 @@ class Household:
         if not model.own_process:
             return Group(spec, models, folder, progress_fd, care, index)
         remote = self._vacant[model.name, model.sha256].pop()
-        remote.create(spec, progress_fd, care, index)
+        if (pid := remote.create(spec, progress_fd, care, index)) != remote.pid:
+            self.under_wine.append(pid)
         self.watch_calls(spec.units[0].name, model, remote.pid)
         return remote
 
@@ -149,11 +152,12 @@ class Remote:
         for timeout in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
             self._socket.setsockopt(socket.SOL_SOCKET, timeout, _LOOK_EVERY)
 
-    def create(self, spec: GroupSpec, progress_fd: int, care: Care, index: int) -> None:
+    def create(self, spec: GroupSpec, progress_fd: int, care: Care, index: int) -> int:
+        """Gives the group's `pid`."""
         self._progress_fd = progress_fd
         with suppress(ConnectionError):
             socket.send_fds(self._socket, [b"\0"], [progress_fd])
-        self._call("create", spec, care, index)
+        return self._call("create", spec, care, index)  # type: ignore[no-any-return]
 
     def read(self) -> tuple[bytes, bool]:
         return self._call("read")  # type: ignore[no-any-return]
@@ -276,10 +280,13 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
                 isolate.dedicate_process()
                 spec, care, index = arguments
                 group = Group(spec, [model], work_dir, fds[0], care, index)
+                result = group.pid
             elif method == "missed_server":
                 result = network.missed_server()
             else:
                 result = getattr(group, method)(*arguments)
+        except Died as died:
+            end_with(died.exit_code)
         except (ConvoyError, OSError) as error:
             result = error
         if not group or group.failure or method == "close":

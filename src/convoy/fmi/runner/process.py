@@ -5,32 +5,20 @@ import os
 import select
 import signal
 import socket
-import struct
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
-from convoy.errors import ConvoyError
-from convoy.fmi.runner import calls, guard, owner, script
+from convoy.fmi.runner import guard, owner, script
+from convoy.fmi.runner.channel import WORD, Channel
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import OWN_FOLDERS
 
 PROGRAM = Path(__file__).with_name("_runner" + EXTENSION_SUFFIXES[0])
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
-_WORD = struct.Struct("q")
-_READ_BYTES = 64 << 10
 _MFD_CLOEXEC = 1
 _SIGNALS = signal.valid_signals()
-
-
-class Died(ConvoyError):
-    """A runner has ended: its model crashed or exited, or it was killed."""
-
-    def __init__(self, exit_code: int) -> None:
-        super().__init__(f"the runner ended with {exit_code}")
-        self.exit_code = exit_code  # a signal's number is negative
 
 
 def memory_file(name: bytes) -> int:
@@ -53,26 +41,23 @@ def start(folder: Path) -> "Runner":
     )
 
 
-class Runner:
+class Runner(Channel):
     """A child of this process. Whatever waits for it can raise Died or guard.Uncontained, which end it."""
 
     def __init__(
         self, folder: Path, planned: bytes, identity: guard.Identity | None = None, is_watched: bool = False
     ) -> None:
         """`planned` is a finished script. Raises OSError if the kernel refuses a line of it."""
+        super().__init__()
         self.folder = folder.resolve()
-        self.pid = 0
         self._is_watched = is_watched  # see purity.py
         self.has_traps = is_watched or identity is not None  # see faults.py
         self._owner = owner.CURRENT.get()
         self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
         self._guard: guard.Guard | None = None
-        self._events = select.poll()
-        self._socket, theirs = socket.socketpair()
-        self._events.register(self._socket, select.POLLIN)
         with self.ending_on_error():
-            with theirs:
-                self._spawn(planned, theirs)
+            with self._theirs:
+                self._spawn(planned, self._theirs)
             self._owner.add(self)
             identity = identity or guard.identity_here(self.pid)
             first, listeners, _, _ = socket.recv_fds(self._socket, 1, 1)
@@ -80,7 +65,7 @@ class Runner:
                 os.set_inheritable(listener, False)
                 self._guard = guard.Guard(listener, self.pid, self.folder, identity)
                 self._events.register(listener, select.POLLIN)
-            (self.entry,) = _WORD.unpack(self._reply(b"" if listeners else first))  # for a restore
+            (self.entry,) = WORD.unpack(self._reply(b"" if listeners else first))  # for a restore
             assert self._guard
             self._guard.numbers.restore(identity.file_numbers)
             self.purity = self._guard.purity
@@ -132,58 +117,23 @@ class Runner:
     def ask(self, command: bytes, *fds: int) -> bytes:
         assert self._guard, "it has ended"
         self._guard.shares_memory = bool(fds)
-        message = _WORD.pack(len(command)) + command
-        try:  # as this is each step's path, it has no context managers
-            try:
-                sent = socket.send_fds(self._socket, [message], fds) if fds else 0
-                self._socket.sendall(message[sent:])
-            except ConnectionError:
-                pass
-            return self._reply()
-        except BaseException:
-            self.close()
-            raise
+        return super().ask(command, *fds)
 
-    def _reply(self, first: bytes = b"") -> bytes:
-        data, size = bytearray(first), 0
-        while len(data) < _WORD.size + size:
-            data += self._receive(max(_READ_BYTES, size - len(data)))
-            if len(data) >= _WORD.size and (size := _WORD.unpack_from(data)[0]) < 0:
-                _, number, result = struct.unpack("3q", data)
-                raise OSError(
-                    -result, f"a runner could not call {calls.name_of(number)}: {os.strerror(-result)}"
-                )
-        return bytes(memoryview(data)[_WORD.size :])
-
-    def _receive(self, most_bytes: int) -> bytes:
+    def _await_reply(self) -> None:
         while self._guard and self._socket.fileno() not in (ready := dict(self._events.poll())):
             if ready[self._guard.listener] & select.POLLIN:
                 self._guard.answer()
             elif ready[self._guard.listener] & select.POLLHUP:
                 break
-        with suppress(ConnectionError):
-            if part := self._socket.recv(most_bytes):
-                return part
-        pid, self.pid = self.pid, 0
-        exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
-        if self._is_watched and exit_code == -signal.SIGSEGV:  # if that is its own fault, it shows again
-            raise guard.Uncontained("it uses rdtsc or cpuid, or crashes")
-        raise Died(exit_code)
 
-    @contextmanager
-    def ending_on_error(self) -> Iterator[None]:
-        try:
-            yield
-        except BaseException:
-            self.close()
-            raise
+    def _ending(self, exit_code: int) -> Exception:
+        if self._is_watched and exit_code == -signal.SIGSEGV:  # if that is its own fault, it shows again
+            return guard.Uncontained("it uses rdtsc or cpuid, or crashes")
+        return super()._ending(exit_code)
 
     def close(self) -> None:
         self._owner.remove(self)
-        if self.pid:
-            os.kill(self.pid, signal.SIGKILL)
-            os.waitpid(self.pid, 0)
+        super().close()
         if self._guard:
             os.close(self._guard.listener)
-        self._socket.close()
-        self.pid, self._guard = 0, None
+        self._guard = None

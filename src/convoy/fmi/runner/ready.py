@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from convoy.errors import Refused
-from convoy.fmi.runner import guard, image, process, purity, script
+from convoy.fmi.runner import channel, guard, image, process, purity, script
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.runner.process import Runner
 
@@ -48,7 +48,7 @@ class _Blank:
 
     def start(self, folder: Path, is_watched: bool) -> Runner | None:
         """None if a runner that began afresh would now be another, as after an update of libc."""
-        with suppress(OSError, process.Died):
+        with suppress(OSError, channel.Died):
             if self._setting == _setting() and self._states == self._present_states():
                 runner = Runner(folder, self._planned[is_watched], is_watched=is_watched)
                 with runner.ending_on_error(), open(f"/proc/{runner.pid}/mem", "r+b", 0) as memory:

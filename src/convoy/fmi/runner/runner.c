@@ -11,8 +11,6 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include "../native/call.h"
@@ -20,7 +18,7 @@
 #include "../native/own_call.h"
 #include "../native/own_names.h"
 #include "../native/scout.h"
-#include "layout.h"
+#include "channel.h"
 
 enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 4 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
 
@@ -39,13 +37,6 @@ static bool resize(char *start, size_t *size, size_t wanted) {
 
 static bool make_room(Call *call, size_t least_bytes) { return resize(call->reply, &call->room_bytes, least_bytes); }
 
-static void send_reply(const void *reply, size_t size) {
-    struct iovec parts[] = {{&size, sizeof size}, {(void *)reply, size}};
-    ssize_t sent = writev(CONTROL_FD, parts, 2) - (ssize_t)sizeof size, more = 0;
-    while (sent >= 0 && more >= 0 && (size_t)sent < size) sent += more = write(CONTROL_FD, (char *)reply + sent, size - sent);
-    if (sent < 0 || more < 0) _exit(1);
-}
-
 /* What only the kernel knows of this process. See `Kernel` in image.py. */
 static void tell_kernel_state(void) {
     struct {
@@ -57,19 +48,6 @@ static void tell_kernel_state(void) {
     OWN_CALL(SYS_sigaltstack, 0, state.signal_stack);
     for (int i = 0; i < SIGNALS; i++) OWN_CALL(SYS_rt_sigaction, i + 1, 0, state.actions[i], SIGNAL_SET_BYTES);
     send_reply(&state, sizeof state);
-}
-
-/* A message is its size, with any descriptors, and then its bytes. An empty one asks for the kernel's state. */
-static size_t await_command(int fds[MOST_FDS]) {
-    size_t size;
-    union { struct cmsghdr head; char room[CMSG_SPACE(MOST_FDS * sizeof(int))]; } control;
-    struct msghdr message = {.msg_iov = &(struct iovec){&size, sizeof size}, .msg_iovlen = 1,
-                             .msg_control = &control, .msg_controllen = sizeof control};
-    if (OWN_CALL(SYS_recvmsg, CONTROL_FD, &message, MSG_WAITALL) != sizeof size) _exit(0);
-    if (message.msg_controllen) memcpy(fds, CMSG_DATA(&control.head), control.head.cmsg_len - CMSG_LEN(0));
-    for (int i = 0, low; i < MOST_FDS && (low = fds[i]) >= 0; i++) /* the low numbers are the models' */
-        fds[i] = OWN_CALL(SYS_fcntl, low, F_DUPFD, PROGRAM_FD + 1), close(low);
-    return size;
 }
 
 static bool obey_there(void *call) { return obey(call), true; }
@@ -88,7 +66,7 @@ static bool serve(void *unused) {
     for (;;) {
         Call call = {&loop, (char *)COMMAND_AT, .fds = {-1, -1, -1}, .reply = (char *)REPLY_AT, .make_room = make_room};
         size_t size = await_command(call.fds);
-        if (!size) {
+        if (!size) { /* an empty command asks for this */
             tell_kernel_state();
             continue;
         }

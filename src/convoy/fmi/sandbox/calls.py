@@ -50,6 +50,9 @@ class Calls:
         self._served: set[int | bytes] = set()  # as in `Use.place`
         _native.watch_addresses()
 
+    def excuse_so_far(self) -> None:
+        self._judged_bytes = len(_native.noted_addresses())
+
     def undeclared(self) -> str | None:
         """Those uses in words, with the lines that would list them."""
         notes = _native.noted_addresses()[self._judged_bytes :]

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 import convoy
 from convoy.fmi import _native
-from convoy.fmi.package import cell_layout, elf, symbols
+from convoy.fmi.package import cell_layout, elf, symbols, windows
 from convoy.fmi.package import checksums as pristine
 from convoy.fmi.package.model import Model, Stamp
 from convoy.fmi.sandbox import confinement, namespaces
@@ -131,12 +131,14 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> F
     secret = pristine.checksum(model.stock.archive)
     # From the stamps, lest a library that has changed since the probe pass for the one before.
     parts = [machine, _digest(secret, sorted(_content(stamps[path]) or 0 for path in linked.values()))]
+    if model.binary.is_for_windows:
+        parts[-1] = f"wine-{parts[-1]}"
     if later:
         parts.append(_digest(secret, sorted(_content(stamps.get(path)) or later[path] for path in later)))
     elif lacks_one and not conduct.outputs:  # runs accepted now must find the host once that is installed
         parts.pop()
-    entries = elf.symbols(Path(model.folder, model.binary.path).read_bytes())
-    is_open = model.own_process or any(each.name == _READS_ENVIRONMENT for each in entries)
+    library = Path(model.folder, model.binary.path)
+    is_open = model.own_process or _READS_ENVIRONMENT in (s.name for s in elf.symbols(library.read_bytes()))
     return Footing("/".join(parts), conduct.outputs, secret, stamps, setting if is_open else None)
 
 
@@ -176,6 +178,8 @@ def _trace(model: Model) -> tuple[dict[str, str], set[str], bool]:
     """The paths at which the loader finds the host's libraries, by real path; the host's folders in which
     it looks; and whether it misses any library.
     """
+    if model.binary.is_for_windows:
+        return {path: path for path in windows.deciding_files()}, set(), False
     folder = Path(model.folder).resolve()
     # It seeks the preloaded library wherever the model's own `dlopen` would.
     done = symbols.trace(folder / model.binary.path, LD_DEBUG="libs", LD_PRELOAD=_NO_LIBRARY)

@@ -87,6 +87,12 @@ def watch(kind: Network | None, servers: Collection[tuple[str, int]], shared_pat
     _calls = Calls(kind, servers, machine()[1], shared_paths)
 
 
+def excuse_calls_so_far() -> None:
+    """Legal only before a model is loaded."""
+    if _calls:
+        _calls.excuse_so_far()
+
+
 def missed_server() -> str | None:
     """What this process's instance has done with sockets, beyond what its owner has declared."""
     return _calls.undeclared() if _calls else None

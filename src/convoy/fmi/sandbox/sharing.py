@@ -65,6 +65,8 @@ _NEW_OR_DELETE = (b"_Znw", b"_Zna", b"_Zdl", b"_Zda")
 
 def obstacle(model: Model) -> str | None:
     """Why each of its units needs a process of its own. It names the model's insides, so is for its owner."""
+    if model.binary.is_for_windows:
+        return "it runs under Wine"
     if is_python_model(Path(model.folder, "resources")):
         return "it runs in Python"
     if model.needs_tool:

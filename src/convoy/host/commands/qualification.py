@@ -22,7 +22,7 @@ def gather(fmu: Path, steps: int, step_s: float | None, budget_s: float, access:
     if step_s is not None and not (math.isfinite(step_s) and step_s > 0):
         raise Refused(f"--step must be a number of seconds above 0, not {step_s}")
     with tempfile.TemporaryDirectory(prefix="convoy-qualify-") as folder:
-        model = replace(unpack(fmu, Path(folder, "model")), access=access)
+        model = replace(unpack(fmu, Path(folder, "model"), wine=True), access=access)
         return evidence(model, steps, step_s, budget_s)
 
 

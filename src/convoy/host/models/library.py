@@ -60,7 +60,7 @@ class Library:
         self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
         self._config = config
         self._on_change = on_change
-        self._shelf = Shelf(config.data.absolute() / "models", platform_id())
+        self._shelf = Shelf(config.data.absolute() / "models", platform_id(), config.wine)
         self._index = self._shelf.folder / "index"
         self.pinned = Pinned()
         self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
@@ -402,7 +402,7 @@ class Library:
         bounds = self.hang_timeout_s(name), 1 if rules.seats or rules.host_seats else None  # see `seat`
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
         order.access, order.setting = self._access(name), where.setting
-        order.stamp = version.stamp
+        order.stamp, order.wine = version.stamp, where.wine
         try:
             async with self.seat(name):
                 answer = await self._workshop.prepare(order)

@@ -34,7 +34,7 @@ _OF_THE_MACHINE = (
 
 
 def prepare(order: Order) -> Answer:
-    shelf = Shelf(Path(order.shelf), platform_id())
+    shelf = Shelf(Path(order.shelf), platform_id(), order.wine)
     shelf.installed_ns = order.installed_ns  # the agent's, should Convoy be upgraded under it
     with ExitStack() as stack:
         scratch = stack.enter_context(tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder))
@@ -62,7 +62,7 @@ def prepare(order: Order) -> Answer:
         shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
         try:
-            prepared = _probed(unpack(copy, folder, order.text_bytes), order, shelf)
+            prepared = _probed(unpack(copy, folder, order.text_bytes, order.wine), order, shelf)
         except ConvoyError as error:
             problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
             return Answer(problem=problem, is_passing=_may_pass(error))
@@ -79,7 +79,8 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
         # It may go on with other results, as in a mode for demonstrations.
         raise Refused(confinement.missed_server_advice(model.name, found.missed_server))
     try:  # again, as the host's libraries may have changed
-        symbols.check(Path(model.folder), Path(model.folder, model.binary.path))
+        if not model.binary.is_for_windows:
+            symbols.check(Path(model.folder), Path(model.folder, model.binary.path))
     except ValueError as error:
         raise Refused(str(error)) from None
     stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)

@@ -61,6 +61,7 @@ class Order(Struct):
     access: Access = field(default_factory=Access)
     setting: str = ""  # the agent's, which its workers inherit
     stamp: Stamp | None = None  # of the file that is meant, as its owner may switch it while the order waits
+    wine: bool = False
 
 
 class Answer(Struct):
@@ -112,7 +113,8 @@ def decode(stored: bytes, schema: type[T]) -> T | None:
 class Shelf:
     """The folder of archives, unpacked models and their records."""
 
-    def __init__(self, folder: Path, platform: str) -> None:
+    def __init__(self, folder: Path, platform: str, wine: bool = False) -> None:
+        self.wine = wine
         self.folder = folder
         self.platform = platform
         self.setting = present_setting()
@@ -141,7 +143,7 @@ class Shelf:
         prepared = read(self.record(sha256, text_bytes), Prepared)
         wanted = str(self.unpacked(sha256, text_bytes)), self.platform, self.installed_ns
         if prepared and (prepared.model.folder, prepared.platform, prepared.installed_ns) == wanted:
-            return prepared
+            return prepared if self.wine or not prepared.model.binary.is_for_windows else None
         return None
 
     def damage(self) -> Iterator[tuple[str, Path]]:

@@ -184,6 +184,10 @@ class HostConfig(Struct, kw_only=True, dict=True):
     # measured. Off, as masking FMA and AVX2 changed the bits of 7 of 31 real FMUs. Set it on the newer
     # machines of a mixed pool. See journal/restoring-real-fmus.md.
     mask_cpu_features: Names = ()
+    # Offers FMUs that have only a Windows library. Off, as their exporters test them on Windows, whose
+    # mathematics may give other last bits. Turn it on once you have checked their results under Wine. See
+    # journal/windows-models.md.
+    wine: bool = False
     # Gains 32 to 165 steps a round trip in a loop across suppliers, and 2 to 9 with adaptive solvers, where
     # lockstep takes one. Off, as scouts cost their owner many times the model's CPU, and show it guessed
     # inputs. Turn it on for models in such loops, if there is CPU to spare. See journal/whole-loop-newton.md.

@@ -23,8 +23,8 @@ from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
 from convoy.fmi.run.split_group import Ensemble
 from convoy.fmi.run.unit_process import Household
+from convoy.fmi.runner.channel import Died
 from convoy.fmi.runner.guard import Uncontained
-from convoy.fmi.runner.process import Died
 from convoy.fmi.sandbox import confinement, host_libraries
 from convoy.host._native import relay
 from convoy.host.base.worker_messages import OUTPUT, TRANSIT, Create, Opened, Reader, ToWorker, encode, frame
@@ -126,7 +126,9 @@ def _group(message: Create, folder: Path, progress_fd: int, household: Household
             return household.contained(message.spec, models, folder, progress_fd, care)
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
     household.watch_calls(message.spec.units[0].name, models[0], os.getpid())
-    return Group(message.spec, models, work_dir, progress_fd, care)
+    group = Group(message.spec, models, work_dir, progress_fd, care)
+    household.under_wine += {group.pid} - {os.getpid()}
+    return group
 
 
 def _serve(
