@@ -17,7 +17,7 @@ MAY_IMPORT = {
     "scenario": {"capabilities", "errors", "text"},
     "wire": {"capabilities", "errors", "text", "scenario"},
     "fmi": BASE,
-    "objects": set(),
+    "objects": {"text"},
     "vault": BASE | {"objects"},
     "log": BASE,
     "master": BASE,

@@ -5,10 +5,11 @@ Imports point down this list:
     api        Answers the requests of customers, operators and joining members.
     submit     Resolves submitted scenarios, and saves them as one batch.
     admission  Gives the waiting runs of large batches their logs, in fair shares.
-    upkeep     Background work: balancing, re-replication, removal and retention.
+    upkeep     Background work: balancing, re-replication, removal, archiving and retention.
     runs       The runs that a broker holds: their logs, budgets, status and rows.
     restore    Tells whether a broker's disk is current after a start or a restore.
     cluster    A broker's view of its cluster: configuration, time, addresses and read barriers.
+    archive    The files of ended batches, in folders or buckets.
     directory  The replicated directory of brokers, members, models and batches.
     storage    The SQLite store under a broker's logs.
     base       Tasks, peers and the placement of replicas.

@@ -11,6 +11,7 @@ from msgspec import msgpack, structs
 from convoy.broker.admission import admitter
 from convoy.broker.api import members
 from convoy.broker.api.dispatch import Desk
+from convoy.broker.archive.reader import Archive
 from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Future, Tasks
@@ -35,7 +36,7 @@ from convoy.broker.runs.seats import SeatDesk
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
-from convoy.broker.upkeep import leaving_hosts, pins, slowness
+from convoy.broker.upkeep import archivist, leaving_hosts, pins, sealing, slowness
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
@@ -129,7 +130,7 @@ class Broker:
         self._clock.tick(now_s, unix_s)
         self.cluster = cluster = Cluster(
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
-            self._clock,
+            self._clock, Archive(tasks, directory),
         )  # fmt: skip
         self._probation = probation = Probation(cluster, unix_s)
         self.receipts = ReceiptBook(cluster, shell, self._hosts, random.getrandbits(60), probation.withholds)
@@ -147,6 +148,8 @@ class Broker:
         self.verdicts = Verdicts(cluster)
         self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
         self._retention = Retention(cluster, desk.customers.surveyor)
+        sealer = sealing.Sealer(cluster, desk.customers.surveyor, held.tables, self.verdicts)
+        self._archivist = archivist.Archivist(cluster, sealer, self._retention, Random(seed))
         self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
         self.operators.set_aside = self._salvage.directory_positions
         self.membership = desk.operators.membership
@@ -174,6 +177,7 @@ class Broker:
         self._tasks.repeat(admitter.PERIOD_S, self._when_sure(admitter.Admitter(self.cluster).review))
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
+        self._tasks.repeat(archivist.PERIOD_S, self._when_sure(self._archivist.review))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(adoption.PERIOD_S, self._when_sure(lambda: adoption.review(self.cluster)))
         self._tasks.repeat(leaving_hosts.PERIOD_S, self._when_sure(self._leaving.review))
@@ -283,6 +287,8 @@ class Broker:
             origin=self.origin(), has_undone_stores=self._salvage.has_stores,
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
+            has_archive=bool(self.cluster.archive.stores.all),
+            archive_trouble=next(iter(self._archivist.troubles.values()), ""),
         )  # fmt: skip
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
         for peer in sorted(self._linked_peers | {self.name}):
@@ -343,10 +349,11 @@ class Broker:
                 self.held.moved_on(entry.runs)
             elif isinstance(entry, entries.Cancelled):
                 self.held.cancel_soon(entry.batch)
-            elif isinstance(entry, entries.Deleted) and (batch := directory.batches.get(entry.batch)):
-                if not batch.packed:
+            elif isinstance(entry, entries.Deleted | entries.Archived) and entry.batch in directory.batches:
+                batch = directory.batches[entry.batch]
+                if directory.log_fate(batch.id) == "gone":
                     self.held.discard([*batch.run_ids(), *batch.table_ids()])
-                elif entry.index is not None:
+                elif isinstance(entry, entries.Deleted) and entry.index is not None:
                     self.held.discard([batches.run_id(batch.id, entry.index)])
             elif isinstance(entry, entries.LossesSettled):
                 self._logs.close_generation(entry.generation)
@@ -439,6 +446,8 @@ class Broker:
                 return self.held.tables.read(question)
             case peer_wire.ReadUndone():
                 return self._salvage.read(question)
+            case peer_wire.ReadBack():
+                return await sealing.read_back(self.cluster, question)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():

@@ -104,6 +104,7 @@ class Monitor(Collector):
             ("caught_up", "1 if it holds all that it should", beat.state == "up"),
             ("disk_failed", "1 if its disk takes no writes", beat.state == "disk failed"),
             ("data_lost", "1 if the brokers have halted for missing data", beat.state == "data lost"),
+            ("archive_trouble", "1 if it cannot archive or mend a batch", bool(beat.archive_trouble)),
             ("damaged_records", "Records that wait for repair from a peer", damaged),
             ("disk_free_bytes", "Room for more results", beat.free_bytes),
             ("disk_promised_bytes", "What unended runs may still write", beat.promised_bytes),

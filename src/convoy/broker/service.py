@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from convoy import capabilities
+from convoy.broker.archive.settings import open_all
 from convoy.broker.base.tasks import Crashed, Future
 from convoy.broker.broker import TICK_S, Broker
 from convoy.broker.cluster.config import BrokerConfig
@@ -34,6 +35,7 @@ from convoy.broker.storage.undone_store import UndoneStore
 from convoy.broker.upkeep.held_logs import all_logs_are_held
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
+from convoy.objects import threads
 from convoy.wire.link.channel import Handler
 from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.http import Http, Request, Response
@@ -120,6 +122,8 @@ class Service:
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
         broker.membership.expect(read_issued(self._credentials))
         broker.slowness.cpu_s = time.thread_time
+        stores = broker.cluster.archive.stores
+        stores.all, stores.in_thread = open_all(config.archive), self._in_thread
         self._publish_code()
         self._monitor = Monitor(broker)
         self._judge = JudgeDriver(config.name, config.data, self._ask)
@@ -290,6 +294,19 @@ class Service:
             return  # no bug: the disk's driver has the broker begin again, and says why
         self._monitor.errors += 1
         log.error("internal error", exc_info=error)
+
+    def _in_thread(self, work: Callable[[], Any]) -> Future[Any]:
+        def run() -> None:
+            try:
+                result = work()
+            except Exception as error:
+                result = error
+            with contextlib.suppress(RuntimeError):  # the broker has stopped meanwhile
+                self._loop.call_soon_threadsafe(done.set, result)
+
+        done: Future[Any] = Future()
+        threads.submit(run)
+        return done
 
     def undone_stores(self) -> list[UndoneStore]:
         return UndoneStore.all_in(self._config.data)

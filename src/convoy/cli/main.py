@@ -43,6 +43,7 @@ COMMANDS = {
     "tune": Command("customer.tune", "tune", "Find declarations that make runs faster, within an error."),
     "compare": Command("customer.compare", "compare", "Show what changed between two runs or batches."),
     "rerun": Command("customer.runs", "rerun", "Run a run or a batch again."),
+    "keep": Command("customer.runs", "keep", "Exempt a batch from the retention."),
     "delete": Command("customer.runs", "delete", "Delete ended runs and their results."),
     "batches": Command("customer.catalogue", "batches", "List your batches."),
     "hosts": Command("customer.catalogue", "hosts", "Show the suppliers' hosts and their load."),

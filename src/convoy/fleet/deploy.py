@@ -97,6 +97,8 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
                 "authority": f"../{_AUTHORITY}",
                 "witness": str(witness),
                 "replicas": described.replicas,
+                "archive_is_redundant": described.archive_is_redundant or None,
+                "archive": msgspec.to_builtins(described.archive),
                 "tls": msgspec.to_builtins(section.tls),
             }
             identity = Identity("broker", OPERATOR.company, name)

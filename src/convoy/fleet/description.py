@@ -6,6 +6,7 @@ from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
+from convoy.broker.archive import settings as archives
 from convoy.broker.base.topology import Topology
 from convoy.errors import Refused
 from convoy.fleet import configs
@@ -29,8 +30,10 @@ class BrokerSettings(Struct, frozen=True):
     witness: bool = True
     sites: BrokerCount | list[BrokerCount] = 1  # how many, or how many brokers each has
     round_trip_ms: Annotated[float, Meta(ge=0, le=MAX_ROUND_TRIP_MS)] = 0.0  # between sites
+    archive: archives.Setting = None
 
     def __post_init__(self) -> None:
+        archives.check(self.archive, is_redundant=True)
         if self.replicas and self.replicas > self.count:
             raise ValueError(f"{self.replicas} replicas need at least as many brokers, not {self.count}")
         if isinstance(self.sites, list) and sum(self.sites) != self.count:

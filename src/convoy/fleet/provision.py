@@ -3,10 +3,12 @@
 import random
 import resource
 import socket
+from contextlib import suppress
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import structs, to_builtins
 
+from convoy.broker.archive.settings import places
 from convoy.broker.directory.entries import Location
 from convoy.errors import ConvoyError, Refused
 from convoy.fleet import configs
@@ -79,9 +81,10 @@ def write(folder: Path, layout: Layout, description: Description, path: Path) ->
     brokers = description.brokers
     replicas = brokers.replicas_of(layout.founders)
     settings = {name: _host_settings(folder, name, description, path) for name in description.suppliers}
+    archive = _archive(description, path)
     for node in layout.nodes:
         if node.address:
-            _write_broker(folder, layout, node, replicas, brokers.witness)
+            _write_broker(folder, layout, node, replicas, brokers.witness, archive)
             continue
         own = {"data": "data", "proxy": layout.proxy_for(node.name)}
         identity = Identity("host", node.company, node.name)
@@ -94,9 +97,18 @@ def write(folder: Path, layout: Layout, description: Description, path: Path) ->
 
 def write_added_broker(folder: Path, layout: Layout, node: Node) -> None:
     first = toml_file.parse(node_folder(folder, "broker-1") / "broker.toml")
-    _write_broker(folder, layout, node, first["replicas"], "witness" in first)
+    _write_broker(folder, layout, node, first["replicas"], "witness" in first, first.get("archive"))
     _write_profiles(folder, layout)
     layout.save(folder)
+
+
+def _archive(description: Description, path: Path) -> object:
+    found = places(description.brokers.archive, path)
+    for each in found:
+        if each.is_folder:
+            with suppress(OSError):  # the brokers say what is wrong with it
+                Path(each.at).mkdir(0o700, parents=True, exist_ok=True)
+    return to_builtins(found) or None
 
 
 def _host_settings(folder: Path, supplier: str, description: Description, path: Path) -> configs.Settings:
@@ -111,7 +123,9 @@ def _host_settings(folder: Path, supplier: str, description: Description, path: 
     return settings | {"vault": vault, "defaults": defaults}
 
 
-def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witness: bool) -> None:
+def _write_broker(
+    folder: Path, layout: Layout, node: Node, replicas: int, witness: bool, archive: object
+) -> None:
     assert node.address
     founders = list(layout.brokers.items())[: layout.founders]
     configs.write_broker(
@@ -127,6 +141,8 @@ def _write_broker(folder: Path, layout: Layout, node: Node, replicas: int, witne
             "witness": witness_root(folder) / node.name if witness else None,
             "proxy": layout.proxy_for(node.name),
             "replicas": replicas,
+            "archive_is_redundant": True if archive else None,
+            "archive": archive,
         },
     )
 

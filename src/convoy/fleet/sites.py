@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from convoy.broker.archive import settings as archives
 from convoy.broker.directory.entries import Location, topology_of
 from convoy.errors import Refused
 from convoy.fleet import configs
@@ -124,8 +125,14 @@ class Sites(Struct, kw_only=True):
     program: str = "/opt/convoy/bin/convoy"
     user: str = "convoy"
     witness: str = "/run/convoy"
+    archive: archives.Setting = None
+    archive_is_redundant: bool = False
 
     def __post_init__(self) -> None:
+        archives.check(self.archive, self.archive_is_redundant, here=False)
+        for place in archives.places(self.archive):
+            if place.is_folder:
+                _check_absolute("archive", place.at)
         _check_paths(folder=self.folder, program=self.program, witness=self.witness)
         if len(self.brokers) < self.replicas:
             raise ValueError(

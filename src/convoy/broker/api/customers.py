@@ -20,7 +20,7 @@ from convoy.broker.directory import batches
 from convoy.broker.directory.backlog import STATES, Stage
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue_limit import supplier_of
-from convoy.broker.directory.entries import Cancelled, Deleted, Paused
+from convoy.broker.directory.entries import Cancelled, Deleted, Kept, Paused
 from convoy.broker.runs.reading import ask_replicas, members_of
 from convoy.broker.runs.status import PAGE_BYTES, RIDE_OUT_S, Surveyor, outline, waits_for
 from convoy.broker.runs.table_store import TableStore
@@ -206,10 +206,12 @@ class CustomerRequests:
         directory = self._directory
 
         def describe(batch: Batch) -> rq.BatchStatus:
+            seal = directory.seals.get(batch.id)
             return rq.BatchStatus(
                 batch.id, batch.customer, directory.count_runs(batch), batch.submitted_at, batch.priority,
                 batch.submitted_by, next(iter(directory.cancellations.get(batch.id, {}).values()), None),
-                directory.last_deletion(batch.id),
+                directory.last_deletion(batch.id), directory.kept.get(batch.id),
+                is_archived=bool(seal), has_rows=not seal or seal.has_rows,
             )  # fmt: skip
 
         own = (batch for batch in directory.batches.values() if customer in (None, batch.customer))
@@ -250,7 +252,7 @@ class CustomerRequests:
 
     async def job(self, customer: str | None, request: rq.GetJob) -> rq.RunJob:
         self.require_runs(customer, [request.run])
-        if self._directory.stage(request.run) < Stage.OPEN:
+        if self._directory.stage(request.run) < Stage.OPEN and not self._directory.seal_of(request.run):
             data = await self._tables.first_job(request.run)
         else:
             data = await self._read(customer, ReadJob(request.run, request.has_rows), bytes)
@@ -300,19 +302,36 @@ class CustomerRequests:
         self._require_own(who, request, "cancelled")
         return Proposal(Cancelled(*batches.split(request.target), self._act(who)))
 
-    def _require_own(self, who: Identity, request: rq.Cancel | rq.Delete | rq.Pause, done: str) -> None:
+    def _require_own(
+        self, who: Identity, request: rq.Cancel | rq.Delete | rq.Pause | rq.Keep, done: str
+    ) -> None:
         owner = self._directory.batches[batches.split(request.target)[0]].submitted_by
         if who.role != "operator" and owner not in (None, who.name) and not request.not_mine:
             raise Refused(
                 f"nothing was {done}, as {owner} submitted {request.target}; to go ahead, add --not-mine"
             )
 
-    async def prepare_pause(self, who: Identity, request: rq.Pause) -> Proposal:
-        self._existing(customer_of(who), request.target)
-        batch, index = batches.split(request.target)
-        self._require_own(who, request, done := "resumed" if request.resumes else "paused")
+    def _whole_batch(self, who: Identity, target: str, done: str) -> str:
+        self._existing(customer_of(who), target)
+        batch, index = batches.split(target)
         if index is not None:
-            raise Refused(f"{request.target} is a run, and only a whole batch can be {done}; name {batch}")
+            raise Refused(f"{target} is a run, and only a whole batch can be {done}; name {batch}")
+        return batch
+
+    async def prepare_keep(self, who: Identity, request: rq.Keep) -> Proposal:
+        batch = self._whole_batch(who, request.target, "kept")
+        if request.off:
+            self._require_own(who, request, "changed")
+            return Proposal(
+                Kept(batch, None), f"the retention applies to {batch} again, counted from its end"
+            )
+        seal = self._directory.seals.get(batch)
+        remark = ", but its rows are gone already" if seal and not seal.has_rows else ""
+        return Proposal(Kept(batch, self._act(who)), f"{batch} is kept until somebody deletes it{remark}")
+
+    async def prepare_pause(self, who: Identity, request: rq.Pause) -> Proposal:
+        batch = self._whole_batch(who, request.target, done := "resumed" if request.resumes else "paused")
+        self._require_own(who, request, done)
         if request.resumes:
             return Proposal(Paused(batch, None), f"{batch} goes on")
         text = f"{batch} is paused: its runs under way go on, and no others start until `convoy resume`"
@@ -324,9 +343,10 @@ class CustomerRequests:
 
     async def prepare_delete(self, who: Identity, request: rq.Delete) -> Proposal:
         runs = self._find(customer_of(who), request.target)
-        listed_runs, unlisted = self._summarise(runs)
+        is_archived = bool(runs and self._directory.seal_of(request.target))  # so all have ended
+        listed_runs, unlisted = self._summarise([] if is_archived else runs)
         statuses = await self.surveyor.outcomes(listed_runs)
-        if not (statuses or unlisted):
+        if not (statuses or unlisted or is_archived):
             return Proposal(None, f"{request.target} is deleted")
         self._require_own(who, request, "deleted")
         if waiting := sum(each.counts.get("queued", 0) for each in unlisted):
@@ -342,6 +362,6 @@ class CustomerRequests:
             raise Unavailable(
                 f"nothing was deleted; {unknown[0].id} waits for {listed(unknown[0].waiting_for)}"
             )
-        count = len(runs) if unlisted else len(statuses)
+        count = len(runs) if unlisted or is_archived else len(statuses)
         text = f"deleted {count:,} run{'s' * (count != 1)}"
         return Proposal(Deleted(*batches.split(request.target), self._act(who)), text)

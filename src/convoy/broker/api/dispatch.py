@@ -157,7 +157,7 @@ class Desk:
             case rq.GetHosts():
                 return customers.hosts(customer)
             case rq.GetBrokers():
-                listing = self.operators.brokers(current=doubt is None)
+                listing = self.operators.brokers(current=doubt is None, for_operator=customer is None)
                 if request.survival and doubt is None:
                     listing.survives = await survival.survey(self._cluster)
                 return listing
@@ -167,6 +167,10 @@ class Desk:
             case rq.Pause():
                 return rq.Done(
                     await tickets.decide(who, request, lambda: customers.prepare_pause(who, request))
+                )
+            case rq.Keep():
+                return rq.Done(
+                    await tickets.decide(who, request, lambda: customers.prepare_keep(who, request))
                 )
             case rq.Delete():
                 return rq.Done(

@@ -62,7 +62,7 @@ class OperatorRequests:
         self.set_aside: Callable[[], list[Position]] = list  # as in `_Holding`
         self._told_stores: tuple[list[str], list[str]] = [], []  # as its last statement of a loss named them
 
-    def brokers(self, current: bool) -> rq.BrokerList:
+    def brokers(self, current: bool, for_operator: bool = False) -> rq.BrokerList:
         rows = []
         for name, location in sorted(self._directory.brokers.items()):
             row = rq.BrokerStatus(name, location.public_address or location.address, location.machine, "down")
@@ -72,6 +72,7 @@ class OperatorRequests:
             if beat := self._cluster.peers.beats.get(name):
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes, row.slow = beat.free_bytes, beat.slow
+                row.archive_trouble = (beat.archive_trouble or None) if for_operator else None
             rows.append(row)
         delays = (beat.removal_delay for beat in self._cluster.peers.beats.values())
         delay = next(filter(None, delays), None)
@@ -81,7 +82,9 @@ class OperatorRequests:
         suspended = None if days else self._directory.retention_days
         removed = sorted(self._directory.removed)
         doubt, shares = self._probation.doubt(), dict(self._directory.shares)
-        return rq.BrokerList(rows, not current, days, doubt, suspended, removed, shares=shares)
+        listing = rq.BrokerList(rows, not current, days, doubt, suspended, removed, shares=shares)
+        listing.rows_retention_days = days and self._directory.rows_days
+        return listing
 
     def is_served_in_doubt(self, request: rq.AnyRequest) -> bool:
         """The rest waits: these brokers may be written off, or have forgotten the caller's revocation."""
@@ -136,7 +139,7 @@ class OperatorRequests:
             case rq.SetSites():
                 return broker_changes.set_sites(self._cluster, request.sites)
             case rq.SetRetention():
-                return self._set_retention(request.days)
+                return self._set_retention(request.days, request.rows_days)
             case rq.SetShare():
                 check_name(request.company, "company")
                 if not 1e-3 <= request.share <= 1e3:
@@ -347,11 +350,15 @@ class OperatorRequests:
             f"Until they are back or written off, {effect}."
         ]
 
-    def _set_retention(self, days: float | None) -> Proposal:
+    def _set_retention(self, days: float | None, rows_days: float | None) -> Proposal:
         if days is not None and not (math.isfinite(days) and days > 0):
             raise Refused("the retention must be a positive number of days")
+        if rows_days is not None and not 0 < rows_days < (days or 0):
+            raise Refused("--rows must be a positive number of days, and fewer than the retention's")
+        if rows_days and not any(beat.has_archive for beat in self._cluster.peers.beats.values()):
+            raise Refused("only an archive can keep figures without their rows; set `archive` in broker.toml")
         if days is None:
             return Proposal(entries.Retention(None), "batches are kept until they are deleted")
-        entry = entries.Retention(days, self._cluster.logs.overrides)
+        entry = entries.Retention(days, self._cluster.logs.overrides, rows_days)
         text = f"a batch is deleted {days:g} days after its last run ended, plus any downtime"
-        return Proposal(entry, text)
+        return Proposal(entry, f"{text}; its rows go after {rows_days:g} days" if rows_days else text)

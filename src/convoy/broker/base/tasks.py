@@ -68,6 +68,17 @@ class Future(Generic[T]):
         return self.result()
 
 
+class _Outcome(Future[Any]):
+    """A value, or an error that is raised where it is awaited."""
+
+    __slots__ = ()
+
+    def result(self) -> Any:
+        if isinstance(value := super().result(), ConvoyError):
+            raise value
+        return value
+
+
 class Tasks:
     """Runs coroutines, only ever from `run`, so that none resumes inside another part's callback.
 
@@ -101,6 +112,19 @@ class Tasks:
 
         self.soon(step)
         return result
+
+    def begin(self, work: Coroutine[Any, Any, T]) -> Awaitable[T]:
+        """Like `spawn`, for work that may raise a ConvoyError, which goes to whoever awaits it."""
+
+        async def attempt() -> None:
+            try:
+                outcome.set(await work)
+            except ConvoyError as error:
+                outcome.set(error)
+
+        outcome = _Outcome()
+        self.spawn(attempt()).when_done(outcome.crash)
+        return outcome
 
     def repeat(self, period_s: float, chore: Callable[[], Awaitable[None]]) -> None:
         """Do a chore for ever, resting this long in between. One that lacks other brokers is tried again."""

@@ -2,8 +2,9 @@
 
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from convoy.broker.archive import settings
 from convoy.broker.directory.entries import Location, topology_of
 from convoy.errors import Refused
 from convoy.scenario.model import toml_file
@@ -32,6 +33,13 @@ class BrokerConfig(Struct, frozen=True):
     # Lets browsers and inspecting proxies trust the broker, a gain that was not measured. Off, as it needs a
     # certificate from a public authority. Set it where those must connect. See journal/dashboard.md.
     tls: PublicTls | None = None  # served in place of the cluster's certificate
+    # Frees the brokers' disks of ended batches. Off, as it needs storage that all brokers share. Set it
+    # where results are kept for months. See journal/archive.md.
+    archive: settings.Setting = None
+    archive_is_redundant: bool = False
+
+    def __post_init__(self) -> None:
+        settings.check(self.archive, self.archive_is_redundant)
 
 
 def check_location(name: str, location: Location) -> None:
@@ -65,4 +73,7 @@ def load(path: Path) -> BrokerConfig:
                     raise Refused(f"has the same address as {owners[location.address]}")
         with at("brokers"):
             topology_of(config.brokers, config.replicas).check()
-    return config
+    try:
+        return structs.replace(config, archive=[*settings.places(config.archive, path)] or None)
+    except ValueError as error:
+        raise Refused(f"{path}: {error}") from None

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from convoy.broker.archive.reader import Archive
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Tasks
 from convoy.broker.base.topology import Topology
@@ -29,6 +30,7 @@ class Cluster:
     directory_log: DirectoryLog
     catalogue: Catalogue
     clock: Clock
+    archive: Archive
 
     def unix_s(self) -> float:
         return self.clock.unix_s()

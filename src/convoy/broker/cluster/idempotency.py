@@ -117,7 +117,7 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
     match request:
         case rq.Submit():
             return f"{who.company}: key {request.key}"
-        case rq.Cancel() | rq.Delete() | rq.Pause():
+        case rq.Cancel() | rq.Delete() | rq.Pause() | rq.Keep():
             batch = batches.split(request.target)[0]
             company = known[batch].customer if who.role == "operator" and batch in known else who.company
             return f"{company}: batch {batch}"

@@ -110,6 +110,25 @@ class Deleted(Entry, frozen=True):
     retention_days: float | None = None  # if that is why: the entry is void under another setting
 
 
+class Kept(Entry, frozen=True):
+    """The retention spares a batch."""
+
+    batch: str
+    act: Act | None  # None: no longer
+
+
+class Archived(Entry, frozen=True):
+    """A batch's seal: all of it is in the archives, and was read back, so its logs are dropped."""
+
+    batch: str
+    index: str  # the file that names all the others
+    ended_at: float
+    has_rows: bool
+    replaces: str | None  # the index of its last seal; the entry is void after any other
+    rows_days: float | None = None  # if that is why rows are gone: the entry is void under another setting
+    was_found: bool = False  # in the archive, after a restore. That is no reason to remove any file.
+
+
 class Cancelled(Entry, frozen=True):
     """Whichever broker leads these runs, now or later, ends them."""
 
@@ -156,6 +175,7 @@ class Retention(Entry, frozen=True):
 
     days: float | None
     overrides: int = 0  # how many there had been; one more suspends the setting
+    rows_days: float | None = None  # after which an archived batch keeps only its figures
 
 
 class Vouched(Entry, frozen=True):
@@ -257,7 +277,7 @@ Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
-    | Admitted | LogsFound | Paused | ShareSet | Seated
+    | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived
 )  # fmt: skip
 
 

@@ -20,6 +20,7 @@ from convoy.broker.directory.entries import (
     Admitted,
     Adopted,
     AnyEntry,
+    Archived,
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
@@ -32,6 +33,7 @@ from convoy.broker.directory.entries import (
     GenerationBegun,
     HostLeft,
     Invited,
+    Kept,
     Location,
     LogsFound,
     LossesSettled,
@@ -103,6 +105,9 @@ class Directory:
         # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
         # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
         self.retention_days: float | None = None
+        self.rows_days: float | None = None
+        self.kept: dict[str, Act] = {}  # by batch
+        self.seals: dict[str, Archived] = {}  # of the archived batches
         self._retention_overrides = 0
         self._vouched_version = 0
         self.running_time = RunningTime()
@@ -135,11 +140,17 @@ class Directory:
             effect = entry.effect
         else:
             effect = Abandoned(entry.effect.id) if isinstance(entry.effect, Batch) else None
-        if isinstance(effect, Deleted) and effect.retention_days not in (None, self.retention_days):
+        if isinstance(effect, Deleted) and self._spares(
+            effect.batch, effect.retention_days, self.retention_days
+        ):
             return None
         if effect is not None:
             self._take_effect(effect)
         return effect
+
+    def _spares(self, batch: str, days: float | None, setting: float | None) -> bool:
+        """Whether an entry is void that a retention of so many days has brought about."""
+        return days is not None and (days != setting or batch in self.kept)
 
     def _is_too_late(self, entry: Decided) -> bool:
         who = entry.by
@@ -161,10 +172,16 @@ class Directory:
                 self.shares[entry.company] = entry.share
             case Deleted():
                 self._delete(entry)
+            case Kept() if entry.act and self.fate(entry.batch) == "committed":
+                self.kept.setdefault(entry.batch, entry.act)
+            case Kept():
+                self.kept.pop(entry.batch, None)
+            case Archived():
+                self._seal(entry)
             case Seated():
                 entry.change.apply(self.seats)
             case Retention():
-                self.retention_days = entry.days
+                self.retention_days, self.rows_days = entry.days, entry.rows_days
                 self._retention_overrides = max(entry.overrides, self.settled_overrides)
             case Vouched() if entry.version >= self._vouched_version:
                 self._vouched_version, self._retention_overrides = self.version, -1
@@ -178,8 +195,8 @@ class Directory:
                 self._begin(entry.generation)
             case LossesSettled() if entry.overrides > self.settled_overrides:
                 self.settled_overrides = entry.overrides
-                for backlog in self.backlogs.values():
-                    backlog.forget_ends()
+                for batch in self.backlogs.keys() - self.seals.keys():
+                    self.backlogs[batch].forget_ends()
             case ModelKnown():
                 self._know(entry)
             case Stated():
@@ -225,6 +242,17 @@ class Directory:
             return "gone" if batch_id in self._abandoned else "undecided"
         return "committed" if batch.packed and index not in self._deleted.get(batch_id, ()) else "gone"
 
+    def seal_of(self, log: str) -> Archived | None:
+        return self.seals.get(log.partition("-")[0])
+
+    def log_fate(self, log: str) -> Fate:
+        """Like `fate`, but an archived run's log is gone."""
+        return "gone" if self.seal_of(log) else self.fate(log)
+
+    def deleted_runs(self, batch: str) -> set[int]:
+        """Their indexes, in a batch that has others left."""
+        return self._deleted.get(batch, set())
+
     def stage(self, log: str) -> Stage:
         batch_id, index = batches.split(log)
         backlog = self.backlogs.get(batch_id)
@@ -251,6 +279,8 @@ class Directory:
 
     def logs_of(self, batch: Batch, waiting: bool = False) -> list[str]:
         """Those of its runs, tables and parts that are not deleted. `waiting` adds runs that have none."""
+        if batch.id in self.seals:
+            return []
         if (backlog := self.backlogs.get(batch.id)) and not waiting:
             indexes = (i for i, stage in enumerate(backlog.stages) if Stage.ADMITTED <= stage < Stage.DELETED)
             return [*batch.table_ids(), *(batches.run_id(batch.id, index) for index in indexes)]
@@ -309,6 +339,14 @@ class Directory:
         uncounted = islice(reversed(self.batches.values()), max(len(self.batches) - use.counted_batches, 0))
         return sum(each.disk_use.most_bytes for each in uncounted if each.disk_use) > use.spare_bytes
 
+    def _seal(self, entry: Archived) -> None:
+        batch, last = entry.batch, self.seals.get(entry.batch)
+        is_next = self.fate(batch) == "committed" and entry.replaces == (last and last.index)
+        if is_next and not self._spares(batch, entry.rows_days, self.rows_days):
+            self.seals[batch] = entry
+            if batch in self.backlogs and not self.backlogs[batch].is_over:  # an override has undone its end
+                del self.backlogs[batch]
+
     def _delete(self, entry: Deleted) -> None:
         batch = self.batches.get(entry.batch)
         if batch is None or not batch.packed:
@@ -325,6 +363,8 @@ class Directory:
             del self._deleted[batch.id]
             self.backlogs.pop(batch.id, None)
             self.pauses.pop(batch.id, None)
+            self.kept.pop(batch.id, None)
+            self.seals.pop(batch.id, None)
             self.running_time.forget(batch.id)
 
     # Brokers

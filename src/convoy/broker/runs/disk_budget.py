@@ -59,7 +59,7 @@ class Stock:
 
     def take(self, run: str) -> None:
         """Of a committed run that has been admitted, or a table."""
-        if not self._logs.ended(run) and self._directory.fate(run) == "committed":
+        if not self._logs.ended(run) and self._directory.log_fate(run) == "committed":
             _, slot = self._directory.slot(run)
             if self._name in slot.members:
                 self._logs.create(run, slot.members)  # it may have been down when the others did
@@ -84,7 +84,7 @@ class Stock:
             if (
                 self._logs.holds(run)
                 and not self._logs.ended(run)
-                and self._directory.fate(run) == "committed"
+                and self._directory.log_fate(run) == "committed"
             ):
                 _, slot = self._directory.slot(run)
                 unsaved_rows = slot.steps - self._logs.last_mark(run, Kind.ROWS)

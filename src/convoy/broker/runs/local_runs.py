@@ -219,7 +219,7 @@ class Held:
     def _advance(self, run: str) -> None:
         if run in self.led or not self._logs.holds(run):
             return
-        fate, record = self._directory.fate(run), self._logs.last(run, Kind.JOB)
+        fate, record = self._directory.log_fate(run), self._logs.last(run, Kind.JOB)
         self._slice_bytes += len(record.data) if record else 0
         if fate == "gone":
             self.discard([run])
@@ -279,7 +279,7 @@ class Held:
 
     def _is_ours(self, run: str, epoch: int) -> bool:
         is_led = self.epochs.get(run) == epoch and self._logs.leads(run)
-        return is_led and self._directory.fate(run) == "committed"
+        return is_led and self._directory.log_fate(run) == "committed"
 
     async def _refill(self, run: str, epoch: int, brokers: Callable[[], set[str]]) -> None:
         """From stores that were set aside. A run that has no job even then is ended as lost."""
@@ -359,7 +359,7 @@ class Held:
         run, epoch = term
 
         def is_ours() -> bool:
-            return self.epochs.get(run) == epoch and self._directory.fate(run) == "committed"
+            return self.epochs.get(run) == epoch and self._directory.log_fate(run) == "committed"
 
         while is_ours() and run not in self._ending:
             try:
@@ -404,7 +404,7 @@ class Held:
         wanted = [run.id for run in question.runs if run.job is not None]
         lacking = set(wanted)
         for run in question.runs:
-            if self._directory.fate(run.id) != "gone":
+            if self._directory.log_fate(run.id) != "gone":
                 self._logs.create(run.id, run.members)
                 if run.job is not None:
                     self._arriving[run.id] = (run.job, lacking)

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import deque
-from collections.abc import Container
+from collections.abc import Awaitable, Callable, Container
 from typing import Any
 
 import msgspec
@@ -14,7 +14,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.run_log import OneLog
-from convoy.errors import Unavailable
+from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
 from convoy.master.runlog import Unreadable, confirmed_step
 from convoy.scenario.model.interface import CELL_BYTES
@@ -37,7 +37,9 @@ def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
 async def ask_replicas(
     cluster: Cluster, question: ReadJob | ReadRows, answer_type: Any, here_first: bool = True
 ) -> Any:
-    """Asks each in turn about a committed run. None if none of them answers."""
+    """Asks each in turn about a committed run. None if none answers. For an archived one it may raise."""
+    if cluster.directory.seal_of(question.run):
+        return await _from_archive(cluster, question)
     own = [cluster.name] if cluster.logs.holds(question.run) and here_first else []
     # Any other broker may hold it by now, if a replica has been replaced.
     for peer in dict.fromkeys([*own, *members_of(cluster, question.run), *cluster.peers.beats]):
@@ -46,8 +48,40 @@ async def ask_replicas(
     return None
 
 
+async def _from_archive(cluster: Cluster, question: ReadJob | ReadRows) -> bytes | Rows:
+    async def read(step: int) -> list[bytes]:
+        return (await cluster.archive.rows(question.run, step, _DIGEST_BYTES_A_SLICE)).blocks
+
+    if isinstance(question, ReadJob):
+        return await cluster.archive.member("job", question.run)
+    digest = await _digest(cluster.tasks, question, read)
+    return digest or await cluster.archive.rows(question.run, question.first_step, question.limit_bytes)
+
+
+async def _digest(
+    tasks: Tasks, question: ReadRows, read: Callable[[int], Awaitable[list[bytes]]]
+) -> Rows | None:
+    """Of the rows, however they are cut into blocks. None if they are none, too many, or not all there."""
+    digest, step, end_step = (
+        hashlib.sha256(),
+        question.first_step,
+        question.first_step + question.digest_steps,
+    )
+    while question.digest_steps and (packed := await read(step)):
+        for block in map(unpack, packed):
+            row_bytes = block.cells * CELL_BYTES
+            if question.digest_steps * row_bytes > MAX_DIGEST_BYTES:
+                return None
+            first, end = step - block.first_step, end_step - block.first_step
+            digest.update(memoryview(block.rows)[first * row_bytes : end * row_bytes])
+            if (step := block.first_step + block.count) >= end_step:
+                return Rows([], end_step, False, digest.digest())
+        await tasks.pause()
+    return None
+
+
 class Gone(Exception):
-    """The run is deleted or lost, or is none of this customer's."""
+    """The run is deleted or lost, has lost its rows to the retention, or is none of this customer's."""
 
 
 class Cursor:
@@ -68,7 +102,11 @@ class Cursor:
             raise Gone
         if directory.fate(self._run) != "committed":
             raise Gone
-        if (answer := await ask_replicas(self._cluster, question, answer_type)) is None:
+        try:
+            answer = await ask_replicas(self._cluster, question, answer_type)
+        except Refused:
+            raise Gone from None
+        if answer is None:
             raise Unavailable(f"run {self._run} cannot be read now")
         return answer
 
@@ -106,8 +144,8 @@ class Reader:
     async def read_rows(self, question: ReadRows) -> Rows | None:
         """Any replica can give rows that it knows are saved. That there are none takes more proof."""
         run, first_step = question.run, question.first_step
-        if question.digest_steps and (sha256 := await self._digest(run, first_step, question.digest_steps)):
-            return Rows([], first_step + question.digest_steps, False, sha256)
+        if question.digest_steps and (digest := await self._digest(question)):
+            return digest
         if (last_step := self.last_served_step(run)) is None:
             return None
         if last_step < first_step and not self._logs.ended(run):
@@ -135,22 +173,13 @@ class Reader:
             return None
         return last_step if limit is None else min(limit, last_step)
 
-    async def _digest(self, run: str, step: int, count: int) -> bytes | None:
-        """Of so many rows, however they are cut into records. None if they are too many, or not all here."""
-        digest, end_step = hashlib.sha256(), step + count
-        if (last_step := self.last_served_step(run)) is None or last_step < end_step - 1:
+    async def _digest(self, question: ReadRows) -> Rows | None:
+        async def read(step: int) -> list[bytes]:
+            return [
+                each.data for each in self._logs.read(question.run, Kind.ROWS, step, _DIGEST_BYTES_A_SLICE)
+            ]
+
+        last_step = self.last_served_step(question.run)
+        if last_step is None or last_step < question.first_step + question.digest_steps - 1:
             return None
-        while self._logs.holds(run) and self._logs.last_mark(run, Kind.ROWS) >= end_step - 1:
-            records = self._logs.read(run, Kind.ROWS, step, _DIGEST_BYTES_A_SLICE)
-            for block in (unpack(record.data) for record in records):
-                row_bytes = block.cells * CELL_BYTES
-                if count * row_bytes > MAX_DIGEST_BYTES:
-                    return None
-                first, end = step - block.first_step, end_step - block.first_step
-                digest.update(memoryview(block.rows)[first * row_bytes : end * row_bytes])
-                if (step := block.first_step + block.count) >= end_step:
-                    return digest.digest()
-            if not records:
-                break  # being repaired
-            await self._tasks.pause()
-        return None
+        return await _digest(self._tasks, question, read)

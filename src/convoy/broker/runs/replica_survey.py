@@ -46,7 +46,7 @@ async def take(
             if silent := [name for name, each in answers.items() if each is None]:
                 raise Unavailable(f"{silent[0]} did not say which logs it holds")
             for index, log in enumerate(question.logs):
-                if directory.fate(log) == "committed":
+                if directory.log_fate(log) == "committed":
                     yield log, {name: each[index] for name, each in answers.items()}
 
 

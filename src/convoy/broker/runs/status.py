@@ -128,6 +128,8 @@ class Surveyor:
         if not self._logs.losses:
             unopened = {run for run in asked if is_unopened(self._directory, run)}
             asked, latest = await self._gather(asked, unopened, found, cancel, brief)
+            archived = (run for run in asked if run not in found and self._directory.seal_of(run))
+            found |= await self._cluster.archive.statuses(archived, PAGE_BYTES)
         notes: dict[str, str] = {}  # by batch
         statuses: list[RunStatus] = []
         size_bytes = done = 0
@@ -143,6 +145,10 @@ class Surveyor:
                     self._remember(run, data)
             elif run in unopened and self._directory.fate(run) == "committed":
                 status = self._unopened(run, notes)
+            elif self._directory.fate(run) == "committed" and latest and self._directory.seal_of(run):
+                status = outline(self._directory, run)
+                status.waiting_for = ["the archive"]
+                status.notes = ["It has ended, but its archive cannot be read now."]
             elif self._directory.fate(run) == "committed":
                 status = self._doubt(run, latest) if latest else self._halted(run)
             else:
@@ -160,7 +166,7 @@ class Surveyor:
 
         def lacking() -> list[str]:
             asked = (run for run in runs if run not in found and run not in unopened)
-            return [run for run in asked if self._directory.fate(run) == "committed"]
+            return [run for run in asked if self._directory.log_fate(run) == "committed"]
 
         started_s, latest = self._tasks.now_s, _Round([], 0)
         found.update((run, self._final[run]) for run in runs if run in self._final)

@@ -82,7 +82,13 @@ class TableStore:
         cluster, without, is_given_up = self._cluster, set(), False
         # Any other broker may hold it by now, if a replica has been replaced.
         for peer in dict.fromkeys([cluster.name, *members, *cluster.peers.beats]):
-            if data := await cluster.peers.ask(peer, ReadTable(name), bytes | bool, _READ_S):
+            data = await cluster.peers.ask(peer, ReadTable(name), bytes | bool, _READ_S)
+            if not data and cache is self._cache and cluster.directory.seal_of(name):
+                try:
+                    data = await cluster.archive.member("table", name)
+                except ConvoyError as error:
+                    return error
+            if data:
                 if cache is self._parts:
                     jobs = packed_batch.unpack_part(data)
                     cache.put(name, jobs, min(sum(map(len, jobs)), packed_batch.PART_BYTES))

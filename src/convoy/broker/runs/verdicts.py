@@ -10,11 +10,12 @@ import itertools
 from collections.abc import Callable
 from typing import Any
 
-from msgspec import Raw
+from msgspec import Raw, msgpack
 
+from convoy.broker.archive.reader import rows_are_gone
 from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
-from convoy.errors import Unavailable
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.resolve import checks
 from convoy.wire.formats.records import Kind
@@ -101,6 +102,8 @@ class Verdicts:
         _, slot = cluster.directory.slot(case.run)
         if brief and not (slot.has_rules or case.rules):
             return Judgement()
+        if (seal := cluster.directory.seal_of(case.run)) and not seal.has_rows:
+            return await self._kept_figures(case)
         for peer in dict.fromkeys(
             [*filter(cluster.peers.willing().__contains__, slot.members), cluster.name]
         ):
@@ -108,6 +111,14 @@ class Verdicts:
             if answer is not None and (answer.refused or not answer.error):
                 break
         return answer or Judgement(error="its judge does not answer")
+
+    async def _kept_figures(self, case: Case) -> Judgement:
+        try:
+            if case.rules is not None:
+                raise rows_are_gone(case.run)
+            return msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
+        except ConvoyError as error:
+            return Judgement(error=str(error), refused=isinstance(error, Refused))
 
     async def follow(self) -> None:
         """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""
@@ -117,7 +128,7 @@ class Verdicts:
             if not number % _LOOKS_A_SLICE:
                 await self._cluster.tasks.pause()
             judged_rows = self._followed[run] = self._followed.pop(run)
-            if directory.fate(run) != "committed":
+            if directory.log_fate(run) != "committed":
                 del self._followed[run]
             elif logs.holds(run):
                 ended, rows = logs.ended(run), logs.last_mark(run, Kind.ROWS) + 1

@@ -29,20 +29,20 @@ class Sweeper:
 
     def is_over(self, run: str) -> bool:
         """Of a run that a host has a copy of. If the directory has lost its batch, `sweep` ends that."""
-        fate, batch = self._directory.fate(run), split(run)[0]
+        fate, batch = self._directory.log_fate(run), split(run)[0]
         if batch and fate == "undecided" and self._logs.overrides and len(self._forgotten) < _MOST_FORGOTTEN:
             self._forgotten.add(batch)
         return self._logs.ended(run) or fate == "gone"
 
     async def sweep(self) -> None:
         """Free the logs of deleted runs, and of submissions whose broker died before the commit."""
-        self._logs.fold_deletions(cache(lambda batch: self._directory.fate(batch) == "gone"))
+        self._logs.fold_deletions(cache(lambda batch: self._directory.log_fate(batch) == "gone"))
         undecided: dict[str, float] = {}
         begun: dict[str, str] = {}  # a run of each such batch that has saved more than its job
         unadmitted: list[str] = []
 
         def judge(run: str) -> None:
-            fate = self._directory.fate(run)
+            fate = self._directory.log_fate(run)
             if fate == "gone":
                 self._held.discard([run])
             elif fate == "undecided" and run != DIRECTORY:
@@ -58,7 +58,7 @@ class Sweeper:
             # A run begins only once the directory has saved its batch.
             await self._directory_log.catch_up()
             for run in begun.values():
-                if self._directory.fate(run) == "undecided":
+                if self._directory.log_fate(run) == "undecided":
                     self._logs.note_loss(f"run {run} was accepted, and the directory has lost it")
         if unadmitted:
             await self._directory_log.catch_up()

@@ -10,6 +10,7 @@ from convoy.broker.directory import batches
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.entries import BrokerLeaving, BrokerRemoved, Deleted, LogsFound, LossesSettled
 from convoy.broker.runs import replica_survey
+from convoy.broker.upkeep.archivist import find_again
 from convoy.errors import Unavailable
 from convoy.text import listed
 
@@ -58,11 +59,12 @@ class Departures:
             cluster, list(directory.batches), brokers, directory.version, waiting=True
         ):
             if any(copy.deleted for copy in copies.values()):
-                # The override has undone its deletion in the directory, but nothing can undo it in the log.
+                # The override has undone its batch's seal or its deletion, but nothing brings the log back.
                 batch, index = batches.split(name)
-                await cluster.directory_log.propose(
-                    Deleted(batch, None if directory.is_table(name) else index)
-                )
+                if not await find_again(cluster, batch):
+                    await cluster.directory_log.propose(
+                        Deleted(batch, None if directory.is_table(name) else index)
+                    )
             elif directory.stage(name) < Stage.ADMITTED:
                 found += [name] * any(copy.is_known for copy in copies.values())
             elif replica_survey.is_nowhere(copies):

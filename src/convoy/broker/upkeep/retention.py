@@ -46,16 +46,29 @@ class Retention:
         if (epoch := self._cluster.directory_log.epoch) is None:
             return
         await self._count(epoch)
-        for batch in [batch for batch in self._directory.batches.values() if self._is_due(batch)]:
-            if self._is_due(batch, await self._ended_unix_s(batch)):  # the setting may have changed, too
+        directory = self._directory
+        for batch in [
+            batch for batch in directory.batches.values() if self._is_due(batch, directory.retention_days)
+        ]:
+            ended_unix_s = await self.ended_unix_s(batch)
+            if self._is_due(batch, directory.retention_days, ended_unix_s):  # which may have changed
                 act = Act("the retention setting", self._cluster.unix_s())
                 entry = Deleted(batch.id, None, act, self._directory.retention_days)
                 await self._cluster.directory_log.propose(entry)
 
-    def _is_due(self, batch: Batch, ended_unix_s: float = 0.0) -> bool:
+    def rows_due(self, batch: Batch, ended_unix_s: float) -> float | None:
+        """The setting by which its rows are to go now, if any."""
+        days = self._directory.rows_days
+        return days if self._is_due(batch, days, ended_unix_s) else None
+
+    def _is_due(self, batch: Batch, days: float | None, ended_unix_s: float = 0.0) -> bool:
         """By the running time, and by the date."""
-        cluster = self._cluster
-        if (days := self._directory.retention_in_force(cluster.logs.overrides)) is None:
+        cluster, directory = self._cluster, self._directory
+        if (
+            days is None
+            or batch.id in directory.kept
+            or not directory.retention_in_force(cluster.logs.overrides)
+        ):
             return False
         held_s = self._directory.running_time.held_s(batch.id, cluster.logs.waivers)
         return min(held_s, cluster.unix_s() - max(batch.submitted_at, ended_unix_s)) >= days * _DAY_S
@@ -64,7 +77,8 @@ class Retention:
         """The next lap begins after the ends were seen, so no batch is credited with time before its end."""
         cluster, directory, lap = self._cluster, self._directory, self._lap
         if lap and (lap.epoch, lap.follows) == (epoch, directory.running_time.version):
-            lap_s = min((directory.retention_days or math.inf) * _DAY_S / _LAPS, _LONGEST_LAP_S)
+            days = directory.rows_days or directory.retention_days or math.inf
+            lap_s = min(days * _DAY_S / _LAPS, _LONGEST_LAP_S)
             if cluster.tasks.now_s < lap.began_s + lap_s:
                 return
             waivers, total_s = cluster.logs.waivers, directory.running_time.total_s
@@ -80,10 +94,12 @@ class Retention:
         unseen = [
             b for b in self._directory.batches.values() if b.packed and not time.has_ended(b.id, waivers)
         ]
-        return tuple([batch.id for batch in unseen if await self._ended_unix_s(batch) < math.inf])
+        return tuple([batch.id for batch in unseen if await self.ended_unix_s(batch) < math.inf])
 
-    async def _ended_unix_s(self, batch: Batch) -> float:
+    async def ended_unix_s(self, batch: Batch) -> float:
         """The latest stamp of its runs' saved ends, or infinity unless all are known."""
+        if seal := self._directory.seals.get(batch.id):
+            return seal.ended_at
         if (backlog := self._directory.backlogs.get(batch.id)) and not backlog.is_over:
             return math.inf
         statuses = await self._surveyor.outcomes(self._directory.runs_of(batch))

@@ -91,6 +91,8 @@ def list_brokers(profile: Profile = None, json: Json = False) -> None:
     for broker in brokers:
         if broker.waits_because:
             complain(_delay(broker.name, broker.waits_because))
+        if broker.archive_trouble:
+            complain(f"{broker.name} has trouble with the archive: {broker.archive_trouble}")
     if json:
         warnings = {"stale": reply.stale, "doubt": reply.doubt}
         facts = {"brokers": brokers, "survives": reply.survives}
@@ -247,17 +249,25 @@ def retention(
     days: Annotated[
         str | None, typer.Argument(metavar="[DAYS|off]", help="Counted from the end of a batch's last run.")
     ] = None,
+    rows: Annotated[
+        float | None,
+        typer.Option(metavar="DAYS", help="Remove archived rows this soon, and keep statuses and reports."),
+    ] = None,
     profile: Profile = None,
 ) -> None:
     """Delete old batches by themselves. Off until it is set. With no argument, show the setting."""
     if days is None:
+        if rows is not None:
+            raise Refused("--rows goes with the days for which figures are kept, as in: 365 --rows 30")
         reply = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList)
         say("off" if reply.retention_days is None else f"{reply.retention_days:g} days")
+        if reply.rows_retention_days:
+            say(f"rows: {reply.rows_retention_days:g} days")
         if reply.suspended_retention_days:
             complain(f"An override has suspended the setting of {reply.suspended_retention_days:g} days.")
         return
     try:
-        request = rq.SetRetention(None if days == "off" else float(days))
+        request = rq.SetRetention(None if days == "off" else float(days), rows)
     except ValueError:
         raise Refused(f"{days!r} is neither a number of days nor `off`") from None
     _order(profile, request)

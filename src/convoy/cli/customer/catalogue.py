@@ -188,8 +188,10 @@ def batches(
         rows = (
             [
                 *(b.id, moment(b.submitted_at), b.submitted_by, b.runs, b.priority or None, b.customer),
-                *(act(b.cancelled), act(b.deleted)),
+                *(act(b.cancelled), act(b.deleted), act(b.kept)),
+                ("yes" if b.has_rows else "figures only") if b.is_archived else None,
             ]
             for b in found
         )
-        table(["batch", "submitted", "by", ">runs", ">priority", "customer", "cancelled", "deleted"], rows)
+        acts = ["cancelled", "deleted", "kept", "archived"]
+        table(["batch", "submitted", "by", ">runs", ">priority", "customer", *acts], rows)

@@ -1,4 +1,4 @@
-"""`convoy submit`, `status`, `pause`, `resume`, `cancel` and `delete`."""
+"""`convoy submit`, `status`, `pause`, `resume`, `cancel`, `keep` and `delete`."""
 
 import contextlib
 import sys
@@ -216,6 +216,17 @@ def cancel(
     if left := sum(run.state not in ENDED for run in runs):
         say(f"{count(left, 'run')} will be cancelled once enough brokers are back", err=True)
         raise typer.Exit(1)
+
+
+def keep(
+    batch: BatchId,
+    off: Annotated[bool, typer.Option("--off", help="Let the retention apply again.")] = False,
+    not_mine: NotMine = False,
+    profile: options.Profile = None,
+) -> None:
+    """Exempt a batch from the operator's retention. `convoy delete` still deletes it."""
+    with Client(profile) as client:
+        say(client.keep(batch, off=off, not_mine=not_mine))
 
 
 def delete(

@@ -140,7 +140,9 @@ class Following:
             raise Refused(f"several runs of one batch are named {quoted(target)}; give an id: {listed(ids)}")
         return ids[0] if ids else target
 
-    def _ask_by_id(self, request: requests.Cancel | requests.Delete | requests.Pause, reply: type[R]) -> R:
+    def _ask_by_id(
+        self, request: requests.Cancel | requests.Delete | requests.Pause | requests.Keep, reply: type[R]
+    ) -> R:
         """What cannot be undone takes no name, whose meaning a later submission could change."""
         try:
             return self.session.ask(request, reply)
@@ -201,6 +203,10 @@ class Following:
         """
         first = self._ask_by_id(requests.Cancel(_word(target), not_mine), requests.Statuses)
         return self._completed(first, "cancel", brief=False, current=False).runs
+
+    def keep(self, batch: Target, *, off: bool = False, not_mine: bool = False) -> str:
+        """Exempt a batch from the operator's retention, or with `off` no longer. Returns what happened."""
+        return self._ask_by_id(requests.Keep(_word(batch), not_mine, off), requests.Done).text
 
     def delete(self, target: Target, *, not_mine: bool = False) -> str:
         """Delete an ended run, or a batch of ended runs, for good. Returns what happened."""

@@ -42,6 +42,11 @@ def unpack(data: bytes, only: Sequence[int] | None = None) -> Block:
     return Block(first_step, count, cells, unshuffle(count, cells, planes, with_beats))
 
 
+def steps(data: bytes) -> range:
+    _, first_step, count, _ = _HEADER.unpack_from(data)
+    return range(first_step, first_step + count)
+
+
 def cut(data: bytes, last_step: int) -> bytes:
     """Without the rows after this step."""
     first_step, _, cells, rows = unpack(data)

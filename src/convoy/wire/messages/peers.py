@@ -48,6 +48,8 @@ class Beat(Part):
     missed_suppliers: frozenset[str] = frozenset()  # those of its runs that it has not heard just now
     wants_hosts: bool = True  # False: `heard_hosts` are of no use to it, and may be left out
     slow: bool = False  # see `upkeep.slowness`
+    has_archive: bool = False
+    archive_trouble: str = ""  # with one of the batches that fall to it
 
 
 class BriefBeat(Part):
@@ -238,6 +240,13 @@ class Glance(Part):
     opened: list[str]
 
 
+class ReadBack(Part):
+    """Answer: why this broker does not get an archived file intact from every archive; empty if it does."""
+
+    batch: str
+    file: str
+
+
 class AskSeats(Part):
     """To the directory's master. Answer: SeatLine, or None from a broker that is not that."""
 
@@ -265,6 +274,7 @@ Question = (
     | FindExposure
     | GetHistory
     | GetDelays
+    | ReadBack
 )
 
 

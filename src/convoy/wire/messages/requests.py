@@ -216,6 +216,9 @@ class BatchStatus(Struct):
     submitted_by: str | None = None  # None: before names were recorded
     cancelled: Act | None = None  # the first cancellation of any of its runs
     deleted: Act | None = None  # the latest deletion of any
+    kept: Act | None = None  # so that the retention spares it
+    is_archived: bool = False
+    has_rows: bool = True  # False: the retention has left only its statuses and its report
 
 
 class Batches(Reply):
@@ -272,6 +275,7 @@ class BrokerStatus(Struct):
     site: str | None = None
     version: str | None = None  # of Convoy; None while it is down
     slow: bool = False  # so it leads no runs
+    archive_trouble: str | None = None  # for operators only
 
 
 class BrokerList(Reply):
@@ -285,6 +289,7 @@ class BrokerList(Reply):
     removed: list[str] = []
     survives: Survival | None = None  # if it was asked for, and the brokers can tell
     shares: dict[str, float] = {}  # of the companies that were given one
+    rows_retention_days: float | None = None
 
 
 class GetJob(Request):
@@ -372,6 +377,14 @@ class Pause(Change):
     resumes: bool = False
 
 
+class Keep(Change):
+    """Exempt a batch from the retention, or no longer. Reply: Done."""
+
+    target: str
+    not_mine: bool = False
+    off: bool = False
+
+
 class Delete(Change):
     """Delete an ended run or a batch of ended runs, for good. Reply: Done."""
 
@@ -427,6 +440,7 @@ class SetRetention(Change):
     """Delete batches this many days after their last run ended; None keeps them. Reply: Done."""
 
     days: float | None
+    rows_days: float | None = None  # an archived batch loses its rows sooner
 
 
 class SetShare(Change):
@@ -508,7 +522,7 @@ class SetMetricsToken(Change):
 
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
-    | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete | Pause
+    | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete | Pause | Keep
 )  # fmt: skip
 OperatorRequest = (
     AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke

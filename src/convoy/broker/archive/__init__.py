@@ -1,0 +1,1 @@
+"""The files of ended batches, in folders or buckets. `upkeep.archivist` puts them there."""

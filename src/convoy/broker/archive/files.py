@@ -1,0 +1,87 @@
+"""The files of an archived batch, as docs/archive.md describes them. They are stored: only add to this.
+
+A file is named by its SHA-256, so none is ever overwritten with other contents, and damage always shows.
+"""
+
+import hashlib
+import io
+import re
+import zipfile
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from convoy.errors import Unavailable
+
+Part = Literal["status", "job", "rows", "table", "figures"]
+Key = tuple[int, int]  # the number in a run's id, or a table's; and a block's last step, or else 0
+Members = dict[Key, bytes]  # in order
+
+_FORMAT = "convoy archive 1"
+_ABOUT = (
+    "Each file is a ZIP, named by its SHA-256. Its members are NUMBER/STEP, from `first` to `last`. NUMBER "
+    "ends a run's id. Rows are Convoy's blocks, up to STEP, and a job's plan.columns names their cells."
+)
+_NAME = re.compile(r"([a-z]+)-([0-9a-f]{64})\.(?:zip|json)")
+
+
+class Piece(Struct, frozen=True):
+    """One ZIP file."""
+
+    file: str
+    first: Key
+    last: Key
+
+
+class Index(Struct, kw_only=True):
+    """Names all the other files of a batch. The directory names it."""
+
+    format: str = _FORMAT
+    about: str = _ABOUT
+    batch: str
+    customer: str
+    ended_at: float
+    without: list[int] = []  # the numbers of deleted runs
+    has_rows: bool = True
+    pieces: dict[str, list[Piece]] = {}  # by part, in order
+
+    def files(self) -> set[str]:
+        return {piece.file for pieces in self.pieces.values() for piece in pieces}
+
+
+def kind_of(file: str) -> str | None:
+    """A part, or "index". None for any other file."""
+    return found[1] if (found := _NAME.fullmatch(file)) else None
+
+
+def is_intact(file: str, data: bytes | None) -> bool:
+    return data is not None and hashlib.sha256(data).hexdigest() in file
+
+
+def pack_index(index: Index) -> tuple[str, bytes]:
+    data = msgspec.json.encode(index)
+    return f"index-{hashlib.sha256(data).hexdigest()}.json", data
+
+
+def pack(part: str, members: Members) -> tuple[str, bytes]:
+    """The name and the contents, which depend on no clock, so that a second try leaves no second file."""
+    suffix, method = ("block", zipfile.ZIP_STORED) if part == "rows" else ("msgpack", zipfile.ZIP_DEFLATED)
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as file:
+        for (number, step), data in members.items():
+            file.writestr(zipfile.ZipInfo(f"{number}/{step}.{part}.{suffix}"), data, method)
+    return f"{part}-{hashlib.sha256(buffer.getbuffer()).hexdigest()}.zip", buffer.getvalue()
+
+
+def unpack(name: str, data: bytes) -> tuple[Index | Members, int]:
+    """Of an intact file, with the memory that it then takes."""
+    if kind_of(name) == "index":
+        if (index := msgspec.json.decode(data, type=Index)).format != _FORMAT:
+            raise Unavailable(f'the format "{index.format}" needs a newer Convoy')
+        return index, 4 * len(data)
+    members = {}
+    with zipfile.ZipFile(io.BytesIO(data)) as file:
+        for member in file.infolist():
+            number, step = member.filename.partition(".")[0].split("/")
+            members[int(number), int(step)] = file.read(member)
+    return members, sum(len(each) + 200 for each in members.values())

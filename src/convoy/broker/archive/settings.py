@@ -1,0 +1,74 @@
+"""The key `archive`, which is the same in broker.toml, a deployment's file and a fleet's."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, structs
+
+from convoy.errors import Refused
+from convoy.objects.locations import S3
+from convoy.objects.store import DirectoryStore, Store
+from convoy.scenario.model import toml_file
+
+_Location = Annotated[str, Meta(pattern=r"\A[^\x00]+\Z")]
+
+
+class Place(S3, frozen=True, kw_only=True, omit_defaults=True):
+    """One archive."""
+
+    at: _Location  # a folder, or s3://BUCKET/PREFIX
+
+    @property
+    def is_folder(self) -> bool:
+        return "://" not in self.at
+
+    def open(self) -> Store:
+        if self.is_folder:
+            return DirectoryStore(Path(self.at), durable=True)
+        from convoy.objects.s3 import S3Store
+
+        bucket, _, prefix = self.at.removeprefix("s3://").partition("/")
+        try:
+            return S3Store(
+                bucket, prefix, endpoint=self.endpoint, region=self.region, keys=self.keys(), proxy=None,
+                ca_file=None,
+            )  # fmt: skip
+        except (OSError, ValueError) as error:
+            raise Refused(f"archive: {self.at}: {error}") from None
+
+
+Setting = _Location | Place | list[_Location | Place] | None
+
+
+def places(setting: Setting, path: Path | None = None) -> list[Place]:
+    """With the `path` of its file, folders are made absolute."""
+    given = setting if isinstance(setting, list) else [setting] if setting else []
+    found = [Place(at=each) if isinstance(each, str) else each for each in given]
+    return [
+        structs.replace(each, at=str(toml_file.beside(path.absolute(), each.at)))
+        if path and each.is_folder
+        else each
+        for each in found
+    ]
+
+
+def open_all(setting: Setting) -> dict[str, Store]:
+    """By the names that messages use."""
+    return {
+        f"{each.at} at {each.endpoint}" if each.endpoint else each.at: each.open() for each in places(setting)
+    }
+
+
+def check(setting: Setting, is_redundant: bool, here: bool = True) -> None:
+    """Raises ValueError. Unless the brokers run `here`, their keys may be in an environment elsewhere."""
+    found = places(setting)
+    for each in found:
+        (each if here else structs.replace(each, instance_credentials=True)).check("archive", each.at)
+    if len({(os.path.normpath(each.at), each.endpoint) for each in found}) < len(found):
+        raise ValueError("archive: names the same place twice")
+    if len(found) == 1 and not is_redundant:
+        raise ValueError(
+            "archive: would hold the only copy of results. List a second one, or, if this one keeps several "
+            "copies itself, add: archive_is_redundant = true"
+        )

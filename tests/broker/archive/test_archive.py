@@ -1,0 +1,148 @@
+"""Archives and the retention on a simulated cluster. `sim.archive` adds random faults and restores."""
+
+import pytest
+from sim.archive.world import ArchivingCluster, FakeStore
+from support import toys
+from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_of, ring
+from support.restores import cut, reboot
+
+from convoy.broker.base.tasks import Future
+from convoy.broker.directory.entries import Deleted
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.verdicts import Judgement
+from convoy.wire.trust.identity import Identity
+
+DAY_S = 86_400
+
+
+def await_archiving(cluster):
+    cluster.until(lambda: not any(cluster[name].runs() for name in cluster.live()))
+
+
+def archived(cluster, scenarios):
+    cluster.finish(runs := cluster.submit(scenarios))
+    await_archiving(cluster)
+    return runs
+
+
+def trouble(cluster, who=OPERATOR):
+    return "".join(each.archive_trouble or "" for each in cluster.demand(rq.GetBrokers(), who=who).brokers)
+
+
+def damage(store, part):
+    for key in [key for key in store.objects if f"/{part}-" in key]:
+        store.objects[key] = store.objects[key][:-1] + b"?"
+
+
+def test_every_answer_is_the_same_from_the_archive_for_runs_of_every_end(monkeypatch):
+    for name, value in ("upkeep.sealing.PIECE_BYTES", 2500), ("submit.submission._MOST_AT_ONCE", 3):
+        monkeypatch.setattr(f"convoy.broker.{name}", value)
+    cluster = ArchivingCluster()
+    cluster.stores[0].fault = "down"
+    cut(cluster, ["birch-1"])
+    monkeypatch.setattr("convoy.broker.admission.admitter.Admitter._admit", lambda *_: None)
+    runs = cluster.submit([ring(50), toys.ring(SUPPLIERS, 50, error_at=20), ring(10_000), ring(1)])
+    cut(cluster, ["birch-1"], False)
+    cluster.finish(runs[:2])
+    cluster.demand(rq.Cancel(batch_of(runs)))
+
+    def answers(at):
+        pages = [
+            rq.GetRows(run, step, 1, count) for run in runs for step in (0, 17, 50, 999) for count in (0, 30)
+        ]
+        return [cluster.demand(each, at) for each in (rq.GetStatus(runs), *map(rq.GetJob, runs), *pages)]
+
+    before = answers("b1")
+    assert [(each.state, each.saved_step > 0) for each in before[0].runs] == [
+        ("finished", True), ("failed", True), ("cancelled", True), ("cancelled", False),
+    ]  # fmt: skip
+    cluster.stores[0].fault = None
+    await_archiving(cluster)
+    assert answers("b1") == answers("b2") == answers("b3") == before
+    assert cluster.refusal(rq.GetRows(runs[0]), who=RIVAL)
+
+
+@pytest.mark.parametrize("fault", ["down", "full", "garbling", "hanging", "not shared"])
+def test_logs_stay_while_one_archive_fails_and_operators_hear_why(fault):
+    cluster = ArchivingCluster(archives=2)
+    cluster.stores[1].fault, cluster.archive_delay_s = fault, 1e9 if fault == "hanging" else 0.01
+    for machine in cluster.machines.values() if fault == "not shared" else ():
+        machine.broker.cluster.archive.stores.all = cluster.archives | {"archive-2": FakeStore()}
+    cluster.finish(runs := cluster.submit([ring(5)]))
+    cluster.until(lambda: cluster.run(5) or trouble(cluster), 100)
+    assert "archive-" in trouble(cluster) and not trouble(cluster, CUSTOMER)
+    assert all(machine.runs() == set(runs) for machine in cluster.machines.values())
+    assert cluster.rows(runs[0]) == toys.lockstep(ring(5))
+
+
+def test_a_damaged_copy_is_passed_over_and_mended():
+    cluster = ArchivingCluster(archives=2)
+    [run] = archived(cluster, [ring(5)])
+    damage(cluster.stores[0], "rows")
+    damage(cluster.stores[1], "index")
+    assert cluster.rows(run) == toys.lockstep(ring(5))
+    cluster.until(lambda: cluster.stores[0].objects == cluster.stores[1].objects, 600)
+
+
+@pytest.mark.parametrize("part", ["index", "rows"])
+def test_a_batch_with_no_sound_copy_gives_no_rows_spoils_no_other_and_can_be_deleted(part):
+    cluster = ArchivingCluster()
+    runs = archived(cluster, [ring(5)])
+    damage(cluster.stores[0], part)
+    reboot(cluster, cluster.live())
+    cluster.run(5)
+    failure = cluster.ask(rq.GetRows(runs[0]))
+    assert "missing or damaged" in failure.text and not failure.refused
+    archived(cluster, [ring(1)])
+    first, second = cluster.status()
+    assert (first.waiting_for, second.state) == (["the archive"] * (part == "index"), "finished")
+    cluster.until(lambda: cluster.run(5) or "damaged in every archive" in trouble(cluster), 600)
+    cluster.demand(rq.Delete(batch_of(runs)))
+    cluster.until(lambda: not cluster.stores[0].list(batch_of(runs)) and not trouble(cluster))
+
+
+def batches(cluster):
+    return {each.id: each for each in cluster.demand(rq.GetBatches()).batches}
+
+
+@pytest.mark.parametrize("kind", [Cluster, ArchivingCluster])
+def test_the_retention_counts_from_the_end_and_spares_a_batch_while_it_is_kept(kind):
+    cluster = kind()
+    cluster.demand(rq.SetRetention(40 / DAY_S), who=OPERATOR)
+    kept, other = (batch_of([cluster.finish(cluster.submit([ring(1)]))[0].id]) for _ in range(2))
+    assert cluster.refusal(rq.Keep(kept), who=RIVAL) and "whole batch" in cluster.refusal(
+        rq.Keep(f"{kept}-1")
+    )
+    cluster.demand(rq.Keep(kept))
+    cluster.run(38)
+    assert batches(cluster)[other].is_archived == (kind is ArchivingCluster)
+    late = cluster["b1"].broker.cluster
+    late.tasks.spawn(late.directory_log.propose(Deleted(kept, None, None, 40 / DAY_S)))
+    cluster.run(20)
+    assert [(each.id, each.kept.by) for each in batches(cluster).values()] == [(kept, "ada")]
+    assert "--not-mine" in cluster.refusal(
+        rq.Keep(kept, off=True), who=Identity("customer", "korvath", "cleo")
+    )
+    cluster.demand(rq.Keep(kept, off=True))
+    cluster.until(lambda: not batches(cluster), 10)
+
+
+def test_figures_outlast_rows_and_a_keep_that_comes_as_they_are_worked_out_saves_the_rows():
+    assert "only an archive" in Cluster().refusal(rq.SetRetention(2, 1), who=OPERATOR)
+    cluster, judgement, asked = ArchivingCluster(), Future(), []
+    for machine in cluster.machines.values():
+        machine.broker.verdicts.judge = lambda case: asked.append(case) or judgement
+    [run] = archived(cluster, [ring(5)])
+    assert "fewer" in cluster.refusal(rq.SetRetention(1, 1), who=OPERATOR)
+    cluster.demand(rq.SetRetention(1, 20 / DAY_S), who=OPERATOR)
+    cluster.until(lambda: asked)
+    cluster.demand(rq.Keep(batch_of([run])))
+    judgement.set(Judgement(step_s=7.0))
+    cluster.run(20)
+    assert cluster.rows(run) == toys.lockstep(ring(5))
+    cluster.demand(rq.Keep(batch_of([run]), off=True))
+    cluster.until(lambda: not any("/rows-" in key for key in cluster.stores[0].objects))
+    asked.clear()
+    assert cluster.demand(rq.GetVerdicts({run: 5})).judgements == [judgement.value] and not asked
+    assert "has removed the rows" in cluster.refusal(rq.GetRows(run))
+    assert cluster.status([run])[0].state == "finished"

@@ -1,0 +1,1 @@
+"""Batches move to archives that fail, while brokers do too."""

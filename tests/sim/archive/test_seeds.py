@@ -1,0 +1,37 @@
+"""Random stories must pass, and must fail once a bug is planted."""
+
+import pytest
+
+from sim.archive.story import Archiving
+from sim.seeds import failure
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_seeds(seed):
+    assert not failure(Archiving, seed)
+
+
+def always(value):
+    async def answer(*_):
+        return value
+
+    return answer
+
+
+@pytest.mark.parametrize(
+    ("name", "planted", "act", "words"),
+    [
+        ("sealing.read_back", "", "suffer", "dropped early"),
+        ("removal.find_again", False, "forget_seals", "denied"),
+        ("archivist.find_again", False, "go_back_past_deletions", "the finished runs"),
+        ("archivist.Archivist._is_void", False, "delete_run", "not deleted, only"),
+    ],
+)
+def test_a_planted_bug_is_caught(name, planted, act, words, monkeypatch):
+    class Aimed(Archiving):
+        def __init__(self, seed):
+            super().__init__(seed)
+            self.acts = [getattr(self, act)]
+
+    monkeypatch.setattr(f"convoy.broker.upkeep.{name}", always(planted))
+    assert any(words in (failure(Aimed, seed) or "") for seed in range(30))
