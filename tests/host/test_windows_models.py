@@ -8,6 +8,7 @@ from support.lab import GAIN, U, Y, var
 
 from convoy.errors import Refused
 from convoy.fmi.probe.describe import unpack
+from convoy.fmi.probe.qualify import probe
 
 pytestmark = windows.needs_wine
 
@@ -109,3 +110,26 @@ def test_a_damaged_library_is_refused(lab):
     fmu = lab.fmu("m", [Y], binary=False, files={"binaries/win64/m.dll": "MZ"})
     with pytest.raises(Refused, match="damaged, or not for 64-bit Windows"):
         unpack(fmu, lab.folder / "unpacked", wine=True)
+
+
+@pytest.mark.parametrize(
+    ("step", "has_scouts"),
+    [
+        ("*(char *)(m->s.p = malloc(300000)) = 1;", True),
+        (
+            'static FILE *log; log = log ?: fopen("log", "w"); R[2] += fprintf(log, "%g", t) + fflush(log);',
+            True,
+        ),
+        ("DWORD was; VirtualProtect(view, 8, PAGE_READWRITE, &was); R[2] += ++*view;", False),
+        ('R[2] += RegSetValueExA(HKEY_CURRENT_USER, "t", 0, REG_BINARY, &t, 8);', False),
+    ],
+)
+def test_a_scout_may_grow_its_heap_but_changes_nothing_outside_it(lab, step, has_scouts):
+    new = """LoadLibraryA("winspool.drv");  // as Dymola's exports do. It looks for printers.
+        view = MapViewOfFile(CreateFileMappingA(-1, 0, PAGE_READWRITE, 0, 8, 0), FILE_MAP_WRITE, 0, 0, 8);"""
+    save = "*(char *)(m->s.p = malloc(300000)) = 1;"
+    fmu = windows.fmu(lab, "m", [U, Y, GAIN], top="int *view;", new=new, step=LAG + step, save=save)
+    found = probe(unpack(fmu, lab.folder / "unpacked", wine=True))
+    assert (found.problem, found.missed_server, found.repeatable) == (None, None, True)
+    assert (found.scouts_problem is None) == has_scouts, found.scouts_problem
+    assert found.restores or not has_scouts, found.restore_problem

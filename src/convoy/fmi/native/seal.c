@@ -68,7 +68,22 @@ bool each_mapping(bool (*visit)(Mapping, void *), void *argument) {
     return ok && size == 0;
 }
 
+#ifdef WINE /* its heaps grow by mprotect, which is harmless outside shared memory */
+enum { MOST_SHARED = 256 };
+static Mapping shared[MOST_SHARED];
+static size_t shared_count;
+
+static bool is_private(uintptr_t start, uintptr_t end) {
+    for (size_t i = 0; i < shared_count; i++)
+        if (i == MOST_SHARED || (start < shared[i].end && shared[i].start < end)) return false;
+    return true;
+}
+#endif
+
 static bool freeze_if_shared(Mapping mapping, void *board) {
+#ifdef WINE
+    if (mapping.shared) shared[shared_count++ % MOST_SHARED] = mapping;
+#endif
     if (!mapping.shared || !(mapping.protection & PROT_WRITE) || mapping.start == (uintptr_t)board) return true;
     return protect(mapping.start, mapping.end, mapping.protection & ~PROT_WRITE);
 }
@@ -124,6 +139,12 @@ static bool answer(int call, const long argument[4], long *result) {
     if (call == SYS_gettid) return *result = real_thread, true;
     if (call == SYS_rt_sigaction && !map_is_fixed)
         return *result = OWN_CALL(call, argument[0], argument[1], argument[2], argument[3]) ? -errno : 0, true;
+#ifdef WINE
+    if (call == SYS_mprotect && is_private(argument[0], argument[0] + argument[1])) {
+        if (map_is_fixed) scout_end(MAP_CHANGED, call);
+        return *result = protect(argument[0], argument[0] + argument[1], argument[2]) ? 0 : -errno, true;
+    }
+#endif
     return logs_answer(call, argument, result) || tell_time(call, argument, result);
 }
 

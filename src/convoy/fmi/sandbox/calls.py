@@ -19,6 +19,7 @@ _NOTE = struct.Struct("=cH109s")
 _MOST_NAMED = 8
 _NAME_SERVICE = 53
 _BY_CHANCE = range(32768, 61000)  # the ports that a new network gives out
+NOWHERE = "/dev/null/socket"  # no server can be there
 # The system's libraries look there by themselves, for a user's name, the log or a random id.
 _OF_THE_SYSTEM = ("/var/run/nscd", "/var/lib/sss", "/run/systemd", "/dev/log", "/run/uuidd", "/var/run/uuidd")
 
@@ -44,7 +45,7 @@ class Calls:
         shared_paths: Collection[str],
     ) -> None:
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
-        self._paths = (*shared_paths, *_OF_THE_SYSTEM)
+        self._paths = (*shared_paths, *_OF_THE_SYSTEM, NOWHERE)
         self._judged_bytes = 0
         self._uses: set[Use] = set()
         self._served: set[int | bytes] = set()  # as in `Use.place`

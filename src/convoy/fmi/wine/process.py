@@ -10,7 +10,7 @@ from pathlib import Path, PureWindowsPath
 from convoy.fmi.package import windows
 from convoy.fmi.runner import script
 from convoy.fmi.runner.channel import Channel
-from convoy.fmi.sandbox import network
+from convoy.fmi.sandbox import calls, network
 
 _LOOP = Path(__file__).with_name("_loop" + EXTENSION_SUFFIXES[0])
 _PREFIX = "home/.wine"  # so the owner's template for homes can fill the registry
@@ -18,6 +18,7 @@ _SETTINGS = {
     # With no wineboot there are no services, and no 600 MB of copied libraries.
     "WINEDLLOVERRIDES": "wineboot.exe,winedbg.exe,explorer.exe=d",
     "WINEDEBUG": "fixme-all,err-environ",
+    "CUPS_SERVER": calls.NOWHERE,  # Wine looks for printers once a model links the library for dialogues
     "LC_ALL": "C.UTF-8",
     "WINETEMP": r"C:\tmp",
     "WINETMP": r"C:\tmp",
