@@ -79,6 +79,7 @@ _DIRECT = """
     gearbox.motor_speed motor.speed inverter.motor_speed
     gearbox.heat radiator.gearbox_heat
     chassis.speed driver.speed suspension.speed radiator.speed cabin.speed
+    chassis.distance suspension.distance
     chassis.acceleration suspension.acceleration esc.acceleration
     chassis.axle_speed gearbox.axle_speed
     chassis.wheel_speed[#] esc.wheel_speed[#] brakes.wheel_speed[#]
