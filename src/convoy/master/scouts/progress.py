@@ -14,6 +14,7 @@ class Progress:
         self.first_step = step
         self.steps_per_s = self.mean_window_steps = 0.0
         self.held_s = 0.0  # in which an earlier stage, the log or the run's end cut its window short
+        self.rounds = self.scouted_steps = 0  # with scouts
         self._standings, self._job = standings, job
         self._first_s = now_s
         self.tick_s, self.tick_step = now_s, step
@@ -27,6 +28,11 @@ class Progress:
 
     def mean_steps_per_s(self, step: int, now_s: float) -> float:
         return (step - self.first_step) / self.age_s(now_s)
+
+    def mean_steps_per_round(self, step: int, plain_steps: float) -> float:
+        """A round without scouts makes `plain_steps`."""
+        steps = max(step - self.first_step, self.scouted_steps, 1)
+        return steps / (self.rounds + (steps - self.scouted_steps) / plain_steps)
 
     def tick(self, step: int, window_steps: int, now_s: float) -> tuple[int, float]:
         """Gives the steps and the seconds since the last call. Legal once the clock has moved on."""

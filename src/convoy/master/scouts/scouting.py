@@ -61,9 +61,8 @@ class Scouting:
         self._diagnosis = Diagnosis(stage, self._all, exact.plan)
         self.precedent = Precedent(stage, exact.plan, exact.sheet)
         step_bytes = sum(member.slot.step_bytes for member in self._all)
-        self.window = Window(
-            _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, layout.plain_steps(stage), off
-        )
+        self._plain_steps = layout.plain_steps(stage)
+        self.window = Window(_FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, self._plain_steps, off)
         if stage.released > 0:
             self.window.inherit(lot(job.id))
         rounded_share = layout.rounded_share(stage)
@@ -282,6 +281,8 @@ class Scouting:
             since = front - self._round_front, now_s - self._round_s, scout_steps - self._round_scout_steps
             cut_to = self._window_steps() if self._starved or self.precedent.is_in_use else None
             self.window.note_round(Round(*since, slowest_timing(awaited), slowest_timing(self._all), cut_to))
+            self._progress.rounds += 1
+            self._progress.scouted_steps += front - self._round_front
         self._round_scout_steps = scout_steps
         self._progress.held_s += (now_s - self._round_s) * self._starved
         self._rounds, self._round_s, self._round_front = self._rounds + 1, now_s, front
@@ -373,4 +374,5 @@ class Scouting:
             self._diagnosis.exponents(),
             self._diagnosis.stops(),
             self.precedent.reused_steps,
+            round(progress.mean_steps_per_round(self._front(), self._plain_steps), 2),
         )

@@ -79,6 +79,7 @@ class LoopStatus(Struct):
     exponents: dict[str, int] = {}  # by Float64 signal between suppliers: its size has stayed below 2 to this
     stops: dict[str, float] = {}  # the signals that most often stop the proof, by their shares of the rounds
     reused_steps: int = 0  # that were proven from an earlier run's rows
+    steps_per_round: float = 0.0  # on the whole, with scouts or without. No wait for CPU is in it.
 
 
 class RunStatus(Struct):
