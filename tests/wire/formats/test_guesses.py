@@ -36,7 +36,15 @@ def test_a_small_smooth_change_takes_a_few_bits_a_cell():
     assert len(sender.pack(1, array("d", [value * (1 + 1e-9) for value in values]).tobytes())) < 700
 
 
-@pytest.mark.parametrize("packed", [b"", b"\x03", b"\x00", b"\x00\x08\x01", b"\x02\x00", b"\xff" * 9])
+def test_a_swift_wave_and_a_few_leaps_among_last_bits_cost_little():
+    wave = array("d", [3 + math.sin(step / 100) for step in range(1000)]).tobytes()
+    assert len(pack_rows(1000, wave)) < 1500
+    random = Random(1)
+    leaps = array("q", [random.getrandbits(2) + (step // 20 << 40) for step in range(1000)]).tobytes()
+    assert len(pack_rows(1000, leaps)) < 1200
+
+
+@pytest.mark.parametrize("packed", [b"", b"\x03", b"\x00\x00", b"\x82\x01", b"\x02\x01", b"\xff" * 9])
 def test_damaged_changes_are_refused(packed):
     with pytest.raises(ValueError, match="the changes are"):
         unpack_changes(1, 2, packed, b"", 0)

@@ -1,15 +1,17 @@
 /* Packs a round's rows as their changes since the round before.
  *
  * A cell's change is its difference, as an integer, from the same cell of the base; past the base's end, from
- * the base's last row. Each column begins with the number of rows that did not change. The rest follows in runs.
- * Changes are smooth in time, so a run holds their differences of whichever order takes fewest bits: one byte
- * for that order and the width, and then the values, with the sign in the lowest bit.
- * If a byte HELD and a Beat come before the runs, those hold only the first row that changed, and the beat's.
+ * the base's last row. Each column begins with the number of rows from its first change on. Those follow in runs.
+ * Changes are smooth in time, so a run holds their differences of whichever order takes fewest bits, with the sign
+ * in the lowest bit. It names that order and a width. Each value is how much wider it is, in unary, and then its bits.
+ * A column that has a Beat holds only the first row that changed, and the beat's.
  */
 #include "beat.h"
+#include "bits.h"
 
-enum { RUN = 16, ORDERS = 4, WIDEST = 56 }; /* a wider value takes all 64 bits */
-enum { HELD = 63, LEAST_HELD_ROWS = 4, NUMBER_BYTES = 6 }; /* no run has the width HELD */
+enum { RUN = 32, ORDER_BITS = 3, MOST_ORDER = 7, WIDTH_BITS = 6, LEAST_HELD_ROWS = 4 };
+enum { ALL_ZERO = 63 };   /* in place of a width */
+enum { MOST_UNARY = 8 }; /* so many zeros say that a number follows */
 
 typedef struct { const char *rows; Size count, cells; } Base;
 
@@ -29,125 +31,140 @@ static inline Cell base_cell(Base base, Size row, Size cell) {
     return base.count ? load(base.rows + (Py_MIN(row, base.count - 1) * base.cells + cell) * sizeof(Cell)) : 0;
 }
 
-/* `last` has the differences of each order at the row before the run. */
-static unsigned char *pack_run(unsigned char *to, const Cell *changes, int count, Cell *last) {
-    Cell codes[ORDERS][RUN], any[ORDERS] = {0};
-    for (int i = 0; i < count; i++) {
-        Cell value = changes[i];
-#pragma GCC unroll 4
-        for (int order = 0; order < ORDERS; order++) {
-            any[order] |= codes[order][i] = (value << 1) ^ -(value >> 63);
-            Cell next = value - last[order];
-            last[order] = value, value = next;
-        }
-    }
-    int best = 0;
-    for (int order = 1; order < ORDERS; order++)
-        if (any[order] < any[best]) best = order;
-    int width = any[best] ? 64 - __builtin_clzll(any[best]) : 0, held = 0;
-    *to++ = best << 6 | Py_MIN(width, WIDEST + 1);
-    if (width > WIDEST) return (unsigned char *)memcpy(to, codes[best], count * sizeof(Cell)) + count * sizeof(Cell);
-    Cell bits = 0;
-    for (int i = 0; i < count && width; i++) {
-        bits |= codes[best][i] << held, held += width;
-        memcpy(to, &bits, sizeof bits);
-        to += held / 8, bits >>= held / 8 * 8, held %= 8;
-    }
-    if (held) *to++ = bits;
-    return to;
-}
-
-static unsigned char *pack_number(unsigned char *to, Size number) {
-    for (; number > 127; number >>= 7) *to++ = number | 128;
-    return *to = number, to + 1;
-}
-
-/* Gives the end of its bytes, or NULL if they are damaged. */
-static const unsigned char *unpack_number(const unsigned char *from, const unsigned char *end, Size *number) {
-    *number = 0;
-    for (int byte = 0; byte < NUMBER_BYTES && from < end; byte++) {
-        *number |= (Size)(*from & 127) << 7 * byte;
-        if (*from++ < 128) return from;
-    }
-    return NULL;
-}
-
 static inline Cell change_at(const char *rows, Base base, Size row, Size cell) {
     return load(rows + (row * base.cells + cell) * sizeof(Cell)) - base_cell(base, row, cell);
 }
 
-static PyObject *pack(const char *rows, Size count, Base base) {
-    Size cells = base.cells;
-    PyObject *packed = PyBytes_FromStringAndSize(NULL, cells * (count * sizeof(Cell) + count / RUN + 2 + 3 * NUMBER_BYTES) + 8);
+/* One column's runs in turn. The changes of each come after the last few before it, which are `known`. */
+typedef struct {
+    Size next, end, base_end;
+    Beat beat;
+    int known, count;
+    Cell changes[MOST_ORDER + RUN];
+} Run;
+
+static inline void begin_runs(Run *run, Size row, Size end, Base base, Beat beat) {
+    run->next = row, run->end = end, run->base_end = row < base.count ? Py_MIN(base.count, end) : end, run->beat = beat;
+    run->known = 1, run->count = 0, run->changes[0] = 0;
+}
+
+/* Changes have a kink at the base's end, so their differences start afresh there. */
+static inline bool next_run(Run *run) {
+    if (run->next >= run->end) return false;
+    int before = run->known + run->count, count = 0;
+    run->known = Py_MIN(before, MOST_ORDER);
+    if (run->next >= run->base_end) run->known = 1, run->base_end = run->end;
+    for (int i = 0; i < run->known; i++) run->changes[i] = run->changes[before - run->known + i];
+    Size row = run->next, end = run->base_end;
+    if (run->beat.period == 1) row += count = Py_MIN(end - row, RUN);
+    else for (; count < RUN && row < end; count++) row = beat_after(run->beat, row);
+    run->next = row, run->count = count;
+    return true;
+}
+
+/* From the order below. The first values keep the highest order that they can have. */
+static inline void take_differences(const Cell *restrict lower, Cell *restrict higher, int order, int count) {
+    memcpy(higher, lower, MOST_ORDER * sizeof(Cell));
+    for (int i = order; i < count; i++) higher[i] = lower[i] - lower[i - 1];
+}
+
+static inline Cell code_of(Cell value) { return (value << 1) ^ -(value >> 63); }
+
+static inline int widths_of(const Cell *values, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) sum += width_of(code_of(values[i]));
+    return sum;
+}
+
+static inline void pack_run(Writer *to, const Run *run) {
+    Cell room[2][MOST_ORDER + RUN];
+    const Cell *best = run->changes;
+    int order = 0, end = run->known + run->count, least = widths_of(best + run->known, run->count);
+    for (; least && order < MOST_ORDER; best = room[order++ % 2]) {
+        take_differences(best, room[order % 2], order + 1, end);
+        int sum = widths_of(room[order % 2] + run->known, run->count);
+        if (sum >= least) break;
+        least = sum;
+    }
+    int width = Py_MIN((least - run->count / 4) / run->count, ALL_ZERO - 1);
+    put_bits(to, (least ? width : ALL_ZERO) << ORDER_BITS | order, WIDTH_BITS + ORDER_BITS);
+    for (int i = run->known; least && i < end; i++) {
+        Cell code = code_of(best[i]);
+        int wider = width_of(code >> width), size = width + wider - (wider > 0); /* its highest bit is then known */
+        if (wider < MOST_UNARY && wider + size < MOST_BITS) put_bits(to, (lowest(code, size) << 1 | 1) << wider, wider + 1 + size);
+        else put_bits(to, 0, MOST_UNARY), put_number(to, code);
+    }
+}
+
+static inline void unpack_run(Reader *from, Run *run) {
+    int order = take_bits(from, ORDER_BITS), width = take_bits(from, WIDTH_BITS), end = run->known + run->count;
+    Cell *values = run->changes;
+    for (int each = 1; each <= order; each++)
+        for (int i = run->known - 1; i >= each; i--) values[i] -= values[i - 1];
+    if (width == ALL_ZERO) memset(values + run->known, 0, RUN * sizeof(Cell));
+    for (int i = run->known; width != ALL_ZERO && i < end; i++) {
+        Cell bits = peek_bits(from), code;
+        int wider = __builtin_ctzll(bits | 1 << MOST_UNARY), size = (width + wider - (wider > 0)) % 64;
+        if (wider == MOST_UNARY) from->at += MOST_UNARY, code = take_number(from);
+        else code = lowest(bits >> wider >> 1, size) | (Cell)(wider > 0) << size, from->at += wider + 1 + size;
+        values[i] = (code >> 1) ^ -(code & 1);
+    }
+    for (order = Py_MIN(order, end); order > 0; order--) {
+        Cell sum = values[order - 1];
+        for (int i = order; i < end; i++) values[i] = sum += values[i];
+    }
+}
+
+static FOR_EACH_PROCESSOR PyObject *pack(const char *rows, Size count, Base base) {
+    Size cells = base.cells, most_bits = (count + 3) * (MOST_UNARY + NUMBER_BITS + WIDTH_BITS + ORDER_BITS);
+    PyObject *packed = PyBytes_FromStringAndSize(NULL, cells * most_bits / 8 + 2 * sizeof(Cell));
     if (!packed) return NULL;
-    unsigned char *start = (unsigned char *)PyBytes_AS_STRING(packed), *to = start;
+    Writer to = {PyBytes_AS_STRING(packed)};
+    Run run = {0};
     for (Size cell = 0; cell < cells; cell++) {
         Size row = 0;
         while (row < count && !change_at(rows, base, row, cell)) row++;
-        to = pack_number(to, row);
+        put_number(&to, count - row);
+        if (row == count) continue;
         Beat beat = {0, 1};
         if (count - row >= LEAST_HELD_ROWS) beat = BEAT_OF(row, count, at, change_at(rows, base, at, cell));
-        if (beat.period > 1) *to = HELD, to = pack_number(pack_number(to + 1, beat.first - row), beat.period);
-        for (Cell changes[RUN], last[ORDERS] = {0}; row < count;) {
-            int run = 0;
+        put_bits(&to, beat.period > 1, 1);
+        if (beat.period > 1) put_number(&to, beat.first - row), put_number(&to, beat.period);
+        for (begin_runs(&run, row, count, base, beat); next_run(&run); pack_run(&to, &run)) {
+            Cell *change = run.changes + run.known, *end = change + run.count;
+            if (beat.period == 1) while (change < end) *change++ = change_at(rows, base, row++, cell);
+            else for (; change < end; row = beat_after(beat, row)) *change++ = change_at(rows, base, row, cell);
+        }
+    }
+    return _PyBytes_Resize(&packed, end_of_bits(&to) - PyBytes_AS_STRING(packed)) ? NULL : packed;
+}
+
+static FOR_EACH_PROCESSOR bool unpack(Reader from, Cell *rows, Size count, Base base) {
+    Run run = {0};
+    for (Size cell = 0, cells = base.cells; cell < cells && from.at <= 8 * from.size; cell++) {
+        Cell changed = take_number(&from);
+        if (changed > (Cell)count) return false;
+        Size row = 0;
+        for (; row < count - (Size)changed; row++) rows[row * cells + cell] = base_cell(base, row, cell);
+        Beat beat = {0, 1};
+        if (changed && take_bits(&from, 1)) {
+            Cell gap = take_number(&from), period = take_number(&from);
+            if (!gap || gap > changed || period < 2 || period > (Cell)count) return false;
+            beat = (Beat){row + gap, period};
+        }
+        for (begin_runs(&run, row, count, base, beat); next_run(&run);) {
+            unpack_run(&from, &run);
+            if (from.at > 8 * from.size) return false;
+            const Cell *change = run.changes + run.known;
             if (beat.period == 1)
-                for (Size end = Py_MIN(row + RUN, count); row < end; row++) changes[run++] = change_at(rows, base, row, cell);
+                for (Size end = run.next; row < end; row++) rows[row * cells + cell] = base_cell(base, row, cell) + *change++;
             else
-                for (; run < RUN && row < count; row = beat_after(beat, row)) changes[run++] = change_at(rows, base, row, cell);
-            to = pack_run(to, changes, run, last);
+                for (; change < run.changes + run.known + run.count; change++)
+                    for (Size end = Py_MIN(beat_after(beat, row), count); row < end; row++)
+                        rows[row * cells + cell] = base_cell(base, row, cell) + *change;
         }
     }
-    return _PyBytes_Resize(&packed, to - start) ? NULL : packed;
-}
-
-/* Gives the end of the run's bytes, or NULL if they are damaged. */
-static const unsigned char *unpack_run(const unsigned char *from, const unsigned char *end, Cell *changes, int count,
-                                       Cell *last) {
-    if (from == end) return NULL;
-    int order = *from >> 6, width = (*from & 63) > WIDEST ? 64 : *from & 63, size = (count * width + 7) / 8;
-    if (size > end - ++from) return NULL;
-    unsigned char bytes[(RUN + 1) * sizeof(Cell)] = {0};
-    memcpy(bytes, from, size);
-    Cell mask = width == 64 ? ~(Cell)0 : ((Cell)1 << width) - 1;
-    for (int i = 0; i < count; i++) {
-        Cell code = load(bytes + i * width / 8) >> i * width % 8 & mask, value = (code >> 1) ^ -(code & 1);
-#pragma GCC unroll 4
-        for (int lower = 0; lower < ORDERS - 1; lower++) value += lower < order ? last[lower] : 0;
-        changes[i] = value;
-#pragma GCC unroll 4
-        for (int each = 0; each < ORDERS - 1; each++) {
-            Cell next = value - last[each];
-            last[each] = value, value = next;
-        }
-    }
-    return from + size;
-}
-
-static int unpack(const unsigned char *from, const unsigned char *end, Cell *rows, Size count, Base base) {
-    for (Size cell = 0, cells = base.cells; cell < cells; cell++) {
-        Size same, row = 0;
-        if (!(from = unpack_number(from, end, &same)) || same > count) return 0;
-        for (; row < same; row++) rows[row * cells + cell] = base_cell(base, row, cell);
-        Beat beat = {row + 1, 1};
-        Size left = count - row;
-        if (left && from < end && *from == HELD) {
-            if (!(from = unpack_number(from + 1, end, &beat.first)) || !(from = unpack_number(from, end, &beat.period)) ||
-                !beat.first || !beat.period || (beat.first += row) > count)
-                return 0;
-            left = 1 + (count - beat.first + beat.period - 1) / beat.period;
-        }
-        for (Cell changes[RUN], last[ORDERS] = {0}; left > 0; left -= RUN) {
-            int run = Py_MIN(RUN, left);
-            if (!(from = unpack_run(from, end, changes, run, last))) return 0;
-            if (left == count - row)
-                for (int i = 0; i < run; i++, row++) rows[row * cells + cell] = base_cell(base, row, cell) + changes[i];
-            else
-                for (int i = 0; i < run; i++)
-                    for (Size next = Py_MIN(beat_after(beat, row), count); row < next; row++)
-                        rows[row * cells + cell] = base_cell(base, row, cell) + changes[i];
-        }
-    }
-    return from == end;
+    return (from.at + 7) / 8 == from.size;
 }
 
 PyObject *pack_changes(PyObject *module, PyObject *args) {
@@ -167,8 +184,7 @@ PyObject *unpack_changes(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "nny*y*n", &cells, &count, &packed, &base, &skip)) return NULL;
     int fits = cells > 0 && cells < MAX_CELLS && is_range(0, count) && count * cells <= MOST_WINDOW_CELLS;
     PyObject *rows = fits ? PyBytes_FromStringAndSize(NULL, count * cells * sizeof(Cell)) : refuse(NULL, "no such rows");
-    const unsigned char *from = packed.buf;
-    if (rows && !unpack(from, from + packed.len, (Cell *)PyBytes_AS_STRING(rows), count, base_of(&base, cells, skip))) {
+    if (rows && !unpack((Reader){packed.buf, packed.len}, (Cell *)PyBytes_AS_STRING(rows), count, base_of(&base, cells, skip))) {
         Py_CLEAR(rows);
         refuse(NULL, "the changes are damaged");
     }
