@@ -31,7 +31,8 @@ from convoy.wire.link.channel import Link
 from convoy.wire.link.server import listen
 from convoy.wire.messages import stepping as st
 from convoy.wire.messages.hosting import Offer, Pulse
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 WINDOW_STEPS, PROVEN_STEPS, FEED_S, AWAY_S = 500, 20, 0.4, (0.08, 0.12)
 

@@ -30,7 +30,8 @@ from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
 from convoy.wire.messages.hosting import Load, Message, Offered
 from convoy.wire.messages.stepping import ToHost
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 SUPPLIERS = 14
 

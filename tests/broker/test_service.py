@@ -23,7 +23,8 @@ from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import Ask, Propose
-from convoy.wire.trust.identity import CA_FILE, Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import CA_FILE, Identity
 
 
 @pytest.fixture

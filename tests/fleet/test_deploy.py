@@ -61,7 +61,11 @@ def test_each_machine_gets_its_own_files_and_no_others_secrets(tmp_path):
     assert Credentials.load(a2.credentials).certificate.serves(["a.test", "gate.test"])
     host = host_config.load(machines / "v1" / "voltcell-v1" / "host.toml")
     assert (host.brokers["a-2"], host.scouts, host.models) == ("gate.test:444", True, Path("/srv/fmus"))
-    assert {path.relative_to(machines).parts[0] for path in machines.rglob("ca-key.pem")} == {"a", "b", "c"}
+    assert {path.relative_to(machines).parts[0] for path in machines.rglob("intermediate-key.pem")} == {
+        *"abc"
+    }
+    root_key = (tmp_path / "out/authority/ca-key.pem").read_bytes()
+    assert not any(root_key in path.read_bytes() for path in machines.rglob("*.pem"))
     assert not any(path.stat().st_mode & 0o077 for path in (tmp_path / "out").rglob("*key.pem"))
 
 

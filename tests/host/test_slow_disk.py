@@ -14,7 +14,8 @@ from convoy.host.base.worker_messages import OUTPUT
 from convoy.host.owner import access_log
 from convoy.host.service import Service
 from convoy.vault.series import create_empty
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 
 class Events:

@@ -9,7 +9,8 @@ import pytest
 from support.fleets import convoy, running
 
 from convoy.broker.restore.receipts import is_genuine, sign
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 BROKERS = ["broker-1", "broker-2", "broker-3"]
 

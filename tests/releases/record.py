@@ -30,9 +30,9 @@ from convoy.fmi.package.platform import platform_id
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages import requests
-from convoy.wire.trust import identity
+from convoy.wire.trust import authority, identity
+from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import token_sha256
-from convoy.wire.trust.identity import Authority
 
 FLEET = """\
 [suppliers.ash]
@@ -67,9 +67,9 @@ connections = [
 ]
 """
 LASTING_CERTIFICATES = """\
-from convoy.wire.trust import identity
-build = identity._builder
-identity._builder = lambda *given, **named: build(*given[:3], 30 * identity.LIFETIME_S, **named)
+from convoy.wire.trust import authority
+build, lifetime_s = authority._builder, 30 * authority.LIFETIME_S
+authority._builder = lambda *given: build(*given[:3], (given[3][0], given[3][0] + lifetime_s), *given[4:])
 """
 LEFT_OUT = ("*key.pem", "log.txt", "process.json", "ready", "*-shm", "prepared-*", "*.claim")
 
@@ -152,7 +152,8 @@ def pack(folder: Path, archive: Path) -> None:
 def make_credentials_last(site: Path) -> None:
     """Keys that a test can make again, and certificates that do not expire under it."""
     numbers = itertools.count(1)
-    identity.new_key = enrolment.new_key = lambda: ec.derive_private_key(next(numbers), ec.SECP256R1())
+    for module in authority, identity, enrolment:
+        module.new_key = lambda: ec.derive_private_key(next(numbers), ec.SECP256R1())
     exec(LASTING_CERTIFICATES, {})
     (site / "sitecustomize.py").write_text(LASTING_CERTIFICATES)
     os.environ["PYTHONPATH"] = str(site)

@@ -37,7 +37,9 @@ from convoy.host.owner import config as host_config
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages import requests
-from convoy.wire.trust.identity import Authority, Certificate, Credentials, Identity, write_key
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Certificate, Credentials, Identity
+from convoy.wire.trust.key_files import write_key
 
 pytestmark = pytest.mark.xdist_group("releases")
 
@@ -183,7 +185,7 @@ def test_credentials_still_work_unless_they_were_revoked(night, stored):
         pytest.skip("this release's keys were not kept")
     for name in "profile-credentials", "operator-credentials", "nodes/ash-1/credentials":
         used, kept = (Credentials.load(fleet / name) for fleet in (night.fleet.folder, stored / "fleet"))
-        assert used.certificate.der == kept.certificate.der
+        assert used.certificate.holder == kept.certificate.holder and used.ca == kept.ca
 
     def batches(member):
         path = stored / f"{member}.toml"
@@ -193,6 +195,9 @@ def test_credentials_still_work_unless_they_were_revoked(night, stored):
             return client.batches()
 
     assert batches("ann") == []
+    old, new = (Credentials.load(stored / each).certificate for each in ("members/ann", "ann-credentials"))
+    assert new.number and new.key != old.key and new.holder == old.holder
+    assert not list(night.fleet.folder.glob("nodes/**/ca-key.pem"))
     with pytest.raises(Refused, match="revoked"):
         batches("bob")
 

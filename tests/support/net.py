@@ -17,7 +17,8 @@ from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import RELAY_FOLDER, Layout, Node
 from convoy.wire.link.route import split_address
 from convoy.wire.link.server import listen
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 
 class Keys:

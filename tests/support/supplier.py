@@ -15,7 +15,8 @@ from pathlib import Path
 from convoy.host.owner.config import S3, HostConfig, Policy
 from convoy.host.snapshots.open_vault import open_store
 from convoy.objects.store import Entry
-from convoy.wire.trust.identity import CERTIFICATE_FILE, Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import CERTIFICATE_FILE, Identity
 
 _TOOLS = Path(__file__).parents[2] / ".tools" / "seaweedfs" / "bin"
 WEED = shutil.which("weed", path=os.pathsep.join([str(_TOOLS), os.environ.get("PATH", "")]))

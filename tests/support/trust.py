@@ -20,7 +20,8 @@ from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
 from convoy.wire.messages import stepping as st
 from convoy.wire.messages.hosting import Load, Offer, Offered, Pulse
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 STEP_S = 0.01
 

@@ -10,7 +10,8 @@ from support.brokers import Cluster, until
 from support.lab import var
 
 from convoy.fleet import configs
-from convoy.wire.trust.identity import Authority, Credentials, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Credentials, Identity
 
 
 def operate(cluster, *words):

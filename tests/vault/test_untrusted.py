@@ -18,7 +18,8 @@ from convoy.objects.store import DirectoryStore
 from convoy.vault import chunks
 from convoy.vault.proof import Signer
 from convoy.vault.series import Part, Series, series_name
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 from convoy.wire.trust.revocation import Revocation
 
 SIZES = pytest.mark.parametrize("size_bytes", [100, 1_000_000])

@@ -17,7 +17,8 @@ from support.web import chromium, dashboard
 
 from convoy.client.link import profile as profiles
 from convoy.wire.link.route import split_address
-from convoy.wire.trust.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Identity
 
 pytestmark = pytest.mark.xdist_group("web-getting-in")
 expect.set_options(timeout=60_000)

@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 
 from convoy.web import passes
 from convoy.web.passes import Passes, make_link
-from convoy.wire.trust.identity import Authority, Denied, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Denied, Identity
 
 ENGINEER = Identity("customer", "korvath", "engineer")
 

@@ -15,7 +15,8 @@ import pytest
 from support.fleets import convoy
 from support.web import Visitor
 
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 pytestmark = pytest.mark.xdist_group("web-site")
 

@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from convoy.broker.broker import Broker
 from convoy.errors import Unavailable
 from convoy.wire.link.http import Request, Response
+from convoy.wire.trust.identity import Credentials
 
 _HOST_GAUGES = {
     "connected": ("connected", "1 if this broker hears the host"),
@@ -31,7 +32,8 @@ _RUNS_A_SLICE = 50
 class Monitor(Collector):
     """One broker's /health and /metrics."""
 
-    def __init__(self, broker: Broker) -> None:
+    def __init__(self, broker: Broker, credentials: Credentials) -> None:
+        self._credentials = credentials
         self.late_s = 0.0  # summed over ticks
         self.errors = 0
         self._broker = broker
@@ -95,6 +97,7 @@ class Monitor(Collector):
     def _health(self) -> Iterator[Metric]:
         cluster = self._broker.cluster
         beat = cluster.peers.beats[cluster.name]
+        own, root_end = self._credentials.certificate, self._credentials.ca.not_valid_after_utc
         scrubs, damaged = cluster.logs.scrub_counts()
         up = {name: name in cluster.peers.beats for name in cluster.directory.brokers}
         yield _labelled("broker_up", "1 if this broker hears that one", "peer", up)
@@ -109,6 +112,9 @@ class Monitor(Collector):
             ("disk_free_bytes", "Room for more results", beat.free_bytes),
             ("disk_promised_bytes", "What unended runs may still write", beat.promised_bytes),
             ("logs", "Runs that it holds a replica of", beat.logs),
+            ("certificate_expiry_timestamp_seconds", "When its own key expires", own.expires_unix_s),
+            ("authority_expiry_timestamp_seconds", "When the root and intermediate do", root_end.timestamp()),
+            ("intermediate", "The number of its intermediate", own.number),
         ):
             yield GaugeMetricFamily(f"convoy_{name}", text, value=value)
         yield CounterMetricFamily("convoy_loop_late_seconds", "How late its ticks came", value=self.late_s)
@@ -120,6 +126,12 @@ class Monitor(Collector):
         yield _labelled("stalled_runs", "Of those, how many wait for whom", "waiting_for", self._stalled)
         pace = "Steps saved lately by the runs that it leads"
         yield GaugeMetricFamily("convoy_steps_per_second", pace, value=self._steps_per_s)
+        name, labels = "convoy_member_expiry_timestamp_seconds", ["company", "name", "role"]
+        expiry = GaugeMetricFamily(name, "When a member's newest key expires", labels=labels)
+        for member in self._broker.membership.listing().members:
+            if member.expires_at:
+                expiry.add_metric([member.company, member.name, member.role], member.expires_at)
+        yield expiry
         hosts = self._broker.cluster.masters.hosts.status()
         for family, table in ((GaugeMetricFamily, _HOST_GAUGES), (CounterMetricFamily, _HOST_COUNTERS)):
             for field, (name, text) in table.items():

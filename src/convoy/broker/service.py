@@ -44,14 +44,8 @@ from convoy.wire.link.server import Applicant, Server, listen
 from convoy.wire.messages.receipts import Receipt
 from convoy.wire.messages.requests import AnyRequest, Reply
 from convoy.wire.trust import override_code
-from convoy.wire.trust.identity import (
-    Authority,
-    Certificate,
-    Credentials,
-    Identity,
-    read_issued,
-    write_secret,
-)
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Certificate, Credentials, Identity, read_issued, write_secret
 from convoy.wire.trust.revocation import Holder
 from convoy.wire.trust.sign_outs import SignOuts
 
@@ -120,18 +114,21 @@ class Service:
             secrets.randbits(128), time.monotonic(), time.time(),
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
-        broker.membership.expect(read_issued(self._credentials))
+        issued = read_issued(self._credentials)
+        broker.membership.expect(each.holder for each in issued)
+        for each in issued:
+            broker.membership.note(each.record())
         broker.slowness.cpu_s = time.thread_time
         stores = broker.cluster.archive.stores
         stores.all, stores.in_thread = open_all(config.archive), self._in_thread
         self._publish_code()
-        self._monitor = Monitor(broker)
+        self._monitor = Monitor(broker, self._credentials)
         self._judge = JudgeDriver(config.name, config.data, self._ask)
         broker.verdicts.judge, broker.verdicts.recall = self._judge.judge, self._judge.recall
         self._dashboard = dashboard(
             self._credentials,
             self._ask,
-            lambda certificate: self._server is None or self._server.is_revoked(certificate),
+            lambda certificate: self._server is None or self._server.is_void(certificate),
             DirectorySignOuts(broker.cluster),
         )
 
@@ -163,6 +160,9 @@ class Service:
                 self.broker.membership.meet,
             )
             self._server.on_origin = self.broker.meet
+            self._server.renewer.record = self.broker.membership.note
+            self._server.renewer.is_recorded = lambda key: self.broker.cluster.directory.keys.has(key)
+            self._server.renewer.renew_own()
             self.directory_changed(self.broker.cluster.directory)
             if self._config.shared_listen:
                 await self._server.share(self._config.shared_listen)
@@ -231,6 +231,8 @@ class Service:
     def _review_standing(self) -> None:
         assert self._server
         self._server.write_off(self._disk.logs.barred())
+        directory = self.broker.cluster.directory
+        self._credentials.void_before(directory.keys.oldest_intermediate(directory.brokers))
         dialers = self._dialers.values()
         self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
         if self._standing.dismissed:

@@ -52,6 +52,7 @@ COMMANDS = {
     "broker": Command("admin.broker", "app", "Run a broker."),
     "host": Command("admin.host", "app", "Run a supplier's host agent."),
     "deploy": Command("admin.deploy", "deploy", "Write each machine's files for a real deployment."),
+    "rotate": Command("admin.deploy", "rotate", "Replace the key with which brokers sign credentials."),
     "invite": Command(
         "admin.invite", "invite", "Invite a supplier's hosts, a customer, a viewer or an operator."
     ),

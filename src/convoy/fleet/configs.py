@@ -12,7 +12,6 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 import tomli_w
-from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
 
 from convoy.broker.directory.entries import Location
@@ -20,7 +19,8 @@ from convoy.errors import Refused
 from convoy.host.owner.config import HostConfig
 from convoy.scenario.model import toml_file
 from convoy.wire.link.route import split_address
-from convoy.wire.trust.identity import ISSUED_FILE, Authority, Credentials, Identity, write_secret
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import ISSUED_FILE, Credentials, Identity, write_secret
 
 T = TypeVar("T", bound=Struct)
 Settings = dict[str, Any]
@@ -96,9 +96,7 @@ def tell_brokers(authority: Authority, folders: Iterable[Path]) -> None:
         with contextlib.suppress(Refused):  # left over, and of no use to anyone
             held.append(Credentials.load(folder))
     held = [each for each in held if each.ca == authority.ca]
-    issued = [
-        each.certificate.x509.public_bytes(Encoding.PEM) for each in held if each.identity.role != "broker"
-    ]
+    issued = [each.certificate.pem for each in held if each.identity.role != "broker"]
     for each in held:
         if each.identity.role == "broker":
             write_secret(each.folder / ISSUED_FILE, b"".join(issued))
@@ -119,8 +117,7 @@ def _ensure_credentials(
     with contextlib.suppress(Refused):
         held = Credentials.load(folder)
         if held.identity == identity and held.ca == authority.ca and held.certificate.serves(hostnames):
-            if held.certificate.due_for_renewal():
-                held.renew(authority.renew(held.certificate))
+            authority.renew_if_due(held)
             return
     authority.issue(identity, folder, hostnames)
 

@@ -3,7 +3,7 @@
 OUT/machines/MACHINE/   goes to that machine: a folder for each node, and systemd/
 OUT/customers/          profiles for customers
 OUT/operator.toml       the operator's profile
-OUT/authority/          the key that signs all credentials
+OUT/authority/          the root, which stays here, and the intermediate, which brokers get
 """
 
 from pathlib import Path, PurePosixPath
@@ -17,7 +17,8 @@ from convoy.fleet import configs, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
 from convoy.wire.messages.survival import Survival
-from convoy.wire.trust.identity import Authority, Identity, write_secret
+from convoy.wire.trust.authority import ROOT_KEY_FILE, Authority
+from convoy.wire.trust.identity import Identity, write_secret
 
 _FOUNDING_FILE = "founding.json"
 _AUTHORITY = "authority"
@@ -47,6 +48,20 @@ def write(path: Path, out: Path) -> Deployment:
         return _write(described, _found(described, path, out), out)
     except OSError as error:
         raise Refused(f"{error.filename or out}: cannot write there: {error.strerror}") from None
+
+
+def replace_intermediate(out: Path) -> tuple[int, list[Path]]:
+    """In a deployment's folder or a fleet's. Gives its number, and the brokers' folders that have it."""
+    if not (out / _AUTHORITY / ROOT_KEY_FILE).exists():
+        raise Refused(f"{out} has no {_AUTHORITY}/{ROOT_KEY_FILE}; give a deployment's folder, with its root")
+    copies = sorted(each for kind in ("machines", "nodes") for each in out.glob(f"{kind}/*/{_AUTHORITY}"))
+    try:
+        authority = Authority.load(out / _AUTHORITY).rotate()
+        for folder in copies:
+            authority.save_for_brokers(folder)
+    except OSError as error:
+        raise Refused(f"{error.filename or out}: cannot write there: {error.strerror}") from None
+    return authority.number, copies
 
 
 def _found(described: Sites, path: Path, out: Path) -> _Founding:
@@ -86,7 +101,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         folder = out / "machines" / machine
         if section.site and (folder / _AUTHORITY).exists():
             sites_to_set.setdefault(section.site, []).append(machine)
-        authority.save(folder / _AUTHORITY)
+        authority.save_for_brokers(folder / _AUTHORITY)
         for index, listen in enumerate(section.listeners()):
             name = sites.broker_name(machine, index)
             witness = PurePosixPath(described.witness, name)

@@ -26,7 +26,8 @@ from convoy.fleet.layout import (
 )
 from convoy.scenario.model import toml_file
 from convoy.wire.link.route import join_address, split_address
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 CUSTOMER = Identity("customer", "korvath", "engineer")
 _SPARE_FILES = 500
@@ -128,16 +129,18 @@ def _write_broker(
 ) -> None:
     assert node.address
     founders = list(layout.brokers.items())[: layout.founders]
+    authority = Authority.create(folder / AUTHORITY_FOLDER)
+    authority.save_for_brokers(node_folder(folder, node.name) / AUTHORITY_FOLDER)
     configs.write_broker(
         node_folder(folder, node.name),
-        Authority.load(folder / AUTHORITY_FOLDER),
+        authority,
         Identity("broker", node.company, node.name),
         Location(node.address, machine=node.name),
         {name: Location(address, name, site=layout.founding_sites.get(name)) for name, address in founders},
         {
             "listen": node.address,
             "data": "data",
-            "authority": f"../../{AUTHORITY_FOLDER}",
+            "authority": AUTHORITY_FOLDER,
             "witness": witness_root(folder) / node.name if witness else None,
             "proxy": layout.proxy_for(node.name),
             "replicas": replicas,

@@ -13,8 +13,8 @@ from convoy.host.owner import config
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages.requests import Invite
+from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import token_sha256
-from convoy.wire.trust.identity import Authority
 
 REVOKED_FILE = "revoked"  # in such a host's folder, until it has joined again
 _INVITATION_S = 3600

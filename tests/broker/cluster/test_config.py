@@ -5,7 +5,8 @@ from support.fleets import convoy
 
 from convoy.broker.cluster.config import load
 from convoy.errors import Refused
-from convoy.wire.trust.identity import Authority, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity
 
 CONFIG = """
 name = "b1"

@@ -27,7 +27,8 @@ from convoy.errors import Refused, Unavailable
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.access_policy import Statement, Terms
 from convoy.wire.messages.hosting import Offered
-from convoy.wire.trust.identity import Authority, Identity, new_key
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Identity, new_key
 from convoy.wire.trust.revocation import Holder, Revocation
 
 A, B, C = (letter * 64 for letter in "abc")

@@ -10,7 +10,8 @@ from support.supplier import host_config
 
 from convoy.host.links import allowed_addresses
 from convoy.host.service import Service
-from convoy.wire.trust.identity import Authority, Denied, Identity
+from convoy.wire.trust.authority import Authority
+from convoy.wire.trust.identity import Denied, Identity
 
 NAMES = {
     "one.brokers.example": ["10.8.0.5"],

@@ -6,6 +6,7 @@ import ssl
 import subprocess
 
 import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
 from support.net import Keys, Note, Recorder, broker, on_uvloop, until
 
 from convoy.broker.cluster import config
@@ -16,6 +17,7 @@ from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route, split_address
 from convoy.wire.link.server import PublicTls
 from convoy.wire.trust.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Denied, Identity
+from convoy.wire.trust.key_files import read_certificates
 
 
 @pytest.fixture
@@ -48,7 +50,7 @@ async def reach(keys, listening, role="host"):
 
 
 def der(public):
-    return ssl.PEM_cert_to_DER_cert(public.certificate.read_text())
+    return read_certificates(public.certificate)[0].public_bytes(Encoding.DER)
 
 
 @on_uvloop

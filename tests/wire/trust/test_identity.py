@@ -146,7 +146,7 @@ async def test_revoking_closes_open_links_and_a_new_invitation_lets_the_name_bac
         server.set_revocations([Revocation("voltcell", "voltcell-1", time.time())])
         await first.wait_closed()
         assert "revoked" in first.close_reason and not second.closed
-        one.renew(keys.authority.renew(one.certificate))
+        one.renew(keys.authority.renew(one.certificate, one.next_key()))
         with pytest.raises(Denied, match="were revoked"):
             await connect(server, one)
         again = await connect(server, keys.issue("host", "voltcell-1", "voltcell"))

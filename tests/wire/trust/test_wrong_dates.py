@@ -1,7 +1,6 @@
 """A wrong date spoils no certificate."""
 
 import contextlib
-import datetime
 import time
 import types
 
@@ -10,18 +9,17 @@ from support.net import Keys, Note, Recorder, on_uvloop
 
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.server import listen
-from convoy.wire.trust import identity
+from convoy.wire.trust import authority, identity
 from convoy.wire.trust.identity import DAY_S, Credentials
 
 
 @contextlib.contextmanager
 def date_off_by(days):
     """For the code that makes and judges certificates. OpenSSL keeps the true one."""
-    now = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=days)
-    wrong = {"datetime": types.SimpleNamespace(now=lambda _: now)}
+    now_s = time.time() + days * DAY_S
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(identity, "datetime", types.SimpleNamespace(**vars(datetime) | wrong))
-        patch.setattr(identity, "time", types.SimpleNamespace(time=now.timestamp))
+        for module in authority, identity:
+            patch.setattr(module, "time", types.SimpleNamespace(time=lambda: now_s))
         yield
 
 

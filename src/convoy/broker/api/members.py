@@ -13,7 +13,7 @@ from convoy.errors import Refused, Unavailable
 from convoy.text import quoted, suggestion
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity, InvitedRole, check_name
-from convoy.wire.trust.revocation import Holder, Revocation
+from convoy.wire.trust.revocation import Holder, Key, Revocation
 
 RECORD_S = 0.25
 _ENROLLING_S = 3.5  # a handshake has only a little longer
@@ -34,10 +34,14 @@ class Membership:
         self._versions: dict[tuple[str, str], str] = {}  # by company and name, until they are recorded
         self._recorded_s: dict[tuple[str, str], float] = {}  # when this broker last changed one
         self._dialled: dict[tuple[str, str], Holder] = {}  # by supplier and host, on its newest link
+        self._keys: dict[Key, None] = {}  # in order, until they are recorded
 
     def expect(self, holders: Iterable[Holder]) -> None:
         """Of credentials that were issued directly."""
         self._unrecorded = dict.fromkeys(holders, False) | self._unrecorded
+
+    def note(self, key: Key) -> None:
+        self._keys[key] = None
 
     def meet(self, holder: Holder, software: Software = OURS) -> None:
         """Of a party that has proven its key. A refusal is not final, as this broker may lag."""
@@ -63,8 +67,11 @@ class Membership:
         present = (each for each in seen if seen[each] or each.key_sha256 not in register.left_keys)
         unknown = (each for each in present if not register.knows(each))
         new = [each for each in unknown if not (register.is_revoked(each) or register.needs_invitation(each))]
-        if (versions := self._new_versions()) or new:
-            await self._propose(entries.Met(tuple(new), versions), limit_s)
+        noted = set(self._keys)
+        keys = tuple(key for key in self._keys if not self._directory.keys.has(key))
+        if (versions := self._new_versions()) or new or keys:
+            await self._propose(entries.Met(tuple(new), versions, keys), limit_s)
+        self._keys = {key: None for key in self._keys if key not in noted}
         for company, name, _ in versions:
             if self._versions.get((company, name)) == self._directory.versions.get((company, name)):
                 self._recorded_s[company, name] = self._cluster.tasks.now_s
@@ -133,16 +140,26 @@ class Membership:
             members[each.company, each.role, each.name] = rq.Member(
                 each.role, each.company, each.name, joined_at
             )
-        versions = self._directory.versions | self._versions
+        versions, keys = self._directory.versions | self._versions, self._directory.keys
         for member in members.values():
             member.short_lived = register.is_short_lived(member.company, member.name)
             member.version = versions.get((member.company, member.name))
+            firsts = {each.key_sha256 for each in register.holders_of(member.company, member.name)}
+            own = [key for key in keys.of(member.company, member.name) if key.first_sha256 in firsts]
+            member.expires_at = max((key.expires_unix_s for key in own), default=None)
+            member.keys = len({key.sha256 for key in own if key.expires_unix_s > now_s})
         invitations = [
             rq.OpenInvitation(rq.invitation_id(token), each.role, each.company, left, each.expires_unix_s)
             for token, each in register.invitations.items()
             if (left := register.uses_left(token)) and each.expires_unix_s >= now_s and self._stands(each)
         ]
-        return rq.Members([members[key] for key in sorted(members)], invitations)
+        brokers = [
+            rq.BrokerKey(name, held.expires_unix_s, held.intermediate, held.has_root)
+            if (held := keys.of_brokers.get(name))
+            else rq.BrokerKey(name)
+            for name in sorted(self._directory.brokers)
+        ]
+        return rq.Members([members[key] for key in sorted(members)], invitations, brokers)
 
     def _stands(self, invitation: entries.Invited) -> bool:
         """What an override gave up may have been this invitation's withdrawal, or its last use."""

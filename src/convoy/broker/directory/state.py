@@ -53,6 +53,7 @@ from convoy.broker.directory.entries import (
     Withdrawn,
 )
 from convoy.broker.directory.identities import Register
+from convoy.broker.directory.keys import KeyRecords
 from convoy.broker.directory.lost_closings import LostClosings
 from convoy.broker.directory.outcomes import Decisions
 from convoy.broker.directory.running_time import RunningTime
@@ -112,6 +113,7 @@ class Directory:
         self._vouched_version = 0
         self.running_time = RunningTime()
         self.register = Register()
+        self.keys = KeyRecords()
         self.versions: dict[tuple[str, str], str] = {}  # of Convoy, by company and name
         self.adopted: set[str] = set()  # capabilities
         self.metrics_token_sha256: str | None = None
@@ -212,6 +214,8 @@ class Directory:
             case Met():
                 for holder in entry.holders:
                     self.register.meet(holder)
+                for held in entry.keys:
+                    self.keys.add(held)
                 self.versions.update({(company, name): each for company, name, each in entry.versions})
             case HostLeft():
                 self._leave(entry.supplier, entry.host)

@@ -8,7 +8,7 @@ import typer
 
 from convoy.cli.base import options
 from convoy.cli.base.output import print_json, say, table
-from convoy.fleet.deploy import write
+from convoy.fleet.deploy import replace_intermediate, write
 from convoy.text import listed
 
 
@@ -43,3 +43,15 @@ def deploy(
         say("This holds only once its logs have moved, which `convoy broker list` shows:")
     for line in deployment.survives.sentences():
         say(line)
+
+
+def rotate(
+    folder: Annotated[Path, typer.Argument(help="What `convoy deploy` wrote, or a fleet's folder.")],
+) -> None:
+    """Replace the intermediate, the key with which the brokers sign credentials. It takes the root's key."""
+    number, copies = replace_intermediate(folder)
+    say(f"Wrote the intermediate {number} to:")
+    for each in copies:
+        say(f"  {each}")
+    say("Copy each to its machine, if that is another. Running brokers take it up within seconds.")
+    say("Earlier ones are void once `convoy members` shows it for every broker.")

@@ -19,13 +19,23 @@ from convoy.client.api import Client
 from convoy.client.base.wording import moment
 from convoy.client.link import profile as profiles
 from convoy.errors import Refused
+from convoy.text import listed
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages import requests
+from convoy.wire.trust.authority import ROOT_KEY_FILE
 from convoy.wire.trust.handshake import token_sha256
-from convoy.wire.trust.identity import CERTIFICATE_FILE, Credentials, InvitedRole, check_name, write_secret
+from convoy.wire.trust.identity import (
+    CERTIFICATE_FILE,
+    DAY_S,
+    Credentials,
+    InvitedRole,
+    check_name,
+    write_secret,
+)
 
 _MAX_HOURS = 90 * 24
+_SOON_DAYS = 60
 _ROLE_HELP = (
     "host: for a supplier's machines; customer: to submit runs; viewer: only to see a customer's runs; "
     "operator: to run the cluster."
@@ -124,13 +134,15 @@ def members(
     as_json: options.Json = False,
     profile: options.Profile = None,
 ) -> None:
-    """List the hosts and people who may connect, and the invitations that can still be used."""
+    """List who may connect and until when, the open invitations, and the brokers' keys."""
     with Client(profile) as client:
         reply = client.session.ask(requests.GetMembers(), requests.Members)
     joined = [each for each in reply.members if company in (None, each.company)]
     invited = [each for each in reply.invitations if company in (None, each.company)]
+    root_ends_at = Credentials.load(profiles.load(profile).credentials).ca.not_valid_after_utc.timestamp()
     if as_json:
-        print_json({"members": joined, "invitations": invited})
+        authority = {"brokers": reply.brokers, "authority_expires_at": root_ends_at}
+        print_json({"members": joined, "invitations": invited, **authority})
         return
     rows = (
         [
@@ -139,11 +151,13 @@ def members(
             "short-lived host" if m.short_lived else m.role,
             m.version,
             moment(m.joined_at) if m.joined_at else None,
+            _expiry(m.expires_at),
+            m.keys or None,
         ]
         for m in joined
     )
     if joined:
-        table(["company", "name", "role", "version", "joined"], rows)
+        table(["company", "name", "role", "version", "joined", "expires", ">keys"], rows)
     else:
         say("No member is known.")
     say()
@@ -152,6 +166,28 @@ def members(
         table(["invitation", "company", "role", ">uses left", "expires"], offers)
     else:
         say("No invitation is open.")
+    if company is None:
+        say()
+        _show_authority(reply.brokers, root_ends_at)
+
+
+def _expiry(unix_s: float | None) -> str | None:
+    if unix_s is None:
+        return None
+    days = (unix_s - time.time()) / DAY_S
+    return moment(unix_s) + (" (expired)" if days < 0 else " (soon)" if days < _SOON_DAYS else "")
+
+
+def _show_authority(brokers: list[requests.BrokerKey], ends_at: float) -> None:
+    rows = ([each.name, _expiry(each.expires_at), str(each.intermediate or "none")] for each in brokers)
+    table(["broker", "expires", "intermediate"], rows)
+    say(f"The authority expires on {_expiry(ends_at)}.")
+    newest = max(each.intermediate for each in brokers)
+    if behind := [each.name for each in brokers if each.intermediate < newest]:
+        say(f"Earlier intermediates count until {newest} has reached {listed(behind)}.")
+    if exposed := [each.name for each in brokers if each.has_root]:
+        steps = "" if newest and not behind else "run `convoy rotate`, copy `authority` there, and "
+        say(f"The root's key lies on {listed(exposed)}: {steps}delete authority/{ROOT_KEY_FILE} there.")
 
 
 def revoke(

@@ -20,7 +20,7 @@ from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.wire.link import parcels
 from convoy.wire.link.parcels import BULK, FRAME_LIMIT_BYTES, KEEPALIVE, MORE, PIECE_BYTES, PROMPT, Lane
-from convoy.wire.trust.handshake import WriteOff
+from convoy.wire.trust.handshake import AboutKeys, WriteOff
 from convoy.wire.trust.identity import PEOPLE, Identity
 
 log = logging.getLogger(__name__)
@@ -74,7 +74,7 @@ class Link(WSListener):
         self.parcel_bytes = self.parcel_messages = 0  # of the parcel whose messages are being handled
         self.on_arriving: Callable[[], None] | None = None  # some bytes of a message have come
         self.on_room: Callable[[], None] | None = None  # called once, when half the budget is free
-        self.on_certificate: Callable[[bytes], None] | None = None
+        self.on_keys: Callable[[Link, AboutKeys], None] | None = None
         self.on_write_offs: Callable[[list[WriteOff]], None] | None = None
         self._loop = asyncio.get_running_loop()
         self._finished = asyncio.Event()
@@ -201,9 +201,9 @@ class Link(WSListener):
         der: bytes = self._transport.underlying_transport.get_extra_info("ssl_object").getpeercert(True)
         return der
 
-    def send_certificate(self, der: bytes) -> None:
+    def send_about_keys(self, message: AboutKeys) -> None:
         if not self.closed:
-            self._write(bytes([parcels.CERTIFICATE]) + der)
+            self._write(bytes([parcels.KEYS]) + msgspec.msgpack.encode(message))
 
     def send_write_offs(self, notices: Iterable[WriteOff]) -> None:
         for notice in () if self.closed else notices:
@@ -338,8 +338,8 @@ class Link(WSListener):
             if kind < MORE:
                 self._arriving[lane] = bytearray()
                 return self._decode(parcel)
-        elif kind == parcels.CERTIFICATE and self.on_certificate:
-            self.on_certificate(bytes(payload[1:]))
+        elif kind == parcels.KEYS and self.on_keys:
+            self.on_keys(self, msgspec.msgpack.decode(payload[1:], type=AboutKeys))
         elif kind == parcels.WRITE_OFFS and self.on_write_offs:
             self.on_write_offs(parcels.parcel_decoder(WriteOff)(payload[1:]))
         elif kind != KEEPALIVE and (self.software == OURS or not self._proven):

@@ -19,6 +19,7 @@ from python_socks import ProxyError
 
 from convoy.capabilities import OURS
 from convoy.errors import ConvoyError, Unavailable
+from convoy.wire.link import renewal
 from convoy.wire.link.channel import HANDSHAKE_LIMIT_S, Handler, Link
 from convoy.wire.link.http_upgrade import open_websocket
 from convoy.wire.link.route import Route, describe_proxy, public_tls, split_address
@@ -26,7 +27,6 @@ from convoy.wire.link.shared_port import naming
 from convoy.wire.trust import handshake
 from convoy.wire.trust.handshake import PROTOCOL, Challenge, Enrol, Enrolled, Proof, Refusal, Welcome
 from convoy.wire.trust.identity import Barred, Certificate, Credentials, Denied, Identity
-from convoy.wire.trust.write_offs import WriteOffs
 
 log = logging.getLogger(__name__)
 # aiofastnet reports a peer that hangs up during the TLS handshake, such as a port probe, as a program error.
@@ -61,15 +61,14 @@ class Greeter:
         ca: x509.Certificate,
         answer: Callable[[bytes], Proof | Enrol],
         conclude: Callable[[Link, Identity, Welcome | Enrolled], None],
-        is_broker: bool = False,
-        write_offs: WriteOffs | None = None,
+        credentials: Credentials | None = None,
     ) -> None:
         self.ca = ca
-        self.is_broker = is_broker
+        self.is_broker = bool(credentials and credentials.identity.role == "broker")
         self.public_tls = False  # neither the cluster's authority nor ca_file vouches for this connection
         self.nonce = os.urandom(handshake.NONCE_BYTES)
         self.outcome: asyncio.Future[Link | ConvoyError] = asyncio.get_running_loop().create_future()
-        self._write_offs = write_offs
+        self._credentials = credentials
         self.name = name
         self._answer = answer
         self._conclude = conclude
@@ -115,9 +114,11 @@ class Greeter:
         # Or any authority that this machine trusts could let someone sit in the middle.
         if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
             raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
-        if self._write_offs:
-            self._write_offs.watch(link, peer.name)
-            link.on_write_offs = self._write_offs.add
+        if credentials := self._credentials:
+            credentials.write_offs.watch(link, peer.name)
+            if certificate.number < credentials.oldest:
+                raise Unavailable(certificate.why_void())
+            link.on_write_offs = credentials.write_offs.add
         return peer
 
 
@@ -213,22 +214,15 @@ async def dial(
     def prove(statement: bytes) -> Proof:
         return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS)
 
-    def renew(der: bytes) -> None:
-        try:
-            credentials.renew(der)
-        except OSError as error:
-            log.warning("cannot save the renewed certificate in %s: %s", credentials.folder, error.strerror)
-
     def establish(link: Link, broker: Identity, verdict: Welcome | Enrolled) -> None:
         if isinstance(verdict, Welcome):
             link.software = verdict.software
-        link.on_certificate = renew
+            if verdict.intermediates:  # before any request, so that a command is renewed before it ends
+                renewal.follow(credentials, link, verdict.intermediates)
+        link.on_keys = partial(renewal.follow, credentials)
         link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
 
-    write_offs, is_broker = credentials.write_offs, credentials.identity.role == "broker"
-    return await greet(
-        name, address, route, Greeter(name, credentials.ca, prove, establish, is_broker, write_offs)
-    )
+    return await greet(name, address, route, Greeter(name, credentials.ca, prove, establish, credentials))
 
 
 class Dialer:

@@ -13,7 +13,6 @@ from typing import NoReturn, Self
 
 import msgspec
 from cryptography import x509
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.link.channel import Link
@@ -28,10 +27,9 @@ from convoy.wire.trust.identity import (
     InvitedRole,
     check_name,
     new_key,
-    read_key,
-    write_key,
-    write_secret,
+    point_of,
 )
+from convoy.wire.trust.key_files import read_key, write_key, write_secret
 
 _PREFIX = "convoy1_"
 _SPENT_FILE = "invitation.sha256"
@@ -126,8 +124,7 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
         except OSError as error:
             raise Refused(f"{folder}: cannot write a key there: {error.strerror}") from None
     key = read_key(pending)
-    point = key.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
-    request = Enrol(invitation.token, name, point)
+    request = Enrol(invitation.token, name, point_of(key.public_key()))
     granted: list[Credentials] = []
 
     def conclude(link: Link, _: Identity, verdict: Welcome | Enrolled) -> None:

@@ -16,7 +16,6 @@ from typing import Any, cast
 
 import picows
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from msgspec import Struct
 
@@ -25,9 +24,11 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.link import websocket
 from convoy.wire.link.channel import Handler, Link
 from convoy.wire.link.http import Gate, Http
+from convoy.wire.link.renewal import Renewer
 from convoy.wire.link.route import join_address, split_address
 from convoy.wire.link.unauthenticated import Attempts, Lobby, Visitor
 from convoy.wire.trust import handshake
+from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import (
     PROTOCOL,
     Challenge,
@@ -39,16 +40,15 @@ from convoy.wire.trust.handshake import (
     token_sha256,
 )
 from convoy.wire.trust.identity import (
-    CERTIFICATE_FILE,
     KEY_FILE,
     PEOPLE,
-    Authority,
     Barred,
     Certificate,
     Credentials,
     Denied,
     Identity,
     check_name,
+    from_point,
     key_sha256,
 )
 from convoy.wire.trust.revocation import Holder, Revocation
@@ -58,6 +58,7 @@ log = logging.getLogger(__name__)
 # A person's program may be busy with its results for a while, and holds nobody up.
 _SILENCE_LIMIT_S = {"broker": 10.0, "host": 10.0} | dict.fromkeys(PEOPLE, 300.0)
 _RENEWAL_PERIOD_S = 3600.0
+_LOOK_S = 2.0  # between two looks for a new intermediate
 FAILED_ENROLMENTS = 100  # from one address, and then one a second. Each costs the directory a round
 
 Accept = Callable[[Identity], tuple[Handler, Any] | None]
@@ -115,7 +116,7 @@ class Server:
         self.address = ""  # with the real port, if 0 was asked for
         self._accept = accept
         self.on_origin: Callable[[str, bytes], None] = lambda broker, origin: None  # as in its Proof
-        self._authority = authority
+        self.renewer = Renewer(credentials, authority)
         self._redeem = redeem
         self._meet = meet
         self._gates: weakref.WeakSet[Gate] = weakref.WeakSet()
@@ -127,6 +128,7 @@ class Server:
 
     async def open(self, address: str, http: Http | None) -> None:
         host, port = split_address(address)
+        self.renewer.renew_own()
         self._load_certificate()
         self._lobby = Lobby(lambda: self._tls, partial(self._gate, http))
         try:
@@ -134,7 +136,7 @@ class Server:
         except OSError as error:
             raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
         self.address = join_address(host, self._lobby.listeners[0].getsockname()[1])
-        self._renew_all()
+        self._renewal = asyncio.create_task(self._keep_renewing())
 
     async def share(self, address: str) -> None:
         """Once it is open: listens on a port that the other brokers of its machine listen on too."""
@@ -189,6 +191,7 @@ class Server:
         signer = self.credentials.signing_broker(notice.certificate, notice.signature, notice.statement)
         if signer is None or signer in write_offs.names:
             raise Denied("no broker in good standing has signed that notice")
+        self.renewer.check(Certificate(notice.certificate, self.credentials.ca))
         write_offs.add([notice])
 
     def admit(self, link: Link, certificate: Certificate, origin: bytes) -> None:
@@ -198,6 +201,7 @@ class Server:
             raise Barred(f"the credentials of {peer} were revoked; ask the operator for a new invitation")
         if self._written_off:  # before any refusal, so that one of them hears it too
             link.send_write_offs(self._written_off.values())
+        self.renewer.check(certificate)
         if peer.role == "broker" and origin:
             self.on_origin(peer.name, origin)
         accepted = self._accept(peer)
@@ -205,54 +209,58 @@ class Server:
             raise Denied(f"{peer} is not allowed to connect")
         self._meet(certificate.holder, link.software)
         self._links[link] = certificate
-        link.send(Welcome(OURS))
+        if peer.role != "broker":  # each records its own
+            self.renewer.record(certificate.record())
+        link.on_keys = partial(self.renewer.answer, certificate)
+        link.send(Welcome(OURS, self.renewer.intermediates))
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
-        self._renew(link, certificate)
 
     async def enrol(self, request: Enrol, source: str, enforced: frozenset[str]) -> bytes:
-        if not (self._authority and self._redeem):
+        if not (self.renewer.authority and self._redeem):
             raise ConvoyError("this broker enrols nobody")
         if not self._enrolments.begin(source, time.monotonic()):
             raise Unavailable("too many enrolments from this address have failed; try again in a minute")
-        try:
-            key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), request.public_key)
-        except ValueError:
-            raise Denied("the key is not a P-256 point") from None
+        key = from_point(request.public_key)
         name = check_name(request.name, "name")
         holder = await self._redeem(Applicant(token_sha256(request.token), name, key_sha256(key), enforced))
         self._enrolments.forgive(source)
         log.info("enrolled %s %s of %s", holder.role, holder.name, holder.company)
-        return self._authority.certify_enrolled(holder, key)
+        der = self.renewer.authority.certify_enrolled(holder, key)
+        self.renewer.record(Certificate(der, self.credentials.ca).record())
+        return der
 
     def is_revoked(self, certificate: Certificate) -> bool:
         return any(revocation.covers(certificate.holder) for revocation in self._revocations)
 
-    def _renew(self, link: Link, certificate: Certificate) -> None:
-        if self._authority and certificate.due_for_renewal() and not link.closed:
-            der = self._authority.renew(certificate)
-            self._links[link] = Certificate(der, self.credentials.ca)
-            link.send_certificate(der)
+    def is_void(self, certificate: Certificate) -> bool:
+        return self.is_revoked(certificate) or not self.renewer.vouches_for(certificate)
 
-    def _renew_all(self) -> None:
-        self._renewal = asyncio.get_running_loop().call_later(_RENEWAL_PERIOD_S, self._renew_all)
-        for link, certificate in list(self._links.items()):
-            if certificate:
-                self._renew(link, certificate)
-        try:
-            if self._authority and self.credentials.certificate.due_for_renewal():
-                self.credentials.renew(self._authority.renew(self.credentials.certificate))
-            self._load_certificate()
-        except (OSError, Refused) as error:
-            log.error("cannot renew the certificate of %s: %s", self.credentials.identity, error)
+    async def _keep_renewing(self) -> None:
+        renewer, told, due_s = self.renewer, self.renewer.intermediates, time.monotonic() + _RENEWAL_PERIOD_S
+        while True:
+            await asyncio.sleep(min(_LOOK_S, _RENEWAL_PERIOD_S))
+            await renewer.read_authority()
+            renewer.renew_own()
+            if told == renewer.intermediates and time.monotonic() < due_s:
+                continue
+            told, due_s = renewer.intermediates, time.monotonic() + _RENEWAL_PERIOD_S
+            renewer.renewed.clear()
+            for link, certificate in list(self._links.items()):
+                if certificate:
+                    link.send_about_keys(told)
+            try:
+                self._load_certificate()
+            except (OSError, Refused) as error:
+                log.error("cannot renew the certificate of %s: %s", self.credentials.identity, error)
 
     def _load_certificate(self) -> None:
         """Into a new context, as an old one would go on serving a certificate with another kind of key."""
-        tls, folder = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.credentials.folder
+        tls, own = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.credentials
         tls.num_tickets = 0
         if self._public:
             self.public_sha256s.append(self._public.load_into(tls).fingerprint(SHA256()))
         else:
-            tls.load_cert_chain(folder / CERTIFICATE_FILE, folder / KEY_FILE)
+            tls.load_cert_chain(own.certificate_path, own.folder / KEY_FILE)
         self._tls = tls
 
     def _websocket(self, visitor: Visitor) -> asyncio.BufferedProtocol:

@@ -485,6 +485,17 @@ class Member(Struct):
     joined_at: float | None  # None: its credentials were issued directly
     version: str | None = None  # of Convoy, when it last connected
     short_lived: bool = False
+    expires_at: float | None = None  # its newest key does, unless it connects before
+    keys: int = 0  # that have yet to expire
+
+
+class BrokerKey(Struct):
+    """What a broker last said of its credentials."""
+
+    name: str
+    expires_at: float | None = None
+    intermediate: int = 0  # its number
+    has_root: bool = False
 
 
 class OpenInvitation(Struct):
@@ -502,6 +513,7 @@ class Members(Reply):
 
     members: list[Member]  # by company
     invitations: list[OpenInvitation]  # oldest first
+    brokers: list[BrokerKey] = []
 
 
 class Revoke(Change):

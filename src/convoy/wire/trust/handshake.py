@@ -63,10 +63,36 @@ class WriteOff(_Step):
         return f"convoy write-off\n{self.broker}".encode()
 
 
+class Intermediates(_Step):
+    """A broker's own intermediate, and the number before which all are void."""
+
+    own: bytes = b""
+    oldest: int = 0
+
+
+class Renew(_Step):
+    """A dialler asks for a certificate of its next key. Its present one signs, so no proxy can swap that."""
+
+    certificate: bytes
+    public_key: bytes
+    signature: bytes = b""
+
+    @property
+    def statement(self) -> bytes:
+        return b"convoy renewal\n" + self.public_key
+
+
+class Renewed(_Step):
+    """The answer to Renew."""
+
+    certificate: bytes
+
+
 class Welcome(_Step):
     """The broker accepts the dialler."""
 
     software: Software = Software()
+    intermediates: Intermediates | None = None
 
 
 class Enrolled(_Step):
@@ -84,6 +110,7 @@ class Refusal(_Step):
 
 
 FromDialler = Proof | Enrol | WriteOff
+AboutKeys = Intermediates | Renew | Renewed  # at any time after the Welcome
 FromBroker = Challenge | Welcome | Enrolled | Refusal
 
 

@@ -8,7 +8,7 @@ Role = Literal["broker", "host", "customer", "viewer", "operator"]
 
 
 class Holder(Struct, frozen=True):
-    """One key and whose it is, as a certificate and all its renewals say. It is stored."""
+    """A party and its first key, as a certificate and all its renewals say. It is stored."""
 
     role: Role
     company: str
@@ -17,6 +17,19 @@ class Holder(Struct, frozen=True):
     issued_unix_s: float
     token_sha256: str | None = None  # of its invitation. No certificate from before 0.5.0 names one
     follows: tuple[str, ...] = ()  # the ids of the revocations of its name that came before it enrolled
+
+
+class Key(Struct, frozen=True):
+    """One of the keys that a holder has had. It is stored."""
+
+    role: Role
+    company: str
+    name: str
+    first_sha256: str  # as in its Holder
+    sha256: str
+    expires_unix_s: float
+    intermediate: int  # the number of the one that certified it
+    has_root: bool = False  # of a broker: the root's key lies on its machine
 
 
 class Revocation(Struct, frozen=True):

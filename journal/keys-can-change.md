@@ -1,0 +1,39 @@
+# Keys can change
+
+**The problem.** A renewal kept its key, so a key that had once leaked was good for ever. Every broker's machine held the root's key, and the only remedy for its loss was a new cluster and 14 companies' invitations.
+
+## What was built
+
+- **A renewal certifies a new key.** The certificate names its holder's first key, so the register and all revocations work unchanged, and a revocation voids every key of the party.
+  The dialler asks before its first request, so even a command that lasts one round trip is renewed. It signs the request, as a proxy that inspects TLS could otherwise put in a key of its own.
+- **The root signs numbered intermediates.** A broker looks at its `authority` folder every 2 s, renews itself, and tells its links, whose diallers then ask.
+- **The directory records each key** that a broker certifies or sees. Once all brokers have recorded a newer intermediate, the earlier ones are void. They then count only for keys that are recorded, and for no broker.
+  Every party keeps that number beside its key.
+
+## Options
+
+These were weighed by reasoning. Only the chosen ones were built.
+
+| Question | Not chosen | Why |
+| --- | --- | --- |
+| How does the old intermediate end? | Everyone must renew before the operator voids it | A laptop in a drawer would need an invitation. With recorded keys, it comes back by itself. |
+| | It expires after a year | An operator who forgets would stop all companies at once. It lasts as long as the root, and ends by replacement. |
+| How does the new one travel? | Through the cluster, by a request | Then a broker that was broken into gets it too. It travels as the first one did. No peer renews a broker across intermediates either. |
+| Does a renewal void the old key? | Yes | A profile that is copied to a CI server, a read-only secret and a restored backup would all stop working. The old key lasts until its certificate expires. `members` counts the keys. |
+| Who signs brokers' certificates? | The root alone | It would have to come out of the safe every year. |
+
+## Traps
+
+- **The roots of 0.5.0 have a path length of 0,** which seems to forbid any intermediate. RFC 5280 (4.2.1.9) does not count one that has its issuer's name, and OpenSSL follows that, in its strict mode too. So ours has the root's name and another key.
+  A verifier that counts it anyway will refuse the brokers of a migrated cluster. New roots have a length of 1.
+- **The root itself has the root's name,** and a random serial number. Shown as an intermediate, it would have outranked all real ones. An intermediate must have another key.
+- **A key and its certificate were two files.** A crash between the two renames, or two commands at once, would have parted them. From the first renewal on, both are in `key.pem`.
+- **A broker could void all intermediates,** by naming a huge number. A party believes no number above that of the intermediate which it is shown.
+
+## What it does not do
+
+Whoever has used a stolen intermediate or key before the replacement has a recorded key, and stays until that name is revoked. Open links stay open. Receipts and snapshots that were signed under an earlier intermediate still count, as they guard saved data.
+The root cannot be replaced, and a migrated cluster's has been on its brokers.
+
+## On a fleet
+

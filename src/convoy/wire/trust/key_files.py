@@ -1,0 +1,72 @@
+"""Reads and writes keys, certificates and other secrets."""
+
+import os
+import tempfile
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import (
+    Encoding,
+    NoEncryption,
+    PrivateFormat,
+    load_pem_private_key,
+)
+
+from convoy.errors import Refused
+
+
+def write_secret(path: Path, data: bytes) -> None:
+    """Replaces a file in one durable step. Only its owner can read it."""
+    descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(draft, path)
+    except OSError:
+        os.unlink(draft)  # or a caller that keeps trying would fill the folder
+        raise
+
+
+def write_key(path: Path, key: ec.EllipticCurvePrivateKey, certificates_pem: bytes = b"") -> None:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    write_secret(path, pem + certificates_pem)
+
+
+def sync_folder(folder: Path) -> None:
+    """Makes the renames so far outlast a loss of power. Windows has no such call."""
+    if os.name == "posix":
+        descriptor = os.open(folder, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise Refused(f"{path}: cannot read the credentials: {error.strerror}") from None
+
+
+def read_key(path: Path, content: bytes | None = None) -> ec.EllipticCurvePrivateKey:
+    try:
+        key = load_pem_private_key(content or read(path), password=None)
+    except (ValueError, TypeError, UnsupportedAlgorithm):
+        key = None
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise Refused(f"{path}: not an unencrypted elliptic-curve key in PEM form")
+    return key
+
+
+def read_certificates(path: Path) -> list[x509.Certificate]:
+    """At least one."""
+    try:
+        return x509.load_pem_x509_certificates(read(path))
+    except (ValueError, x509.InvalidVersion):
+        raise Refused(f"{path}: not a certificate in PEM form") from None
