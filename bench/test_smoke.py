@@ -20,6 +20,7 @@ MOMENTS = {  # the arguments, and something that the output must hold; the slowe
     "heir": ("--runs 4 --costly 1 --substeps 50 --after 3", "every saved row equals"),
     "upgrade": (f"{CONVOY} hosts --steps 2000", "4 of 4 results from the new client equal"),
     "backlog": ("--runs 600 --seconds 1", "results equal the reference"),
+    "archive": ("--runs 2 --steps 100", "every row equals"),
     "takeover": ("--runs 3 --steps 120 --faults 1 --no-scouts", "kill     1 runs"),
     "slow": ("traffic --runs 1 --after 0", "every saved row equals"),
     "sites": ("1 1 1 --runs 2 --steps 50 --faults 1", "every saved row equals"),

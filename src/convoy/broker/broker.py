@@ -45,7 +45,7 @@ from convoy.broker.upkeep.retention import EXPIRE_S, Retention
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.log.logs import Logs
-from convoy.log.model import DIRECTORY, Origin
+from convoy.log.model import DIRECTORY, Origin, family
 from convoy.master.masters import Masters
 from convoy.master.placement import seat_owners
 from convoy.master.placement.host import REST_S
@@ -326,7 +326,7 @@ class Broker:
             self.held.saved(log, index)
 
     def _applied(self, applied: list[Effect]) -> None:
-        directory = self._directory
+        directory, gone = self._directory, set[str]()
         for entry in applied:
             if isinstance(entry, Batch) and entry.id in directory.batches:
                 self.held.committed(entry.id)
@@ -350,15 +350,16 @@ class Broker:
             elif isinstance(entry, entries.Cancelled):
                 self.held.cancel_soon(entry.batch)
             elif isinstance(entry, entries.Deleted | entries.Archived) and entry.batch in directory.batches:
-                batch = directory.batches[entry.batch]
-                if directory.log_fate(batch.id) == "gone":
-                    self.held.discard([*batch.run_ids(), *batch.table_ids()])
+                if directory.log_fate(entry.batch) == "gone":
+                    gone.add(entry.batch)
                 elif isinstance(entry, entries.Deleted) and entry.index is not None:
-                    self.held.discard([batches.run_id(batch.id, entry.index)])
+                    self.held.discard([batches.run_id(entry.batch, entry.index)])
             elif isinstance(entry, entries.LossesSettled):
                 self._logs.close_generation(entry.generation)
                 self.held.ends_forgotten()
                 self._balancer.rehoming.audit_soon()  # a log that was begun again has one replica
+        if gone:  # by the logs that are here, as a broker that starts goes through years of batches
+            self.held.discard([log for log in self._logs.names() if family(log) in gone])
         kinds = {type(entry) for entry in applied}
         if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:
             self.membership.discard_what_was_sent(self._hosts)

@@ -1,8 +1,9 @@
-"""Runs a broker's judge under asyncio, and frees the notes that it has kept on deleted runs."""
+"""Runs a broker's judge under asyncio, and frees its notes on deleted or long archived runs."""
 
 import asyncio
 import contextlib
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from convoy.wire.messages.verdicts import Case, Judgement
 from convoy.wire.trust.identity import Identity
 
 _SWEEP_S = 10.0
+_ARCHIVED_NOTES_S = 14 * 86_400  # after that they are worked out again, if anybody asks
 
 
 class JudgeDriver:
@@ -53,12 +55,17 @@ class JudgeDriver:
             with contextlib.suppress(OSError):
                 for folder in await asyncio.to_thread(_entries, self._folder):
                     batch = directory.batches.get(folder.name)
-                    if batch and not batch.packed:
+                    is_old = folder.name in directory.seals and await asyncio.to_thread(_is_old, folder)
+                    if is_old or (batch and not batch.packed):
                         await asyncio.to_thread(shutil.rmtree, folder)
                     elif batch and directory.count_runs(batch) < batch.runs:
                         for file in await asyncio.to_thread(_entries, folder):
                             if directory.fate(file.name) == "gone":
                                 await asyncio.to_thread(file.unlink)
+
+
+def _is_old(folder: Path) -> bool:
+    return folder.stat().st_mtime < time.time() - _ARCHIVED_NOTES_S
 
 
 def _entries(folder: Path) -> list[Path]:

@@ -2,9 +2,10 @@
 
 import pytest
 from sim.archive.world import ArchivingCluster, FakeStore
+from sim.disk import Image
 from support import toys
 from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_of, ring
-from support.restores import cut, reboot
+from support.restores import back_up, cut, reboot
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.directory.entries import Deleted
@@ -65,7 +66,7 @@ def test_every_answer_is_the_same_from_the_archive_for_runs_of_every_end(monkeyp
 @pytest.mark.parametrize("fault", ["down", "full", "garbling", "hanging", "not shared"])
 def test_logs_stay_while_one_archive_fails_and_operators_hear_why(fault):
     cluster = ArchivingCluster(archives=2)
-    cluster.stores[1].fault, cluster.archive_delay_s = fault, 1e9 if fault == "hanging" else 0.01
+    cluster.stores[1].fault = fault
     for machine in cluster.machines.values() if fault == "not shared" else ():
         machine.broker.cluster.archive.stores.all = cluster.archives | {"archive-2": FakeStore()}
     cluster.finish(runs := cluster.submit([ring(5)]))
@@ -96,9 +97,36 @@ def test_a_batch_with_no_sound_copy_gives_no_rows_spoils_no_other_and_can_be_del
     archived(cluster, [ring(1)])
     first, second = cluster.status()
     assert (first.waiting_for, second.state) == (["the archive"] * (part == "index"), "finished")
-    cluster.until(lambda: cluster.run(5) or "damaged in every archive" in trouble(cluster), 600)
+    cluster.until(lambda: "damaged in every archive" in trouble(cluster), 5)
     cluster.demand(rq.Delete(batch_of(runs)))
     cluster.until(lambda: not cluster.stores[0].list(batch_of(runs)) and not trouble(cluster))
+
+
+def test_brokers_with_full_disks_are_freed_by_the_archive():
+    cluster = ArchivingCluster()
+    cluster.stores[0].fault = "down"
+    cluster.finish(cluster.submit([ring(5)]))
+    for machine in cluster.machines.values():
+        machine.disk.nearly_full = True
+    cluster.run(10)
+    cluster.stores[0].fault = None
+    await_archiving(cluster)
+
+
+def test_a_run_that_a_restore_leaves_on_no_disk_is_found_in_the_archive():
+    cluster = ArchivingCluster(brokers=2, replicas=1)
+    cluster.stores[0].fault = "down"
+    cluster.finish(runs := cluster.submit([ring(5)] * 4))
+    backups = back_up(cluster) | {"b2": Image()}
+    assert cluster["b2"].runs()
+    cluster.stores[0].fault = None
+    await_archiving(cluster)
+    cluster.run(2)
+    reboot(cluster, list(backups), backups)
+    cluster.run(15)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(20)
+    assert [cluster.rows(run) for run in runs] == [toys.lockstep(ring(5))] * 4
 
 
 def batches(cluster):

@@ -55,7 +55,14 @@ def read_as_documented(folder, number):
 
 @pytest.mark.skipif(not WEED, reason=NO_WEED)
 def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_deleting_reaches_both(tmp_path):
-    scenarios, folder = save(make("night", 2, 300, 1), tmp_path), tmp_path / "archive"
+    example = make("exact", 2, 2000)
+    example.tables["wave"] = lambda steps: (
+        "time,u\n" + "".join(f"{k / 100},{k % 7}\n" for k in range(steps + 1))
+    )
+    for scenario in example.scenarios:
+        scenario.tables, scenario.connections[0].source = ["wave"], "wave.u"
+        scenario.sections = {"checks": {"small": {"signal": "west.x", "max": 100}}}
+    scenarios, folder = save(example, tmp_path), tmp_path / "archive"
     (tmp_path / "s3").mkdir()
     with seaweedfs(tmp_path / "s3") as s3:
         place = to_builtins(s3) | {"at": f"s3://{BUCKET}/nights"}
@@ -73,7 +80,7 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             until(lambda: client.batches()[0].is_archived)
             name, cells = read_as_documented(folder / batch, 2)
             shutil.rmtree(folder / batch)
-            assert client.result(runs[1])[name].tobytes() == cells
+            assert client.result(runs[1]).table()[name].to_numpy().tobytes() == cells
             night.assert_matches_reference(client.status(batch))
             again = client.wait(client.rerun(batch).batch)
             assert [(run.state, run.notes) for run in again] == [(run.state, run.notes) for run in runs]

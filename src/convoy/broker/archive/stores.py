@@ -32,6 +32,7 @@ class Stores:
 
     def __init__(self, tasks: Tasks) -> None:
         self.all: Mapping[str, Store] = {}  # by location. The shell sets it.
+        self.suspects: dict[str, set[str]] = {}  # by batch: the files that some archive did not have intact
         self._tasks = tasks
         self._calls = Counter[str]()
         self._call_ended = Signal(tasks)
@@ -63,7 +64,9 @@ class Stores:
         def get(store: Store) -> bytes | None:
             return data if files.is_intact(file, data := store.get(f"{batch}/{file}")) else None
 
-        return await self._call(name, get)
+        if (data := await self._call(name, get)) is None:
+            self.suspects.setdefault(batch, set()).add(file)
+        return data
 
     async def get(self, batch: str, file: str) -> bytes:
         """From whichever archive first gives it intact."""

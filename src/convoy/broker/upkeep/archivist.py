@@ -75,7 +75,6 @@ class Archivist:
         self._random = random
         self._done: dict[str, _Wanted | None] = {}  # None while it is only begun
         self._rests_until_s: dict[str, float] = {}
-        self._sampled: dict[str, str] = {}  # by batch: a file that has yet to be found intact everywhere
         self._sampled_s = cluster.tasks.now_s
 
     async def review(self) -> None:
@@ -85,14 +84,16 @@ class Archivist:
         if cluster.name not in able or logs.losses or self._directory.settled_overrides < logs.overrides:
             return
         under_way = {family(name) for name in logs.unended() if not logs.ended(name)}
-        due, own, began_s = list[str](), list[str](), tasks.now_s
+        due, own, began_s = list[str](), list[Archived](), tasks.now_s
 
         def look(batch: str) -> None:
             is_own = able[int(batch[1:], 16) % len(able)] == cluster.name
             if is_own and batch in self._directory.seals:
-                own.append(batch)
+                own.append(self._directory.seals[batch])
             # What this broker wrote while the batch fell to it may have come after another's clean-up.
             is_own |= batch in self._done and batch in self._directory.deletions
+            if batch in self._stores.suspects and batch in self._directory.seals:
+                is_own, self._done[batch] = True, None
             if is_own and batch not in under_way and self._done.get(batch) != self._wanted(batch):
                 due.append(batch)
 
@@ -102,9 +103,16 @@ class Archivist:
             if self._rests_until_s.get(batch, 0.0) <= tasks.now_s < began_s + _ROUND_S:
                 await self._attempt(batch)
         if own and tasks.now_s >= self._sampled_s + _SAMPLE_S * len(able):
-            self._sampled_s, batch = tasks.now_s, self._random.choice(own)
-            self._done[batch] = None
-            self._sampled.setdefault(batch, "")
+            self._sampled_s = tasks.now_s
+            await self._sample(self._random.choice(own))
+
+    async def _sample(self, seal: Archived) -> None:
+        """Reads one file from every archive, which makes it a suspect unless all have it intact."""
+        try:
+            index: Index = await self._archive.load(seal.batch, seal.index)
+            await self._stores.lacking(seal.batch, self._random.choice([seal.index, *sorted(index.files())]))
+        except Unavailable:
+            self._done[seal.batch] = None
 
     def _wanted(self, batch_id: str) -> _Wanted | None:
         if (batch := self._directory.batches.get(batch_id)) is None:  # an override has just undone it
@@ -145,6 +153,9 @@ class Archivist:
             new.ended_at = await self._retention.ended_unix_s(batch)
             if new.ended_at == math.inf:
                 return False
+            may_be_there = self._cluster.logs.overrides and await self._sealer.has_lost_runs(batch)
+            if may_be_there and await find_again(self._cluster, batch.id):
+                return True
             file = await self._sealer.from_logs(batch, new)
         else:
             try:
@@ -173,13 +184,15 @@ class Archivist:
         if not seal.was_found:
             strays = sorted(set[str]().union(*listings) - needed)
             await self._stores.delete(batch, [file for file in strays if await self._is_void(file, index)])
-        for file in sorted(needed - set.intersection(*listings), key=lambda file: (file == seal.index, file)):
-            await self._stores.mend(batch, file)
-        if batch in self._sampled:
-            if self._sampled[batch] not in needed:
-                self._sampled[batch] = self._random.choice(sorted(needed))
-            await self._stores.mend(batch, self._sampled[batch])
-            del self._sampled[batch]
+        suspects = self._stores.suspects.pop(batch, set()) | (needed - set.intersection(*listings))
+        lost = None
+        for file in sorted(needed & suspects, key=lambda file: (file == seal.index, file)):
+            try:
+                await self._stores.mend(batch, file)
+            except Missing as error:
+                lost = error
+        if lost:
+            raise lost
 
     async def _is_void(self, file: str, index: Index) -> bool:
         """Whether it holds what this index has given up, so that no later one can name it."""

@@ -55,16 +55,20 @@ class Departures:
         ):
             return
         found: list[str] = []  # the logs of runs whose admission the directory has lost
+        unsure: set[str] = set()
         async for name, copies in replica_survey.take(
             cluster, list(directory.batches), brokers, directory.version, waiting=True
         ):
             if any(copy.deleted for copy in copies.values()):
                 # The override has undone its batch's seal or its deletion, but nothing brings the log back.
                 batch, index = batches.split(name)
-                if not await find_again(cluster, batch):
-                    await cluster.directory_log.propose(
-                        Deleted(batch, None if directory.is_table(name) else index)
-                    )
+                try:
+                    if batch not in unsure and not await find_again(cluster, batch):
+                        entry = Deleted(batch, None if directory.is_table(name) else index)
+                        await cluster.directory_log.propose(entry)
+                except Unavailable as error:
+                    log.error("cannot tell whether %s was archived or deleted: %s", batch, error)
+                    unsure.add(batch)
             elif directory.stage(name) < Stage.ADMITTED:
                 found += [name] * any(copy.is_known for copy in copies.values())
             elif replica_survey.is_nowhere(copies):
@@ -74,7 +78,7 @@ class Departures:
                     cluster.logs.revive(name)
         if found:
             await cluster.directory_log.propose(LogsFound(found))
-        elif settled:
+        elif settled and not unsure:
             await cluster.directory_log.propose(LossesSettled(overrides, generation))
         else:
             await cluster.tasks.sleep(_COUNT_AGAIN_S)

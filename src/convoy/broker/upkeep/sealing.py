@@ -104,7 +104,7 @@ class _Writer:
 
 
 class Sealer:
-    """Each call fills an empty index, and gives its file once all is stored and read back."""
+    """Fills an empty index, and gives its file once all is stored and read back."""
 
     def __init__(self, cluster: Cluster, surveyor: Surveyor, tables: TableStore, verdicts: Verdicts) -> None:
         self._cluster = cluster
@@ -122,6 +122,12 @@ class Sealer:
             for status, start in [(status, tasks.begin(self._start_of(status))) for status in some]:
                 await self._add_run(writer, status, *await start)
         return await writer.finish()
+
+    async def has_lost_runs(self, batch: Batch) -> bool:
+        async for some in self._ends(batch):
+            if any(status.saved_step is None for status in some):
+                return True
+        return False
 
     async def _ends(self, batch: Batch) -> AsyncIterator[list[RunStatus]]:
         """A few at a time."""
@@ -164,7 +170,7 @@ class Sealer:
             step = steps.stop
             if not page and step < end_step:
                 page = (await self._ask(ReadRows(status.id, step, _PAGE_BYTES), Rows)).blocks
-        if step != end_step:
+        if step < end_step:
             raise Unavailable(f"the log of {status.id} gave {step:,} rows, and its status has {end_step:,}")
 
     async def from_archive(self, batch: Batch, index: Index, old: Index) -> str:
