@@ -12,7 +12,7 @@ import pytest
 import convoy
 
 ROOT = Path(convoy.__file__).parent
-BASE = {"capabilities", "errors", "text", "scenario", "wire"}
+BASE = {"capabilities", "errors", "shares", "text", "scenario", "wire"}
 MAY_IMPORT = {
     "scenario": {"capabilities", "errors", "text"},
     "wire": {"capabilities", "errors", "text", "scenario"},

@@ -40,6 +40,22 @@ def test_a_backlog_of_any_age_gets_longer_slices_but_lets_heartbeats_through():
     assert counts[0] == 1 < counts[-2]
 
 
+def test_lines_share_the_time_and_none_overtakes_what_has_no_owner():
+    taken, owners = [], [("big", "ada")] * 100 + [None] + [("rival", "bob")] * 30 + [("big", "cleo")]
+
+    async def serve():
+        inbox = Inbox(lambda item, _: taken.append(item), lambda: len(taken) * SLICE_S / 10)
+        inbox.shares = {"rival": 3.0}
+        for number, owner in enumerate(owners):
+            inbox.put(number, owner)
+        while len(taken) < len(owners):
+            await asyncio.sleep(0)
+
+    asyncio.run(serve())
+    assert taken.index(100) < taken.index(101) and taken.index(131) < 8 and 38 < taken.index(130) < 43
+    assert [each for each in taken if each < 100] == list(range(100))
+
+
 def test_answers_gather_only_while_steps_wait_and_never_for_long():
     gatherings_s = []
 

@@ -407,26 +407,46 @@ def test_a_run_keeps_its_seat_through_a_fault_just_before_its_second_computation
     world.finish()
 
 
-def test_a_run_keeps_its_seat_for_as_long_as_it_has_no_master_and_loses_it_once_it_is_deleted():
+def test_a_run_keeps_its_seat_for_a_minute_without_a_master_and_loses_it_once_it_is_deleted():
     world = world_of(hosts=1, seats=1)
     world.hosts["ash-0"].goodbye_s = 1.0
     first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
     world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.tenants)
     world.masters.depose(first.job.id, world.now_s)
-    world.run(100)
+    world.run(55)
     assert states([later]) == ["queued"]
     world.masters.is_over = first.job.id.__eq__
-    world.until(lambda: later.status().state == "finished", limit_s=10)
+    world.until(lambda: later.status().state == "running", limit_s=2)
+    world.until(lambda: later.status().state == "finished", limit_s=8)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1282: only a run's master gives its seats back")
-def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master():
-    world = world_of(hosts=1, seats=1)
-    world.hosts["ash-0"].goodbye_s = 1.0
-    first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
-    world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.tenants)
+@pytest.mark.parametrize("limit", LIMITS)
+def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master(limit):  # bug 1282
+    world, scenario = limited(limit, {}), toys.ring(["ash", "birch"], 100)
+    first = world.submit(scenario, scouts=False)
+    world.until(lambda: first.status().saved_step > 10)
     world.masters.depose(first.job.id, world.now_s)
-    world.until(lambda: later.status().state == "finished", limit_s=100)
+    world.run(100)
+    assert world.hosts["ash-1"].agent.tenants and first.job.id in world.seats, "nobody waits"
+    later = world.submit(scenario, scouts=False)
+    world.until(lambda: later.status().saved_step > 10, limit_s=10)
+    world.masters.lead(first.job, first.epoch + 1, first, world.now_s)
+    world.finish()
+    assert first.rows() == later.rows() == toys.lockstep(scenario)
+
+
+@pytest.mark.parametrize(
+    ("other", "least", "most"), [({"customer": "rival"}, 2.5, 3.6), ({"submitted_by": "cleo"}, 0.8, 1.25)]
+)
+def test_seats_go_by_shares_and_not_by_age(other, least, most):
+    world, scenario = limited(LIMITS[0], {}), toys.ring(["ash", "birch"], 15)
+    world.masters.shares["rival"] = 3.0
+    batches = [[world.submit(scenario, scouts=False) for _ in range(40)] for _ in range(2)]
+    for log in batches[1]:
+        world.masters.lead(replace(log.job, **other), log.epoch, log, world.now_s)
+    world.run(75)
+    earlier, later = (states(batch).count("finished") for batch in batches)
+    assert least < later / earlier < most
 
 
 @pytest.mark.parametrize("limit", LIMITS)

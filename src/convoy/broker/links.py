@@ -16,6 +16,7 @@ from convoy.broker.takeover_priority import RightOfWay
 from convoy.errors import Refused
 from convoy.log.messages import BriefEnvelope, Envelope
 from convoy.master.copies.roster import run_of
+from convoy.shares import Owner
 from convoy.wire.link.abridging import Abridging
 from convoy.wire.link.channel import Link
 from convoy.wire.link.parcels import PIECE_BYTES, is_of_unknown_kind
@@ -53,6 +54,7 @@ INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.
 _GROWING = frozenset({Offer, OfferPart, Receipts, Ledger, Strays, Reading, Failed})
+_Arrival = tuple[Link, FromHost | bytes, int]  # with the bytes that it counts as
 _decode_from_host = msgpack.Decoder(FromHost).decode
 
 
@@ -160,7 +162,9 @@ class HostLinks:
         self._links: dict[str, Link] = {}
         self.inbox = Inbox(self._take)
         self._waiting_bytes = 0  # in the inbox, or held before it
-        self.right_of_way = RightOfWay(self.inbox.put)
+        self.right_of_way: RightOfWay[tuple[_Arrival, Owner | None]] = RightOfWay(
+            lambda held: self.inbox.put(*held)
+        )
 
     def send(self, host: str, message: Message) -> None:
         if link := self._links.get(host):
@@ -185,6 +189,7 @@ class HostLinks:
             earlier.close("the host connected again; are two hosts using the same credentials?")
         link.spare_keepalives()
         self._links[link.peer.name] = link
+        self.inbox.shares = self.broker.cluster.masters.shares
         self.broker.host_connected(link.peer, time.monotonic(), link.software)
         link.on_arriving = partial(self.broker.cluster.masters.host_arriving, link.peer.name)
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
@@ -197,10 +202,14 @@ class HostLinks:
         encoded = msgpack.encode(message) if type(message) in _GROWING else b""
         size_bytes = _DECODED_BYTES + max(link.parcel_bytes // link.parcel_messages, len(encoded))
         self._waiting_bytes += size_bytes
+        arrival, owner = (link, encoded or message, size_bytes), None
+        if isinstance(message, ForCopy):
+            batch = self.broker.cluster.directory.batches.get(message.copy.partition("-")[0])
+            owner = (batch.customer, batch.submitted_by) if batch else None
         if self.right_of_way.holding and self._can_wait(message):
-            self.right_of_way.hold((link, encoded or message, size_bytes))
+            self.right_of_way.hold((arrival, owner))
         else:
-            self.inbox.put((link, encoded or message, size_bytes))
+            self.inbox.put(arrival, owner)
         # Nothing is read meanwhile, so hosts that send faster than this broker works wait for their sockets.
         while self._waiting_bytes > INBOX_BYTES:
             if not self.inbox.take_oldest():
@@ -211,7 +220,7 @@ class HostLinks:
             return False
         return run_of(message.copy) not in self.broker.held.inherited_steps
 
-    def _take(self, arrival: tuple[Link, FromHost | bytes, int], now_s: float) -> None:
+    def _take(self, arrival: _Arrival, now_s: float) -> None:
         link, message, size_bytes = arrival
         self._waiting_bytes -= size_bytes
         if link.closed:

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from convoy.host.admission.reservations import Places
 from convoy.host.admission.seats import Seats
+from convoy.host.admission.shares import share_of
 from convoy.host.admission.shedding import Shedding
+from convoy.host.admission.turns import Turns
 from convoy.host.base.io_interface import Shell
 from convoy.host.copy import Tenant
 from convoy.host.links.receipts import KeptReceipts
@@ -64,6 +66,7 @@ class Agent:
         self.meter = Meter(config.scout_cores)
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
         self.seats = Seats(config, shell)
+        self.turns = Turns(config.cores, lambda place: share_of(place, self.config.shares), shell.now_s)
         self._shedding = Shedding(config.cores)
         self.draining = self.disk_failed = self.disk_hangs = False
         self.has_restarted = False  # so runs under way may have lost their places here
@@ -440,6 +443,10 @@ class Agent:
         elapsed_s, self._tick_s = max(now_s - self._tick_s, 1e-3), now_s
         self._ticks += 1
         self.meter.tick(elapsed_s)
+        self.turns.tick(elapsed_s, self.meter.is_short(self.config.cores))
+        masterless = [tenant.place for tenant in self.tenants.values() if not tenant.master]
+        for copy in self.seats.abandoned(masterless, self.places.seatless, min(elapsed_s, 2 * TICK_S)):
+            self.evict(self.tenants[copy])
         crowd = Crowd((tenant.snapshotting.cost.replay_s for tenant in self._firsts()), self._heir_cores)
         for tenant in list(self.tenants.values()):
             # Time that this host spent paused does not count against a model.

@@ -8,7 +8,7 @@ from convoy.capabilities import OURS, Software
 from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
 from convoy.master.placement import moves, repinning
-from convoy.master.placement.admission import Admission, Applicant, Owner
+from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.seat_owners import SeatOwners
@@ -18,6 +18,7 @@ from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
 from convoy.master.tenure import Comparison, Tenure
+from convoy.shares import Owner
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.hosting import Level, Load, Message, Offer
 from convoy.wire.messages.seating import Ledger
@@ -54,14 +55,15 @@ class Masters:
         self.on_pulse: Callable[[], None] = lambda: None
         self.on_lead: Callable[[Job], None] = lambda job: None
         self.on_bug: Callable[[Exception], None] = _raise
-        self.seats = SeatOwners(self.hosts)
-        self._around = Surroundings(name, send, self.hosts, self.seats)
+        self.shares: dict[str, float] = {}  # by company. Its broker keeps this very object up to date
+        self._runs: dict[str, Run] = {}
+        self._tenures: dict[str, Tenure] = {}  # of those, and of runs that wait to be built from their logs
+        self.seats = SeatOwners(self.hosts, self._tenures, self.shares)
+        self._around = Surroundings(name, send, self.hosts, self.seats, self.shares)
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
         self._standings = Standings()
-        self._admission = Admission()
-        self._runs: dict[str, Run] = {}
-        self._tenures: dict[str, Tenure] = {}  # of those, and of runs that wait to be built from their logs
+        self._admission = Admission(self.shares)
         self._numbers: dict[str, tuple[int, Iterator[int]]] = {}  # with their epoch, of runs set aside
         self._ticks = self._pulses = 0
         self._tick_s = self._pulse_s = float("-inf")
@@ -215,12 +217,13 @@ class Masters:
             elif (epoch := self.epoch_if_placeless(run_id)) is not None:
                 self._around.send(host.name, Release(copy, epoch, False))
 
-    def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
+    def lead(self, job: Job, epoch: int, log: RunLog, now_s: float, was_paused: bool = False) -> None:
         earlier_epoch, numbers = self._numbers.get(job.id, (None, None))
         self.depose(job.id, now_s)
         for group in job.plan.groups:
             self.hosts.watch(group.supplier)
         self._tenures[job.id] = tenure = Tenure(job, epoch, log, self._around)
+        tenure.was_paused = was_paused
         if numbers and earlier_epoch == epoch:
             tenure.numbers = numbers
         self._guard(job.id, partial(self._build, tenure))
@@ -245,13 +248,15 @@ class Masters:
 
     def is_idle(self, run_id: str) -> bool:
         """Whether it only waits for places or hosts, and all that it has written is saved."""
-        run = self._runs.get(run_id)
-        if not (run and run.is_idle):
-            return False
-        return self._tenures[run_id].is_saved and not self._tenures[run_id].has_end
+        return run_id in self._runs and self._runs[run_id].is_idle and self.is_saved(run_id)
+
+    def is_saved(self, run_id: str) -> bool:
+        """Whether all that it has written is, and that is not its end."""
+        tenure = self._tenures.get(run_id)
+        return bool(tenure and tenure.is_saved and not tenure.has_end)
 
     def set_aside(self, run_id: str, now_s: float) -> None:
-        """Frees the memory of a run that `is_idle`. It may be led again in the same epoch."""
+        """Frees the memory of a run that `is_saved`. It may be led again in the same epoch."""
         tenure = self._tenures[run_id]
         self.depose(run_id, now_s)
         self._numbers[run_id] = tenure.epoch, tenure.numbers

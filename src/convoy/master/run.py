@@ -89,6 +89,8 @@ class Run:
             self._begin(read_exchange(log, exchange[1]))
         elif places:
             self.opening.adopt(msgspec.msgpack.decode(places[1], type=PlacesRecord))
+        if tenure.was_paused and places:
+            self._give_up_places()
 
     def precedents(self) -> list[Precedent]:
         loops = self._dataflow.loops.values()

@@ -33,5 +33,6 @@ class Surroundings:
     send: Callable[[str, Message], None]
     hosts: Hosts
     seats: SeatOwners
+    shares: dict[str, float]  # by company; any other has 1
     seating: Seating = field(default_factory=Seating)
     clock: Clock = field(default_factory=Clock)

@@ -42,6 +42,7 @@ class Tenure:
         self.scouts_off: str | None = None
         self.comparison = None if job.original else Comparison()  # None until its broker has made it
         self.cancelled = False
+        self.was_paused = False  # so the copies that its log names have been ended
         self.has_end = False  # which may not be saved yet
         self.is_loading = False
         self._loaded: tuple[Sheet, Hindsight] | None = None

@@ -25,7 +25,6 @@ def small_limits(monkeypatch):
         "submit.submission._MOST_AT_ONCE": 2,
         "submit.resolving._PART_RUNS": 7,
         "admission.admitter.QUEUE_RUNS": 1,
-        "admission.shares.LEAST_RUNS": 1,
     }.items():
         monkeypatch.setattr(f"convoy.broker.{name}", value)
 
@@ -63,14 +62,15 @@ def test_a_summary_counts_what_it_does_not_list_and_a_deletion_frees_all():
     cluster, scenarios = Cluster(), cases(40)
     scenarios[3] = toys.ring(SUPPLIERS, 3, error_at=2)
     batch = batch_of(runs := cluster.submit(scenarios))
-    cluster.until(lambda: len(held(cluster, runs)) > 10)
+    cluster.until(lambda: len(held(cluster, runs)) > 10 and "failed" in states(cluster, runs[3:4]))
     assert "have yet to start" in cluster.refusal(rq.Delete(batch))
     cluster.demand(rq.Pause(batch))
     cluster.run(10)
     summary = cluster.demand(rq.GetStatus([batch], summary=True))
     (unlisted,) = summary.unlisted
     assert Counter(unlisted.counts) + Counter(s.state for s in summary.runs) == states(cluster, runs)
-    assert runs[3] in [s.id for s in summary.runs] and len(summary.runs) < 5
+    assert runs[3] in [s.id for s in summary.runs] and "finished" not in [s.state for s in summary.runs]
+    assert {s.id for s in summary.runs} <= {*held(cluster, runs)}
     assert "ada has paused" in unlisted.waits_for
     logs = held(cluster, runs)
     assert {s.state for s in cluster.demand(rq.Cancel(batch)).runs} == {"finished", "failed", "cancelled"}
@@ -100,6 +100,28 @@ def test_a_pause_holds_the_runs_that_have_logs_too_and_outlasts_a_restart():
     assert cluster.demand(rq.Cancel(runs[0])).runs[0].state == "cancelled"
     cluster.demand(rq.Pause(batch, resumes=True))
     assert {status.state for status in cluster.finish(runs[1:])} == {"finished"}
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_pause_frees_the_hosts_and_seats_of_a_run_under_way_which_later_queues_for_them(fails_over):
+    cluster, (scenario,) = Cluster(hosts=0), cases(1, 400)
+    for supplier in SUPPLIERS:
+        cluster.start_host(f"{supplier}-1", toys.interface(supplier), seats=1)
+    cluster.run(6)
+    first, second = ([cluster.demand(cluster.submission([scenario], scouts=False)).runs[0].id] for _ in "12")
+    cluster.until(lambda: cluster.status(first)[0].saved_step > 20)
+    cluster.demand(rq.Pause(batch_of(first)))
+    if fails_over:
+        reboot(cluster, [cluster.status(first)[0].master])
+    cluster.until(lambda: cluster.status(second)[0].saved_step > 20)
+    (paused,) = cluster.status(first)
+    assert paused.state == "queued" and paused.saved_step < 200 and "has paused" in paused.notes[0]
+    assert {t.place.run for host in cluster.hosts.values() for t in host.agent.tenants.values()} == {*second}
+    cluster.demand(rq.Pause(batch_of(first), resumes=True))
+    cluster.run(2)
+    assert list(cluster["b1"].broker.cluster.directory.seats) == second
+    assert {status.state for status in cluster.finish(first + second)} == {"finished"}
+    assert cluster.rows(first[0]) == toys.lockstep(scenario)
 
 
 def test_waiting_runs_reserve_disk_and_pin_their_builds():
@@ -200,8 +222,10 @@ def test_logs_whose_admission_an_override_undid_are_taken_in_and_not_made_twice(
     assert cluster.status(runs) == ends
 
 
-@pytest.mark.parametrize(("share", "least", "most"), [(1, 0.7, 1.4), (3, 2, 4.5)])
-def test_companies_get_places_by_their_shares_whatever_their_priorities(share, least, most):
+@pytest.mark.parametrize(("share", "at_once"), [(1, 2), (3, 2), (3, 512)])
+def test_companies_get_places_by_their_shares_whatever_their_priorities(share, at_once, monkeypatch):
+    monkeypatch.setattr("convoy.broker.submit.submission._MOST_AT_ONCE", at_once)
+    least, most = 0.8 * share, 1.25 * share
     cluster = Cluster(hosts=0)
     for supplier in SUPPLIERS:
         cluster.start_host(f"{supplier}-1", toys.interface(supplier), seats=8)

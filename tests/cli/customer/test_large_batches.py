@@ -13,7 +13,7 @@ def test_a_large_batch_is_counted_paused_and_cancelled(lab):
     batch = lab.convoy("submit", study, "--id").stdout.strip()
     assert "is paused" in lab.convoy("pause", batch).stdout
     shown = " ".join(lab.convoy("status", batch).stdout.split())
-    assert "and 1,990 more" in shown and f"`convoy resume {batch}` lets it start" in shown
+    assert "and 1,990 more" in shown and f"`convoy resume {batch}` lets it go on" in shown
     assert "goes on" in lab.convoy("resume", batch).stdout
     assert lab.convoy("cancel", batch).returncode == 0
     with Client(lab.dir / "profile.toml") as client:

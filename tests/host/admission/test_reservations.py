@@ -149,7 +149,7 @@ def test_a_full_host_comes_to_be_divided_by_its_owners_shares(needs):
         running = host.fill()
         assert host.places.started.memory_bytes <= 1000
         seen += running if turn >= 16 else Counter()
-    assert 0.62 <= seen["b"] / seen.total() <= 0.76
+    assert 0.72 <= seen["b"] / seen.total() <= 0.76
 
 
 @pytest.mark.parametrize("seed", range(30))

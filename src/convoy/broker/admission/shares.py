@@ -8,7 +8,9 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-LEAST_RUNS = 8  # that any batch may have under way, whatever others have used
+from convoy.shares import RecentUse
+
+LEAST_RUNS = 1  # that any batch may have under way, whatever others have used
 _HALF_LIFE_S = 30.0
 
 
@@ -28,18 +30,15 @@ class Claim(NamedTuple):
 
 
 class Shares:
-    """Keeps each company's and person's recent use: the mean number of their runs that held places."""
+    """Keeps each company's and person's recent use: the seconds for which their runs held places."""
 
     def __init__(self) -> None:
-        self._use: dict[tuple[str, ...], float] = {}
+        self._use = RecentUse(_HALF_LIFE_S)
 
     def note(self, claims: Iterable[Claim], elapsed_s: float) -> None:
-        kept = 0.5 ** (elapsed_s / _HALF_LIFE_S)
-        use = {who: before * kept for who, before in self._use.items() if before * kept > 1e-3}
+        self._use.fade(elapsed_s)
         for claim in claims:
-            for who in (claim.company,), (claim.company, claim.person):
-                use[who] = use.get(who, 0.0) + (1 - kept) * claim.started
-        self._use = use
+            self._use.add((claim.company, claim.person), min(elapsed_s, 1.0) * claim.started)
 
     def deal(
         self, claims: Iterable[Claim], shares: Mapping[str, float], queue_runs: int
@@ -47,8 +46,8 @@ class Shares:
         """How many runs each batch may have admitted now. Among equals, the earlier claim goes first."""
 
         def rank(claim: Claim) -> tuple[float, int, float]:
-            company_use = self._use.get((claim.company,), 0.0) / shares.get(claim.company, 1.0)
-            return company_use, -claim.priority, self._use.get((claim.company, claim.person), 0.0)
+            share = shares.get(claim.company, 1.0)
+            return self._use.turn((claim.company, claim.person), share, claim.priority)
 
         ahead: Counter[str] = Counter()
         for claim in sorted(claims, key=rank):

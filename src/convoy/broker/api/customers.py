@@ -334,7 +334,9 @@ class CustomerRequests:
         self._require_own(who, request, done)
         if request.resumes:
             return Proposal(Paused(batch, None), f"{batch} goes on")
-        text = f"{batch} is paused: its runs under way go on, and no others start until `convoy resume`"
+        text = (
+            f"{batch} is paused: its runs keep their saved steps, and leave the hosts until `convoy resume`"
+        )
         return Proposal(Paused(batch, self._act(who)), text)
 
     async def cancelled(self, customer: str | None, request: rq.Cancel) -> rq.Statuses:

@@ -70,6 +70,7 @@ class Held:
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
         self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
+        self._were_paused: set[str] = set()  # and have not been led since
         self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
         self._progress = Signal(cluster.tasks)
@@ -85,6 +86,7 @@ class Held:
         self.epochs.pop(run, None)
         self._appended.discard(run)
         self._ending.discard(run)
+        self._were_paused.discard(run)
         self._job_marks.pop(run, None)
         self.inherited_steps.pop(run, None)
         self.room.leave(run)
@@ -101,9 +103,11 @@ class Held:
         room, now_s, is_absent = self.room, self._tasks.now_s, cache(self._cluster.is_absent)
         room.wake(is_absent, now_s)
         room.resume(self._directory.pauses.__contains__)
+        self._masters.shares.clear()
+        self._masters.shares.update(self._directory.shares)
         for run in list(self.led) if self._directory.pauses else ():
-            if self._masters.is_idle(run) and self._is_paused(run):
-                room.rest(run, True, _PAUSED)
+            if self._masters.is_saved(run) and self._is_paused(run):
+                self._pause(run)
                 self._masters.set_aside(run, now_s)
                 self._let_go(run)
         ousted, granted = room.review(self._masters.is_idle, now_s)
@@ -141,9 +145,9 @@ class Held:
         await self._tasks.sliced(list(self.led), _LEADS_A_SLICE, look)
 
     def epoch_if_placeless(self, run: str) -> int | None:
-        """Of a run that waits for room, and whose log names no copy."""
+        """Of a run that waits for room, and whose log names no copy that it would keep."""
         claim = self.room.waiting.get(run)
-        return self.epochs[run] if claim and claim.is_new else None
+        return self.epochs[run] if claim and (claim.is_new or run in self._were_paused) else None
 
     def saved(self, run: str, index: int) -> None:
         if run in self.inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self.inherited_steps[run]:
@@ -312,7 +316,7 @@ class Held:
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
         elif self._is_paused(run):
-            self.room.rest(run, True, _PAUSED)
+            self._pause(run)
         elif absent := self._in_vain(job := _decode_job(first_record)):
             self.room.rest(run, True, Rest(absent))
         elif job.shared:
@@ -325,8 +329,13 @@ class Held:
         return all(self._logs.last_mark(run, kind) < 0 for kind in (Kind.ROWS, Kind.PLACES))
 
     def _is_paused(self, run: str) -> bool:
-        is_meant = split(run)[0] in self._directory.pauses and not self._directory.cancellation(run)
-        return is_meant and self._is_new(run)
+        return split(run)[0] in self._directory.pauses and not self._directory.cancellation(run)
+
+    def _pause(self, run: str) -> None:
+        """Its hosts then report its copies as strays, and are told to end them."""
+        self.room.rest(run, self._is_new(run), _PAUSED)
+        self._were_paused.add(run)
+        self.inherited_steps.pop(run, None)
 
     def _has_room(self, run: str) -> bool:
         batch, slot = self._directory.slot(run)
@@ -350,7 +359,9 @@ class Held:
         self.led[run] = self._tasks.now_s
         self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
         job = msgspec.structs.replace(job, submitted_by=self._directory.batches[job.batch].submitted_by or "")
-        self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s)
+        was_paused = run in self._were_paused
+        self._were_paused.discard(run)
+        self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s, was_paused)
         if self._directory.cancellation(run):
             self._masters.cancel(run, self._tasks.now_s)
 

@@ -77,6 +77,7 @@ class Reporter:
             return None
         rest = self._held.room.rests.get(run)
         if rest and rest.is_paused:
+            status.state = "queued"
             if act := self._directory.pauses.get(status.batch):
                 status.notes.append(pause_note(act, status.batch))
         elif rest:

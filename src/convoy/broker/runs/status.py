@@ -66,7 +66,7 @@ def waits_for(cluster: Cluster, batch: Batch) -> str:
 
 
 def pause_note(act: Act, batch: str) -> str:
-    return f"{act.by} has paused its batch; `convoy resume {batch}` lets it start."
+    return f"{act.by} has paused its batch; `convoy resume {batch}` lets it go on."
 
 
 def _cut_to_page(runs: list[str], found: dict[str, bytes]) -> list[str]:

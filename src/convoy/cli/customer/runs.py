@@ -189,7 +189,7 @@ def status(
 
 
 def pause(batch: BatchId, not_mine: NotMine = False, profile: options.Profile = None) -> None:
-    """Start no more of a batch's runs until `convoy resume`. Those under way go on."""
+    """Hold a batch's runs until `convoy resume`. They keep their saved steps, and free hosts and seats."""
     with Client(profile) as client:
         say(client.pause(batch, not_mine=not_mine))
 

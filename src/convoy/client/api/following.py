@@ -190,7 +190,7 @@ class Following:
         return runs
 
     def pause(self, batch: Target, *, not_mine: bool = False) -> str:
-        """Start no more of a batch's runs until `resume`. Those under way go on. Returns what happened."""
+        """Hold a batch's runs until `resume`, and free their hosts and seats. Returns what happened."""
         return self._ask_by_id(requests.Pause(_word(batch), not_mine), requests.Done).text
 
     def resume(self, batch: Target, *, not_mine: bool = False) -> str:

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
-from convoy.host.admission.shares import Account, account_of, fractions
+from convoy.host.admission.shares import Account, account_of, fractions, share_of
 from convoy.host.admission.starts import Starts
 from convoy.wire.messages.stepping import Reserve, Reserved
 
@@ -74,6 +74,7 @@ class Places:
         self._queue: list[Reserve] = []
         self._waiting: dict[str, Reserve] = {}  # the same, by copy
         self._queued: Counter[Account] = Counter()
+        self._latest: dict[str, Reserve] = {}  # by customer, for its share
         self._told: dict[str, Reserved] = {}  # by copy, unless it just waits its turn
         self.queued_cores = 0.0
 
@@ -91,6 +92,12 @@ class Places:
     def has_memory(self, place: Reserve) -> bool:
         return not self.started.groups or self.started.memory_bytes + place.memory_bytes <= self._memory_bytes
 
+    @property
+    def seatless(self) -> set[str]:
+        """The models of the places that wait for this host's own seats."""
+        places = (self._waiting[copy] for copy, state in self._told.items() if state.seatless)
+        return {unit.model for place in places for unit in place.spec.units}
+
     def note_idle(self, places: list[Reserve]) -> bool:
         """True if they have changed."""
         before, self.idle = self.idle, {place.copy: place for place in places}
@@ -103,7 +110,7 @@ class Places:
 
     def enqueue(self, place: Reserve) -> None:
         insort(self._queue, place, key=lambda queued: queued.rank)
-        self._waiting[place.copy] = place
+        self._waiting[place.copy] = self._latest[place.customer] = place
         self.queued_cores += place.cores
         self._queued[account_of(place)] += 1
 
@@ -119,7 +126,8 @@ class Places:
         self, has_seats: Callable[[Reserve], bool], weights: Mapping[str, float] | None = None
     ) -> Iterator[Reserved]:
         """The places whose state has changed. `weights` are the owner's shares for its customers."""
-        before, self._told = self._told, self._grants(has_seats, weights or {})
+        shares = {customer: share_of(place, weights or {}) for customer, place in self._latest.items()}
+        before, self._told = self._told, self._grants(has_seats, shares)
         for copy in before:
             if copy not in self._told or not self._told[copy].granted:
                 self.starts.drop(copy)
@@ -127,13 +135,14 @@ class Places:
         yield from (state for copy, state in self._told.items() if state != before.get(copy))
 
     def _in_turn(self, parts: Mapping[Account, float]) -> list[Reserve]:
-        """By rank, but those who use more than their share come last, as memory cannot be overcommitted."""
+        """By rank, but those who have their share already come last, as memory cannot be overcommitted."""
         if len(parts) < 2:
             return self._queue
         over = {
-            account
-            for account, (_, cores, memory_bytes) in self.started.by_account.items()
-            if max(cores / self._cores, memory_bytes / self._memory_bytes) > parts[account]
+            account  # half a place more would be too much, so that its share is rounded to the nearest
+            for account, (groups, cores, memory_bytes) in self.started.by_account.items()
+            if max(cores / self._cores, memory_bytes / self._memory_bytes) * (1 + 0.5 / groups)
+            > parts[account]
         }
         first: dict[str, int] = {}  # by customer: its highest priority, negated
 

@@ -16,6 +16,7 @@ from convoy.wire.messages.seating import MOST_WAITING, Claim, Holding, Ledger, Q
 from convoy.wire.messages.stepping import Reserve
 
 _OUT_OF_REACH_S = 3.0  # a broker without a pulse for so long is not waited for
+_ABANDONED_S = 50.0  # a little less than the brokers keep the seats of a run that has no master
 
 
 class Seats:
@@ -30,6 +31,7 @@ class Seats:
         self._changed = False
         self._pulse_s: dict[str, float] = {}  # by connected broker: its last, or its next if it rests
         self._tallies: dict[str, Tally] = {}
+        self._masterless_s: dict[str, float] = {}  # by copy
         self.in_force = self._any_quota()
 
     def _any_quota(self) -> bool:
@@ -107,6 +109,13 @@ class Seats:
     def free(self, place: Reserve) -> None:
         if self._waiting.pop(place.copy, None) or self._held.pop(place.copy, None):
             self._changed = True
+
+    def abandoned(self, masterless: list[Reserve], awaited: set[str], elapsed_s: float) -> list[str]:
+        """The copies that have long had no master, and whose seats are `awaited` here or on other hosts."""
+        self._masterless_s = {p.copy: self._masterless_s.get(p.copy, 0.0) + elapsed_s for p in masterless}
+        awaited = awaited.union(*(tally.awaited for tally in self._tallies.values()))
+        late = (place for place in masterless if self._masterless_s[place.copy] >= _ABANDONED_S)
+        return [place.copy for place in late if any(unit.model in awaited for unit in place.spec.units)]
 
     def is_counted(self, place: Reserve) -> bool:
         if place.copy not in self._held:

@@ -12,6 +12,11 @@ def account_of(place: Reserve) -> Account:
     return place.customer, place.person
 
 
+def share_of(place: Reserve, owners_shares: Mapping[str, float]) -> float:
+    """Of its customer. The operator's count only where the host's owner has set none."""
+    return owners_shares.get(place.customer, 1.0) if owners_shares else place.share
+
+
 def fractions(accounts: Collection[Account], weights: Mapping[str, float]) -> dict[Account, float]:
     """Customers divide the host by their weights, and each one's people divide its part equally."""
     people = Counter(customer for customer, _ in accounts)

@@ -59,6 +59,12 @@ class Save(Message):
     path: str
 
 
+class Hold(Message):
+    """Take no more steps for now, or go on. It has no answer."""
+
+    is_held: bool
+
+
 class Saved(Message):
     """The answer to `Save`."""
 
@@ -96,7 +102,7 @@ class Opened(Message):
     reason: str
 
 
-ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save
+ToWorker = Create | Restore | Exchange | Attach | Inputs | Guess | Save | Hold
 FromWorker = (
     Reading | Initialised | Attached | Outputs | Scouted | Saved | Sampled | Broke | Opened | WarningText
 )

@@ -118,8 +118,8 @@ class Roster:
         place = job.id, marks.index, self._epoch, job.customer, spec or marks.group.spec
         rank = _AHEAD if role is Role.SECOND else self.rank[0], *self.rank[1:]
         flags = urgent, role is Role.SECOND, urgent and host.load.draining
-        person = zlib.crc32(job.submitted_by.encode())
-        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person))
+        person, share = zlib.crc32(job.submitted_by.encode()), self._around.shares.get(job.customer, 1.0)
+        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person, share))
         return copy
 
     def attach(self, copy: Copy) -> None:

@@ -2,15 +2,16 @@
 
 More runs than it can serve would only make all of them slower. The load of a run shows a second or two after
 its start, so runs are let in a few at a time, and the rest stay queued. The company with the fewest runs
-here goes first, and within it the priority and then the person with the fewest.
+here for its share goes first, and within it the priority and then the person with the fewest.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Protocol
 
+from convoy.shares import Owner
+
 Rank = tuple[int, float, str]  # a run's negated priority, submission time and id; the lowest goes first
-Owner = tuple[str, str]  # the company and the person
 
 _FULL_S = 0.25  # a broker takes no more runs while steps wait this long for it
 _BURST_RUNS = 192
@@ -34,7 +35,8 @@ class Applicant(Protocol):
 class Admission:
     """Lets one broker's runs in."""
 
-    def __init__(self) -> None:
+    def __init__(self, shares: Mapping[str, float]) -> None:
+        self._shares = shares
         self._wait_s = 0.0
         self._credit = _BURST_RUNS
 
@@ -56,9 +58,9 @@ class Admission:
         initialising = sum(opening.phase == "exchanging" for _, _, opening in openings)
         room, chosen = min(self._credit, _MOST_INITIALISING - initialising), list[Applicant]()
 
-        def turn(owner: Owner) -> tuple[int, int, int, Rank]:
+        def turn(owner: Owner) -> tuple[float, int, int, Rank]:
             rank = queues[owner][-1][0]
-            return companies[owner[0]], rank[0], admitted[owner], rank
+            return companies[owner[0]] / self._shares.get(owner[0], 1.0), rank[0], admitted[owner], rank
 
         while owners := [
             o for o in queues if queues[o] and (len(chosen) < room or admitted[o] < _FEWEST_ADMITTED)

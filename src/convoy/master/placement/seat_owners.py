@@ -6,12 +6,13 @@ Every broker tells the directory's master what its runs want, and that one's `Ar
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 from convoy.master.placement.admission import Rank
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.seat_queue import Held, SeatQueue, Wish
 from convoy.scenario.model.plan import UnitSpec
+from convoy.shares import Owner, RecentUse
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.seating import Claim, Quota, RunSeats, SeatChange, SeatLine, SeatNews, Want
 
@@ -22,14 +23,18 @@ _REPEAT_S = 0.5  # of news that has not changed
 _GATHER_S = 1.0  # a new arbiter hears every broker before it grants anything
 _FORGET_S = 3.0  # a silent broker's runs keep their turn until their next masters have spoken
 _MOST_ALIKE = 64  # of the runs that wait for the same models. Later ones are told as these are served
+_UNLED_S = 60.0  # so long a run without a master keeps seats that others wait for
+_HALF_LIFE_S = 120.0
 _UNDER_WAY = -(1 << 59)  # ahead of every priority
 
 
 class SeatOwners:
     """The seats of the runs that one broker leads. Its broker keeps `record` and `line` up to date."""
 
-    def __init__(self, hosts: Hosts) -> None:
+    def __init__(self, hosts: Hosts, led: Container[str], shares: Mapping[str, float]) -> None:
         self.record: Record = {}
+        self._shares = shares
+        self._led = led
         self.line = SeatLine()
         self._hosts = hosts
         self._wants: dict[str, Want] = {}
@@ -46,7 +51,7 @@ class SeatOwners:
         units = ((group.supplier, unit.model) for group in job.plan.groups for unit in group.spec.units)
         for (supplier, model), count in Counter(each for each in units if self._hosts.rations(*each)).items():
             counts.setdefault(supplier, {})[model] = count
-        return RunSeats(job.customer, counts)
+        return RunSeats(job.customer, counts, job.submitted_by)
 
     def _quota(self, supplier: str, unit: UnitSpec) -> Quota:
         """The hosts' own seats count as one pool, without those of hosts that would not take the unit now."""
@@ -79,7 +84,8 @@ class SeatOwners:
             for unit in (u for u in group.spec.units if u.model in seats.counts.get(group.supplier, ())):
                 quota, of_model = self._quota(group.supplier, unit), quotas[group.supplier]
                 of_model[unit.model] = max(quota, of_model.get(unit.model, quota), key=_room)
-        self._want(job.id, Want(job.id, (_UNDER_WAY, *rank[1:]) if is_under_way else rank, seats, quotas))
+        rank = (_UNDER_WAY, *rank[1:]) if is_under_way else rank
+        self._want(job.id, Want(job.id, rank, seats, quotas, self._shares.get(job.customer, 1.0)))
         return owned is not None
 
     def hold(self, job: Job) -> None:
@@ -101,11 +107,7 @@ class SeatOwners:
 
     def is_awaited(self, run: str) -> bool:
         """Whether another run waits for one of its seats."""
-        seats = self.record.get(run)
-        return seats is not None and any(
-            customer in (None, seats.customer) and model in seats.counts.get(supplier, ())
-            for customer, supplier, model in self.line.awaited
-        )
+        return run in self.record and _are_awaited(self.record[run], self.line.awaited)
 
     def lacking(self, run: str) -> list[str]:
         """The suppliers for whose seats it waits."""
@@ -131,7 +133,8 @@ class SeatOwners:
             self._quotas.clear()
         if not (is_due or self._has_news or done != self._told.done):
             return None
-        self._told, self._told_s, self._has_news = SeatNews(self._foremost(), done), now_s, False
+        led = [run for run in self.record if run in self._led]
+        self._told, self._told_s, self._has_news = SeatNews(self._foremost(), done, led), now_s, False
         self._untold = self._wants.keys() - {want.run for want in self._told.wants}
         return self._told
 
@@ -140,13 +143,24 @@ class SeatOwners:
         told, alike = [], Counter[object]()
         for want in sorted(self._wants.values(), key=lambda want: want.rank):
             kind = (
-                want.seats.customer,
+                _owner(want.seats),
                 frozenset((s, m) for s, each in want.seats.counts.items() for m in each),
             )
             alike[kind] += want.quotas is not None
             if alike[kind] <= _MOST_ALIKE or want.quotas is None:
                 told.append(want)
         return told
+
+
+def _owner(seats: RunSeats) -> Owner:
+    return seats.customer, seats.person
+
+
+def _are_awaited(seats: RunSeats, awaited: list[tuple[str | None, str, str]]) -> bool:
+    return any(
+        customer in (None, seats.customer) and model in seats.counts.get(supplier, ())
+        for customer, supplier, model in awaited
+    )
 
 
 def _least(limits: list[int | None]) -> int | None:
@@ -167,21 +181,43 @@ class Arbiter:
         self._queue = SeatQueue()
         self._outranked: set[str] = set()
         self._is_due = False
+        self._use = RecentUse(_HALF_LIFE_S)  # in seconds of runs
+        self._counted_s = now_s
+        self._unled_s: dict[str, float] = {}  # by run in the record
 
     def hear(self, broker: str, news: SeatNews, now_s: float) -> SeatLine:
         before, _ = self._news.get(broker, ([], now_s))
         self._news[broker] = news.wants, now_s
         self._done.update(news.done)
+        self._unled_s |= dict.fromkeys(news.led, 0.0)
         self._is_due |= bool(news.done) or news.wants != before
         short: dict[str, list[str]] = {}
         for want in news.wants:
             if lacking := [each for each in want.seats.counts if (each, want.run) in self._queue.short]:
                 short[want.run] = lacking
-        awaited = sorted(((who, *model) for who, model in self._queue.awaited), key=str)
-        return SeatLine(awaited, short, [want.run for want in news.wants if want.run in self._outranked])
+        return SeatLine(self._awaited(), short, [w.run for w in news.wants if w.run in self._outranked])
+
+    def _awaited(self) -> list[tuple[str | None, str, str]]:
+        return sorted(((who, *model) for who, model in self._queue.awaited), key=str)
+
+    def _count(self, record: Record, elapsed_s: float) -> None:
+        """Charges the runs whose seats others wait for, and takes them from those that have no master."""
+        self._use.fade(elapsed_s)
+        self._unled_s = {run: self._unled_s.get(run, 0.0) + elapsed_s for run in record}
+        unstarted = {want.run for told, _ in self._news.values() for want in told if want.quotas}
+        awaited = self._awaited()
+        for run, seats in record.items():
+            if run not in unstarted and _are_awaited(seats, awaited):
+                self._use.add(_owner(seats), elapsed_s)
+                if self._unled_s[run] >= _UNLED_S:
+                    self._done.add(run)
+                    self._is_due = True
 
     def decide(self, record: Record, now_s: float) -> SeatChange | None:
         """Call it every PERIOD_S, once `record` has the last change."""
+        if now_s - self._counted_s >= _REPEAT_S:
+            self._counted_s = now_s
+            self._count(record, _REPEAT_S)  # so no time counts that this broker spent paused
         heard = {broker: each for broker, each in self._news.items() if now_s - each[1] < _FORGET_S}
         if now_s < self._grants_from_s or not (self._is_due or len(heard) < len(self._news)):
             return None
@@ -192,26 +228,31 @@ class Arbiter:
         owners = {run: seats for run, seats in {**record, **taken}.items() if run not in self._done}
         in_line = {run: want for run, want in wants.items() if want.quotas}
         waiting = [want for run, want in in_line.items() if run not in record]
-        unseated = _unseated(self._queue, owners.values(), waiting)
+        unseated = _unseated(self._queue, owners.values(), waiting, self._use)
         taken |= {want.run: want.seats for want in waiting if want.run not in unseated}
         # Those that own seats but have no places yet, and would not get the seats now.
         started = (seats for run, seats in owners.items() if run not in in_line)
         self._outranked = (
-            _unseated(SeatQueue(), started, in_line.values()) & record.keys() if unseated else set()
+            _unseated(SeatQueue(), started, in_line.values(), self._use) & record.keys()
+            if unseated
+            else set()
         )
         self._news, self._done, self._is_due = heard, set(), bool(taken or returned)
         return SeatChange(taken, returned) if self._is_due else None
 
 
-def _unseated(queue: SeatQueue, owned: Iterable[RunSeats], wants: Iterable[Want]) -> set[str]:
+def _unseated(queue: SeatQueue, owned: Iterable[RunSeats], wants: Iterable[Want], use: RecentUse) -> set[str]:
+    def turn(want: Want) -> tuple[float, ...]:
+        return () if want.rank[0] == _UNDER_WAY else use.turn(_owner(want.seats), want.share, -want.rank[0])
+
     held: Held = Counter()
     for seats in owned:
         for supplier, counts in seats.counts.items():
             held.update({(seats.customer, (supplier, model)): count for model, count in counts.items()})
     wishes = [
-        Wish(supplier, Claim(want.run, want.rank, want.seats.customer, want.seats.counts[supplier]), quotas)
-        for want in wants
-        for supplier, quotas in (want.quotas or {}).items()
+        Wish(supplier, Claim(w.run, w.rank, w.seats.customer, w.seats.counts[supplier]), quotas, turn(w))
+        for w in wants
+        for supplier, quotas in (w.quotas or {}).items()
     ]
     queue.serve(held, wishes)
     return {run for _, run in queue.unseated}

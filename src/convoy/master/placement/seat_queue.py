@@ -24,10 +24,11 @@ class Wish(NamedTuple):
     supplier: str
     claim: Claim
     quotas: dict[str, Quota]
+    turn: tuple[float, ...] = ()  # counts before the claim's rank
 
 
 class SeatQueue:
-    """Seats go strictly by rank, but a customer at its own limit holds up no other."""
+    """Seats go strictly in turn, but a customer at its own limit holds up no other."""
 
     def __init__(self) -> None:
         self.unseated: set[tuple[str, str]] = set()  # by supplier and copy
@@ -50,7 +51,7 @@ class SeatQueue:
         self.overdrawn = set()
         awaited = self.awaited
         awaited.clear()
-        for party, members in sorted(parties.items(), key=lambda item: item[0]):
+        for party, members in sorted(parties.items(), key=lambda item: (item[1][0].turn, item[0])):
             customer, (needs, quotas) = members[0].claim.customer, _needs(members)
             lacking: dict[Model, _Queue] = {}
             for model, count in needs.items():
@@ -67,8 +68,8 @@ class SeatQueue:
             if not all(
                 q.allows_all(in_all[m]) and q.allows_customer(held[customer, m]) for m, q in quotas.items()
             ):
-                self.overdrawn.update((supplier, claim.copy) for supplier, claim, _ in members)
-            for supplier, claim, _ in members:
+                self.overdrawn.update((supplier, claim.copy) for supplier, claim, *_ in members)
+            for supplier, claim, *_ in members:
                 self.unseated.add((supplier, claim.copy))
                 if any((supplier, name) in lacking for name in claim.instances):
                     self.short.add((supplier, claim.copy))
@@ -85,7 +86,7 @@ class SeatQueue:
 def _needs(wishes: list[Wish]) -> tuple[Counter[Model], dict[Model, Quota]]:
     needs: Counter[Model] = Counter()
     quotas: dict[Model, Quota] = {}
-    for supplier, claim, stated in wishes:
+    for supplier, claim, stated, _ in wishes:
         for name, count in claim.instances.items():
             needs[supplier, name] += count
             quotas[supplier, name] = stated.get(name, _UNLIMITED)

@@ -117,7 +117,8 @@ class Seating:
             for host, ledger in ledgers.items():
                 elsewhere = [Holding(*key, count) for key, count in sorted((held - _total([ledger])).items())]
                 due = [each.copy for each in ledger.waiting if not self.lacks_seats(supplier, each.copy)]
-                tally, account = Tally(ledger.number, elsewhere, due), self._accounts[host]
+                awaited = sorted({h.model for h in ledger.held if (supplier, h.model) in self._awaited})
+                tally, account = Tally(ledger.number, elsewhere, due, tuple(awaited)), self._accounts[host]
                 if host.steady and account.session == host.session and tally != account.told:
                     account.told = tally
                     yield host, tally

@@ -48,6 +48,7 @@ class RunSeats(Struct, frozen=True, array_like=True):
 
     customer: str
     counts: dict[str, dict[str, int]]  # by supplier and model
+    person: str = ""  # who submitted it
 
 
 class Want(Struct, frozen=True, array_like=True):
@@ -57,6 +58,7 @@ class Want(Struct, frozen=True, array_like=True):
     rank: tuple[int, float, str]
     seats: RunSeats
     quotas: dict[str, dict[str, Quota]] | None  # as its master sees them. None: it uses those seats already
+    share: float = 1.0  # its customer's
 
 
 class SeatNews(Struct, frozen=True, array_like=True):
@@ -64,6 +66,7 @@ class SeatNews(Struct, frozen=True, array_like=True):
 
     wants: list[Want]
     done: list[str]  # the runs that give their seats back
+    led: list[str] = []  # the runs that own seats, and that it is the master of
 
 
 class SeatLine(Struct, frozen=True, array_like=True):
@@ -104,3 +107,4 @@ class Tally(Message):
     number: int
     elsewhere: list[Holding]  # on the supplier's other hosts
     due: list[str]  # its waiting copies that are next in the queue
+    awaited: tuple[str, ...] = ()  # the models whose seats a copy waits for, on any host

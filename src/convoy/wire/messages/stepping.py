@@ -87,6 +87,7 @@ class Reserve(ForCopy):
     second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
     last_resort: bool = False  # its master knows that the host drains, and has no other for it
     person: int = 0  # tells its submitter from the customer's other people, for their shares
+    share: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0  # the customer's, as the operator has set it
 
 
 class Start(ForCopy):

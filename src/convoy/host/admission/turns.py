@@ -1,0 +1,130 @@
+"""Divides a busy host's CPU by shares, where the kernel would divide it by processes.
+
+While several accounts want a host that lacks CPU, only one copy for each core is given work at a time, and
+the account that has lately used least goes first. See journal/fair-shares.md.
+"""
+
+from collections.abc import Callable
+from math import ceil
+
+from convoy.host.admission.shares import Account, account_of
+from convoy.host.base.worker_messages import Hold, ToWorker
+from convoy.shares import RecentUse
+from convoy.wire.messages.stepping import Reserve
+
+_HALF_LIFE_S = 2.0
+_ACTIVE_S = 2.0  # an account that has been sent no work for so long does not compete
+_TURN_S = 0.03  # a worker that is silent for longer, and for longer than it computed before, may be asleep
+_LONGEST_WAIT_S = 5.0  # so that nobody takes a copy for stuck
+_RECOVERY_S = 10.0  # so long a rebuilt copy takes no turns
+
+
+class Turns:
+    """The copies that have work in hand on one host, and those that wait to be given some."""
+
+    def __init__(self, cores: float, share: Callable[[Reserve], float], now_s: Callable[[], float]) -> None:
+        self.are_taken = False
+        self.now_s = now_s
+        self.use = RecentUse(_HALF_LIFE_S)
+        self.gates: dict[Gate, None] = {}
+        self._cores = ceil(cores)
+        self._share = share
+        self._is_short = False
+        self._shares: dict[Account, float] = {}  # of those that compete
+        self._working: dict[Gate, float] = {}  # until when each counts
+        self._waiting: dict[Account, dict[Gate, float]] = {}  # since when
+
+    def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> None:
+        self._is_short = is_short_of_cpu
+        self.use.fade(elapsed_s)
+        now_s, self._shares, self.are_taken = self.now_s(), {}, False
+        for gate in self.gates:
+            if gate.held or now_s - gate.active_s < _ACTIVE_S:
+                self.note_active(gate)
+        for gate, since_s in [each for line in self._waiting.values() for each in line.items()]:
+            if not self.are_taken or now_s - since_s >= _LONGEST_WAIT_S:
+                self._begin(gate)
+        self._deal()
+
+    def note_active(self, gate: "Gate") -> None:
+        self._shares[gate.account] = self._share(gate.place)
+        self.are_taken = self._is_short and len(self._shares) > 1
+
+    def ask(self, gate: "Gate") -> None:
+        if gate in self._working or self.now_s() < gate.exempt_until_s:
+            self._begin(gate)
+        else:
+            self._waiting.setdefault(gate.account, {}).setdefault(gate, self.now_s())
+            self.note_active(gate)
+        self._deal()
+
+    def end(self, gate: "Gate") -> None:
+        if self._working.pop(gate, None):
+            self._deal()
+
+    def leave(self, gate: "Gate") -> None:
+        del self.gates[gate]
+        self._stop_waiting(gate)
+        self.end(gate)
+
+    def _turn(self, account: Account) -> tuple[float, int, float]:
+        return self.use.turn(account, self._shares[account])
+
+    def _deal(self) -> None:
+        now_s = self.now_s()
+        self._working = {gate: until_s for gate, until_s in self._working.items() if until_s > now_s}
+        for account in sorted(self._waiting, key=self._turn):
+            # It does not wait for those that have had more than it.
+            before = {other for other in self._shares if self._turn(other) <= self._turn(account)}
+            free = self._cores - sum(gate.account in before for gate in self._working)
+            for _ in range(min(free, len(self._waiting[account]))):
+                self._begin(next(iter(self._waiting[account])))
+
+    def _begin(self, gate: "Gate") -> None:
+        self._stop_waiting(gate)
+        self._working.setdefault(gate, self.now_s() + _TURN_S + 2 * gate.answer_cpu_s)
+        gate.open()
+
+    def _stop_waiting(self, gate: "Gate") -> None:
+        if (line := self._waiting.get(gate.account)) and line.pop(gate, None) is not None and not line:
+            del self._waiting[gate.account]
+
+
+class Gate:
+    """All of one worker's messages pass through it, in order."""
+
+    def __init__(self, turns: Turns, place: Reserve, send: Callable[[ToWorker], None]) -> None:
+        self.place, self.account = place, account_of(place)
+        self.held: list[ToWorker] = []
+        self.active_s = turns.now_s()
+        self.exempt_until_s = self.active_s + _RECOVERY_S * place.urgent
+        self.answer_cpu_s = 0.0
+        self._turns = turns
+        self._send = send
+        turns.gates[self] = None
+        turns.note_active(self)
+
+    def send(self, message: ToWorker, is_work: bool = True) -> None:
+        if self.held or (is_work and self._turns.are_taken):
+            self.held.append(message)
+            self._turns.ask(self)
+        else:
+            self._send(message)
+
+    def open(self) -> None:
+        held, self.held = self.held, []
+        for message in held:
+            self._send(message)
+
+    def note_answer(self, cpu_s: float, has_more_steps: bool, now_s: float) -> None:
+        """That ends its turn."""
+        turns, self.active_s, self.answer_cpu_s = self._turns, now_s, cpu_s
+        turns.use.add(self.account, cpu_s)
+        if turns.are_taken:
+            turns.end(self)
+            if has_more_steps and not self.held:
+                self._send(Hold(True))
+                self.send(Hold(False))
+
+    def close(self) -> None:
+        self._turns.leave(self)
