@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 NATIVE := $(wildcard src/convoy/*/native/* src/convoy/fmi/runner/*.[ch] src/convoy/fmi/wine/*.[ch])
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
-.PHONY: demo install test test-heavy lint wheel-demo bench-smoke
+.PHONY: demo install test test-heavy lint client-wheel wheel-demo bench-smoke
 
 demo: $(VENV)/.installed
 	$(BIN)/convoy demo
@@ -29,6 +29,10 @@ lint: $(VENV)/.developing
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
+
+# The client alone, for any system, into dist/.
+client-wheel: $(VENV)/.developing
+	CONVOY_CLIENT_ONLY=1 $(BIN)/python -m build --quiet
 
 # Builds the sdist and from it the wheel, and runs the demo from that wheel alone, outside the checkout.
 wheel-demo: $(VENV)/.developing

@@ -1,11 +1,14 @@
 """Builds each folder `src/convoy/PACKAGE/native/` into `convoy.PACKAGE._native`, and the runner."""
 
+import os
 import platform
 from pathlib import Path
 
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
+# The client is pure Python. Brokers and hosts run only on Linux.
+CLIENT_ONLY = platform.system() != "Linux" or bool(os.environ.get("CONVOY_CLIENT_ONLY"))
 SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
 NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c", "addresses.c"}
@@ -65,5 +68,5 @@ def programs():
 
 setup(
     cmdclass={"build_ext": Build},
-    ext_modules=[*modules(), *(programs() if platform.machine() == "x86_64" else ())],
+    ext_modules=[] if CLIENT_ONLY else [*modules(), *(programs() if platform.machine() == "x86_64" else ())],
 )

@@ -9,12 +9,13 @@ import signal
 import sys
 from collections.abc import Sequence
 from importlib import import_module
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated, NamedTuple, NoReturn
 
 import typer
 
-from convoy.errors import ConvoyError
+from convoy.errors import ConvoyError, Refused
 
 
 class Command(NamedTuple):
@@ -61,6 +62,7 @@ COMMANDS = {
     "revoke": Command("admin.invite", "revoke", "Void a party's credentials, or withdraw an invitation."),
     "qualify": Command("admin.host", "qualify", "Test whether a model repeats and restores exactly."),
 }
+_NOT_IN_A_CLIENT = ("demo", "example", "reference", "fleet", "host", "deploy", "rotate", "qualify")
 _HAVE_OWN_SIGNALS = ("broker", "host", "qualify", "fleet", "dashboard")
 
 
@@ -117,6 +119,14 @@ def build(asked: str | None) -> typer.Typer:
     return app
 
 
+def _require_installed(asked: str | None, words: Sequence[str]) -> None:
+    serves = asked == "broker" and any(word.startswith("--config") for word in words)
+    if (serves or asked in _NOT_IN_A_CLIENT) and not find_spec("convoy.wire._native"):
+        raise Refused(
+            f"only the client is installed here; this `convoy {asked}` needs all of Convoy, on Linux"
+        )
+
+
 def _prepare_process(asked: str | None) -> None:
     if asked != "host":  # whose models inherit the environment
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing numpy spins a thread on every core
@@ -143,7 +153,7 @@ def _unwind_on_signals() -> None:
         stopping.set()
         raise KeyboardInterrupt if number == signal.SIGINT else SystemExit(128 + number)
 
-    for number in signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
+    for number in (each for each in signal.Signals if each.name in ("SIGTERM", "SIGHUP", "SIGINT")):
         if signal.getsignal(number) in (signal.SIG_DFL, signal.default_int_handler):
             signal.signal(number, stop)
 
@@ -172,8 +182,9 @@ def main(arguments: Sequence[str] | None = None) -> None:
     """Run a command and exit. This is the one place where an error becomes a message and a status."""
     words = list(sys.argv[1:] if arguments is None else arguments)
     asked = _asked_command(words)
-    _prepare_process(asked)
     try:
+        _require_installed(asked, words)
+        _prepare_process(asked)
         build(asked)(words, prog_name="convoy")
     except ConvoyError as error:
         _fail(str(error), error.exit_status, "--json" in words)

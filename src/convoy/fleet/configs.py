@@ -15,6 +15,8 @@ import tomli_w
 from msgspec import Struct
 
 from convoy.broker.directory.entries import Location
+from convoy.client.link.profile import credentials_of as credentials_of
+from convoy.client.link.profile import write_profile
 from convoy.errors import Refused
 from convoy.host.owner.config import HostConfig
 from convoy.scenario.model import toml_file
@@ -100,14 +102,6 @@ def tell_brokers(authority: Authority, folders: Iterable[Path]) -> None:
     for each in held:
         if each.identity.role == "broker":
             write_secret(each.folder / ISSUED_FILE, b"".join(issued))
-
-
-def credentials_of(profile: Path) -> Path:
-    return profile.with_name(f"{profile.stem}-{CREDENTIALS}")
-
-
-def write_profile(path: Path, brokers: Mapping[str, str], settings: Settings) -> None:
-    _write(path, {"credentials": credentials_of(path).name} | settings | {"brokers": dict(brokers)})
 
 
 def _ensure_credentials(

@@ -96,13 +96,11 @@ def join(
     ca_file: Annotated[Path | None, typer.Option(help="The authority of a proxy that inspects TLS.")] = None,
 ) -> None:
     """Join a cluster as a customer, a viewer or an operator: make a key here, and write a profile."""
-    from convoy.fleet import configs
-
     invitation = enrolment.Invitation.parse(sys.stdin.read() if text == "-" else text)
     if invitation.role == "host":
         raise Refused("this invitation is for a host: `convoy host --invitation TEXT --models FOLDER`")
     path = path.absolute()
-    folder, route = configs.credentials_of(path), Route(proxy, ca_file and ca_file.absolute())
+    folder, route = profiles.credentials_of(path), Route(proxy, ca_file and ca_file.absolute())
     if path.exists():
         earlier = profiles.load(path)
         if earlier.credentials != folder:
@@ -110,9 +108,12 @@ def join(
         route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
     name = name or _default_name(folder)
     credentials = asyncio.run(enrolment.join(invitation, name, folder, route))
-    configs.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
+    profiles.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
     say(f"Joined as {credentials.identity}. To use it:")
-    say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
+    if sys.platform == "win32":  # for PowerShell, which takes curly quotes for plain ones
+        say("  $env:CONVOY_PROFILE = '{}'".format(re.sub("['‘’‚‛]", r"\g<0>\g<0>", str(path))))
+    else:
+        say(f"  export CONVOY_PROFILE={shlex.quote(str(path))}")
 
 
 def _default_name(folder: Path) -> str:

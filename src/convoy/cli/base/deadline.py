@@ -1,7 +1,9 @@
 """A command's `--timeout`."""
 
+import _thread
 import math
 import signal
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -11,6 +13,7 @@ from convoy.scenario.model import measures
 from convoy.text import quoted
 
 _LONGEST_S = 1e9
+_SIGNAL = signal.Signals["SIGALRM" if hasattr(signal, "SIGALRM") else "SIGABRT"]  # it is only simulated
 
 
 def seconds(timeout: str | None) -> float | None:
@@ -42,10 +45,11 @@ def deadline(timeout_s: float | None) -> Iterator[None]:
     def expire(*_: object) -> None:
         raise ConvoyError(f"the timeout of {duration(timeout_s)} has passed")
 
-    before = signal.signal(signal.SIGALRM, expire)
-    signal.setitimer(signal.ITIMER_REAL, timeout_s)
+    before = signal.signal(_SIGNAL, expire)
+    timer = threading.Timer(min(timeout_s, threading.TIMEOUT_MAX), _thread.interrupt_main, [_SIGNAL])
+    timer.start()
     try:
         yield
     finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        signal.signal(signal.SIGALRM, before)
+        timer.cancel()
+        signal.signal(_SIGNAL, before)

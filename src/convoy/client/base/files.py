@@ -60,7 +60,7 @@ def atomic(path: Path) -> Iterator[Path]:
         raise Refused(f"{path}: cannot write there: {error.strerror}") from error
     try:
         yield scratch
-        with scratch.open("rb") as file:
+        with scratch.open("r+b") as file:  # Windows syncs no file that is open only for reading
             os.fsync(file.fileno())
         scratch.replace(path)
     except OSError as error:

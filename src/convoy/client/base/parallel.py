@@ -1,13 +1,19 @@
 """Work on several runs at a time, in threads."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 RUNS_AT_ONCE = 4
 _WAKE_S = 0.2  # Python handles a signal only while its main thread is awake
 
 T = TypeVar("T")
+
+
+def result_of(future: Future[T]) -> T:
+    while not wait([future], _WAKE_S).done and not future.cancelled():
+        pass
+    return future.result()
 
 
 def in_parallel(work: Callable[..., T], *arguments: Sequence[Any], at_once: int = RUNS_AT_ONCE) -> list[T]:
@@ -18,9 +24,7 @@ def in_parallel(work: Callable[..., T], *arguments: Sequence[Any], at_once: int 
         futures = [pool.submit(work, *each) for each in zip(*arguments, strict=True)]
         try:
             for future in futures:
-                while not wait([future], _WAKE_S).done:
-                    pass
-                future.result()
+                result_of(future)
         finally:
             pool.shutdown(wait=False, cancel_futures=True)
     return [future.result() for future in futures]

@@ -1,6 +1,7 @@
 """The file that tells a client where the brokers are and who it is."""
 
 import os
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.definition import at
 from convoy.wire.link.route import split_address
+from convoy.wire.trust.key_files import write_secret
 
 
 class Profile(Struct, frozen=True):
@@ -34,3 +36,15 @@ def load(path: str | os.PathLike[str] | None = None) -> Profile:
         with at(f"{path}: brokers.{name}"):
             split_address(address)
     return profile
+
+
+def credentials_of(profile: Path) -> Path:
+    return profile.with_name(f"{profile.stem}-credentials")
+
+
+def write_profile(path: Path, brokers: Mapping[str, str], settings: Mapping[str, str | Path | None]) -> None:
+    import tomli_w
+
+    given = {key: str(value) for key, value in settings.items() if value is not None}
+    document = {"credentials": credentials_of(path).name, **given, "brokers": dict(brokers)}
+    write_secret(path, tomli_w.dumps(document).encode())  # it may hold a password

@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from convoy import capabilities
+from convoy.client.base.parallel import result_of
 from convoy.client.link.profile import Profile
 from convoy.client.link.receipts import NewestReceipt
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -257,7 +258,7 @@ class _Thread:
             asking = self.brokers.ask(request, timeout_s, doubtful)
             future = asyncio.run_coroutine_threadsafe(asking, self._loop)
         try:
-            return future.result()
+            return result_of(future)
         except CancelledError:
             raise Unavailable(_CLOSED + f"\n{_IN_DOUBT}" * isinstance(request, Change)) from None
         finally:

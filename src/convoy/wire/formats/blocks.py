@@ -7,7 +7,11 @@ from typing import NamedTuple
 import zstandard
 
 from convoy.scenario.model.interface import CELL_BYTES
-from convoy.wire._native import shuffle, unshuffle
+
+try:
+    from convoy.wire._native import shuffle, unshuffle
+except ModuleNotFoundError:  # a client alone, which packs nothing
+    from convoy.wire.formats.planes import unshuffle
 
 _HEADER = struct.Struct("<BQII")  # format, first step, rows, cells a row
 _PLAIN, _WITH_BEATS = 1, 2  # the formats

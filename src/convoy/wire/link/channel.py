@@ -7,6 +7,7 @@ import asyncio
 import logging
 import socket
 import struct
+import sys
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -216,7 +217,8 @@ class Link(WSListener):
         stream = transport.underlying_transport
         # What waits in the kernel cannot be overtaken, so keep it short. Bytes in flight do not count.
         self._socket: socket.socket = stream.get_extra_info("socket")
-        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES)
+        if sys.platform == "linux":
+            self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_LIMIT_BYTES)
         stream.set_write_buffer_limits(high=PIECE_BYTES // 2, low=0)
         (_tickers.get(self._loop) or _Ticker(self._loop)).place(self, rests=False)
         self._call(self._handler.connected)
@@ -273,7 +275,7 @@ class Link(WSListener):
 
     def _is_receiving(self) -> bool:
         """On a line that many share, one frame can take seconds. Only the kernel sees its bytes come."""
-        with suppress(OSError):  # the connection has just been lost
+        with suppress(OSError, AttributeError):  # the connection has just been lost, or this is not Linux
             info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
             return bool(_TCP_INFO.unpack(info)[0] < 1000 * TICK_S)
         return False

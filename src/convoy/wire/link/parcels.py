@@ -13,7 +13,8 @@ from typing import Annotated, Any
 
 import msgspec
 
-from convoy.wire._native import decoded_bytes
+with suppress(ModuleNotFoundError):  # a client alone, which hears no host
+    from convoy.wire._native import decoded_bytes
 
 PIECE_BYTES = 32 * 1024  # a step waits behind a few of these at most: each is 1.3 ms at 200 Mbit/s
 FRAME_LIMIT_BYTES = 1 + PIECE_BYTES
