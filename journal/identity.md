@@ -25,8 +25,8 @@ poses as a broker; `tests/wire/link/test_proxies.py` goes through squid 5.7 and 
   unreadable to a peer whose framing differs.
 - **An invitation holds the authority's whole certificate**, not its hash. That makes it 536 characters with
   one broker, but there is no first, unverified connection to get right.
-- **The broker pushes renewals** on any open link, so no program needs a timer or a command for them. The
-  price is that the key stays the same, and that every broker holds the authority's key.
+- **The broker pushes renewals** on any open link, so no program needs a timer or a command for them. Until
+  [keys could change](keys-can-change.md), the key stayed the same, and every broker held the root.
 - **A revocation was a name and a time**, until clocks and races voided some. [The register](register.md) replaced that.
 
 ## A wrong first version

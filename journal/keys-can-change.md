@@ -37,3 +37,7 @@ The root cannot be replaced, and a migrated cluster's has been on its brokers.
 
 ## On a fleet
 
+Release 0.5.0 wrote and ran the `night` fleet, of 3 brokers and 28 hosts, and enrolled two customers. This release then started on those files, unchanged, and `members` named the brokers as holding the root.
+While six runs stepped, `convoy rotate` ran twice, 11 s apart, and the root's key was taken away. All 31 nodes had new keys and had voided the earlier intermediate 3.4 and 3.0 s after the command began.
+No unit was rebuilt, and all 36,006 rows were those of `convoy reference`. The customer who had been away throughout got in, and was renewed by her first `status`.
+`tests/trust/test_changing_keys.py` does the like with one broker down.
