@@ -7,8 +7,13 @@ from support import windows
 from support.lab import GAIN, U, Y, var
 
 from convoy.errors import Refused
+from convoy.fmi.package import windows as installed
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
+from convoy.host.models import unpacked
+from convoy.host.models.preparer import prepare
+from convoy.host.models.unpacked import Order, Prepared
+from convoy.scenario.model import platforms
 
 pytestmark = windows.needs_wine
 
@@ -133,3 +138,19 @@ def test_a_scout_may_grow_its_heap_but_changes_nothing_outside_it(lab, step, has
     assert (found.problem, found.missed_server, found.repeatable) == (None, None, True)
     assert (found.scouts_problem is None) == has_scouts, found.scouts_problem
     assert found.restores or not has_scouts, found.restore_problem
+
+
+def test_wines_libraries_are_part_of_the_platform_and_a_host_can_turn_wine_off_again(lab, monkeypatch):
+    assert any(path.endswith("/ucrtbase.dll") for path in installed.deciding_files())
+    maths = lab.write("ucrtbase.dll", "one build")
+    monkeypatch.setattr(installed, "deciding_files", lambda: [str(maths)])
+    (shelf := lab.folder / "shelf").mkdir()
+    order = Order(str(windows.fmu(lab, "m", [U, Y, GAIN], step=LAG)), 256, str(shelf), 0, 60, wine=True)
+    record = shelf / prepare(order).sha256 / "prepared-256"
+    before = unpacked.read(record, Prepared).footing
+    assert before.holds("") and "/wine-" in before.stem
+    maths.write_text("another build")
+    assert not before.holds("") and not prepare(order).problem
+    assert not platforms.agree(before.platform("y"), unpacked.read(record, Prepared).footing.platform("y"))
+    order.wine = False
+    assert "wine = true" in prepare(order).problem

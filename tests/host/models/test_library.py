@@ -112,7 +112,7 @@ def test_changes_are_picked_up_but_a_half_copied_file_is_not(tmp_path, fmus, mon
         assert offered(library) == []
 
     asyncio.run(main())
-    assert len(changes) == 4 + 2, "four of the offers, and twice a file became one that is not ready"
+    assert len(changes) == 4 + 2 + 3, "of the offers, of which files are not ready, and of why they are not"
 
 
 def test_a_restart_keeps_replaced_versions_and_probes_nothing_again(tmp_path, fmus, monkeypatch):

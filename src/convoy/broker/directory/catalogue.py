@@ -4,7 +4,7 @@ import functools
 import logging
 from collections import ChainMap, Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
-from itertools import chain
+from itertools import chain, islice
 from typing import NamedTuple
 
 import msgspec
@@ -18,9 +18,9 @@ from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
-from convoy.wire.messages.access_policy import Names, Terms, narrowed
+from convoy.wire.messages.access_policy import EVERYONE, Names, Terms, narrowed
 from convoy.wire.messages.hosting import Offer, Offered
-from convoy.wire.messages.offers import MAX_WHOLE_STATEMENT_BYTES, Basket, Malformed, kept, weigh
+from convoy.wire.messages.offers import MAX_MODELS, MAX_WHOLE_STATEMENT_BYTES, Basket, Malformed, kept, weigh
 
 logger = logging.getLogger(__name__)
 
@@ -87,6 +87,9 @@ class Catalogue:
             str, dict[str, Version]
         ] = {}  # by model and host: current for want of a successor
         self._coming: dict[str, set[tuple[str, str]]] = {}  # by host: models and hashes, soon on offer again
+        self._unoffered: dict[
+            str, tuple[str, dict[str, int]]
+        ] = {}  # by host: its supplier, and as in `Offer`
         self._draining: set[str] = set()  # hosts
         self._drained: Counter[Version] = Counter()  # how many of those call a version current
         self._withdrawn: set[Version] = set()  # by a host that is up, while the directory has them
@@ -126,6 +129,8 @@ class Catalogue:
             self.statements.hear(supplier, host, last.statement)
         before = self._offers.get(host, [])
         self._replace(host, entries, {f"{supplier}/{name}" for name in last.unready})
+        if last.unoffered:
+            self._unoffered[host] = supplier, dict(islice(last.unoffered.items(), MAX_MODELS))
         if last.coming:
             self._coming[host] = {(f"{supplier}/{name}", sha256) for name, sha256 in last.coming}
         self._withdrawn |= {version for _, version, _ in before}
@@ -153,6 +158,7 @@ class Catalogue:
     def _replace(self, host: str, entries: list[_Entry], unready: Container[str] = ()) -> None:
         self._baskets.pop(host, None)
         self._coming.pop(host, None)
+        self._unoffered.pop(host, None)
         for model, _, _ in self._offers.get(host, ()):
             if self._stand_ins.get(model, {}).pop(host, None) and not self._stand_ins[model]:
                 del self._stand_ins[model]
@@ -294,6 +300,18 @@ class Catalogue:
             if shared and shared[0] is versions[0]:
                 visible[model] = [v.for_customers if customer else v.whole for v in shared]
         return visible
+
+    def unoffered(self, customer: str) -> dict[str, int]:
+        """By model, why a host lacks it. Only of those that are open to the customer."""
+        said = {
+            (supplier, name): why for supplier, of in self._unoffered.values() for name, why in of.items()
+        }
+        return {
+            "/".join(model): reason
+            for model, reason in said.items()
+            if (terms := self.statements.terms(*model))
+            and all(customer in each.customers or EVERYONE in each.customers for each in terms)
+        }
 
     def hosts_offering(self, model: str) -> int:
         """How many connected hosts offer the current version."""

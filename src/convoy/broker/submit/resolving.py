@@ -36,6 +36,7 @@ from convoy.wire.formats.packed_batch import (
 )
 from convoy.wire.formats.records import Job
 from convoy.wire.formats.shared_tables import without_shared
+from convoy.wire.messages import unoffered
 
 _MAX_NOTES = 50
 _MAX_CHECKED_BYTES = 128 << 20  # of the packed jobs in one reply
@@ -58,6 +59,7 @@ class Order(Struct):
     scouts: bool
     packs_jobs: bool  # for a check that sends them back
     at_once: int = limits.SCENARIOS  # the first so many get their logs now, and the others wait
+    unoffered: dict[str, int] = {}  # by model: the reason
 
 
 class Resolved(Struct, gc=False):
@@ -173,6 +175,9 @@ class _Resolver:
         self.used |= wanted
         offered = [version for model in wanted if model in models for version in self._versions(model)]
         if not wanted <= models.keys():  # an unknown model is refused with the name of the nearest
+            if lacking := min(wanted.intersection(self._order.unoffered) - models.keys(), default=None):
+                with at(scenario.origin):
+                    raise Refused(unoffered.explain(lacking, self._order.unoffered[lacking]))
             offered += [_named(model) for model in models if model not in wanted]
         return _with_needs(
             resolve_all([scenario], offered, self._order.costs_s)[0], scenario, offered

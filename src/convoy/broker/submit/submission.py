@@ -227,7 +227,7 @@ class Submissions:
         room = min(max(sum(_BUSY_RUNS - beat.masters for beat in beats), _LEAST_AT_ONCE), _MOST_AT_ONCE)
         return Order(
             request.scenarios, models, costs_s, customer, batch, cluster.unix_s(), priority, request.scouts,
-            packs_jobs, room if batch else limits.SCENARIOS,
+            packs_jobs, room if batch else limits.SCENARIOS, unoffered=cluster.catalogue.unoffered(customer),
         )  # fmt: skip
 
     async def _next(self, work: _Work, gone: Gone) -> Piece:

@@ -6,6 +6,7 @@ from pathlib import Path
 from convoy.fmi.package import elf, library_copies, sources, symbols, windows
 from convoy.fmi.package.description import Description
 from convoy.fmi.package.model import Binary
+from convoy.wire.messages.unoffered import NEEDS_WINE, NO_LIBRARY, Unfit
 
 _MACHINE = os.uname().machine
 _FOLDERS = [f"{_MACHINE}-linux", "linux64"]
@@ -21,8 +22,8 @@ def find(folder: Path, description: Description, wine: bool) -> Binary:
         if not (library := windows.library(folder, description.identifier)):
             raise
         if not wine:
-            raise ValueError(
-                f"{error}. Or, to run its Windows library, add `wine = true` to host.toml"
+            raise Unfit(
+                f"{error}. Or, to run its Windows library, add `wine = true` to host.toml", NEEDS_WINE
             ) from error
         return windows.prepare(folder, library)
     return _inspect(folder, path)
@@ -44,9 +45,10 @@ def _for_linux(folder: Path, description: Description) -> Path:
                 f"{', '.join(misnamed)}; export it again, and do not rename its library"
             )
     others = sorted(path.name for path in folder.glob("binaries/*/") if path.is_dir())
-    raise ValueError(
+    raise Unfit(
         f"it has no {identifier}.so for {_MACHINE} Linux (it has: {', '.join(others) or 'no binaries'}); "
-        "export it for this platform, or with its C sources"
+        "export it for this platform, or with its C sources",
+        NO_LIBRARY,
     )
 
 

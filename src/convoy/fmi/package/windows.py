@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from convoy.fmi.package.model import Binary
+from convoy.wire.messages.unoffered import NEEDS_WINE, Unfit
 
 WINE = Path("/usr/lib/wine/wine64")
 SYSTEM = Path("/usr/lib/x86_64-linux-gnu/wine/x86_64-windows")  # Wine's own DLLs
@@ -32,9 +33,10 @@ def library(folder: Path, identifier: str) -> Path | None:
 def prepare(folder: Path, path: Path) -> Binary:
     """Raises ValueError."""
     if not is_installed():
-        raise ValueError(
+        raise Unfit(
             "its Windows library needs Wine, on x86-64 Debian: "
-            "apt-get install --no-install-recommends wine64 gcc-mingw-w64-x86-64-win32"
+            "apt-get install --no-install-recommends wine64 gcc-mingw-w64-x86-64-win32",
+            NEEDS_WINE,
         )
     headers = _headers(path)
     _check_imports(path, headers)

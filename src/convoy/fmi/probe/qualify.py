@@ -44,6 +44,7 @@ class Probe(Struct, frozen=True):
     missed_server: str | None = None  # what it did with sockets that its owner has not declared
     images_problem: str | None = "its probe did not get that far"  # why it can have none
     purity_problem: str | None = "it is open"
+    differing: tuple[str, ...] = ()  # the outputs that do not repeat themselves, if all the others do
 
 
 class Restore(Struct, frozen=True):
@@ -72,7 +73,22 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
     """A model that fails, crashes or hangs is reported. One that cannot be confined is Refused.
 
     `timeout_s` is for one call of the model, as in a run. No more than `seats` instances live at once.
+    If only some outputs are `differing`, all but `repeatable` tells of the others.
     """
+    found = _probe(model, timeout_s, seats)
+    if not (differing := set(found.differing)):
+        return found
+    others = tuple(each for each in model.outputs if each.name not in differing)
+    rest = _probe(replace(model, outputs=others), timeout_s, seats)
+    return replace(
+        rest,
+        repeatable=False,
+        differing=found.differing if rest.repeatable else (),
+        purity_problem=found.purity_problem,
+    )
+
+
+def _probe(model: Model, timeout_s: float, seats: int | None) -> Probe:
     lives = 4 if model.can_serialize else 2
     with _trials(model, model.default_step_s, timeout_s, min(lives, seats or lives) - 1) as trials:
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
@@ -100,7 +116,9 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
                 first.conduct.outputs if usual and first.conduct.outputs == second.conduct.outputs else {}
             )
             verdict = replace(verdict, conduct=replace(first.conduct, outputs=outputs))
-        return replace(trials.in_runner(first, verdict), start=start)
+        return replace(
+            trials.in_runner(first, verdict), start=start, differing=trials.differing(first, verdict)
+        )
 
 
 def evidence(
@@ -123,7 +141,7 @@ def evidence(
         scouts_off = second.problem or second.scouts_off
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
-        verdict = trials.in_runner(first, verdict)
+        verdict = replace(trials.in_runner(first, verdict), differing=trials.differing(first, verdict))
         scouts_off = scouts_off if verdict.images_problem else verdict.scouts_problem
         return Evidence(verdict, steps, step_s, trials.varies, tuple(restores), scouts_off, growth, *needs)
 
@@ -213,6 +231,15 @@ class _Trials:
             self.varies = False
             return self.run(*passes)
         return outcomes
+
+    def differing(self, first: Outcome, verdict: Probe) -> tuple[str, ...]:
+        """The outputs that differ between two more lives, unless all do."""
+        if verdict.repeatable or len(self._model.outputs) < 2:
+            return ()
+        one = Pass(min(max(first.rows), PROBED_STEPS), by_output=True)
+        ((earlier,), (later,)) = self.run(one), self.run_later(one)
+        names = tuple(name for name, found in earlier.outputs.items() if later.outputs.get(name) != found)
+        return names if len(names) < len(earlier.outputs) else ()
 
     def restores(self, first: Outcome, saving: Outcome) -> list[Restore]:
         return [

@@ -48,6 +48,7 @@ class Pass(Struct):
     restore_from: int | None = None  # the step of a state that an earlier pass saved
     scouts: bool = False
     nudged_from: int | None = None  # from this step its inputs are a last bit off. It records its outputs.
+    by_output: bool = False  # it gives `Outcome.outputs`
 
 
 class Task(Struct):
@@ -66,6 +67,7 @@ class Outcome(Struct):
     """What the child has found so far."""
 
     rows: dict[int, int] = {}  # each step's checksum
+    outputs: dict[str, int] = {}  # each one's checksum over all the steps
     problem: str | None = None
     loadable: bool = True
     saved: dict[int, int] = {}  # each saved state's size in bytes, by step
@@ -161,6 +163,7 @@ class _Life:
         steps = one.steps or 0
         group, outcome = self._group, self._outcome
         self._nudged_from = one.nudged_from
+        self._kept_steps = steps if one.by_output else host_libraries.COMPARED_STEPS
         deadline_s = time.monotonic() + one.budget_s
         if one.restore_from is None:
             outcome.rows[0] = zlib.crc32(self._first_rows[0])
@@ -186,6 +189,8 @@ class _Life:
                 outcome.conduct = host_libraries.Conduct(
                     host_libraries.output_checksums(self._model, self._first_rows), loaded
                 )
+        if one.by_output:
+            outcome.outputs = host_libraries.output_checksums(self._model, self._first_rows)
         later_s = sorted(costs_s[len(costs_s) // 4 :])
         usual_s = later_s[: len(later_s) - len(later_s) // 20]  # without the machine's interruptions
         outcome.step_cost_s = sum(usual_s) / max(len(usual_s), 1)
@@ -216,7 +221,7 @@ class _Life:
         if self._group.failure:
             raise self._group.failure
         self._outcome.rows[self._group.step] = checksum = zlib.crc32(row)
-        if self._group.step <= host_libraries.COMPARED_STEPS:
+        if self._group.step <= self._kept_steps:
             self._first_rows.append(bytes(row))
         if self._nudged_from is not None:
             values = memoryview(row).cast("d")

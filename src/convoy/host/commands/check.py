@@ -255,9 +255,9 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     if prepared.problem and model.access.network == "own" and confinement.is_confined(model):
         yield Finding("note", name, 'it reaches only the servers that it lists as `forward = ["HOST:PORT"]`')
     if not interface.repeatable:
-        yield Finding(
-            "problem", name, "it gives different results from the same inputs, so no run may use it"
-        )
+        text = "it gives different results from the same inputs, so no run may use it"
+        advice = f"; leave {listed(prepared.differing)} out of its `outputs`" * bool(prepared.differing)
+        yield Finding("problem", name, text + advice)
         return
     customers = "every customer" if interface.customers is None else listed(interface.customers) or "nobody"
     recovery = (

@@ -13,6 +13,7 @@ from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import Evidence, evidence
 from convoy.fmi.sandbox.confinement import missed_server_advice
+from convoy.text import listed
 
 _LONG_RUN_STEPS = 150_000
 _NOISY = 1e-12  # some thousands of last bits
@@ -40,6 +41,9 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     if not probe.repeatable:
         yield "  repeats   NO: two processes gave different bits from the same inputs"
         yield ""
+        if probe.differing:
+            yield f"Only {listed(probe.differing)} differed. It can run if `outputs` lists only others."
+            return
         yield "Runs with it are refused. Look for a clock, a random seed, threads or uninitialised memory."
         return
     yield "  repeats   yes: two processes gave the same bits"

@@ -35,6 +35,7 @@ from convoy.vault.access import in_thread
 from convoy.wire.link.background import Background
 from convoy.wire.messages.access_policy import Terms, unlimited
 from convoy.wire.messages.hosting import Offered
+from convoy.wire.messages.unoffered import PREPARING
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +58,8 @@ class Library:
         # Held while a model is prepared. It allows one instance at a time.
         self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
         self.unready: list[str] = []  # the models in the folder that are not prepared as they are there
+        self.unoffered: dict[str, int] = {}  # those of them that it has taken up, with the reason
+        self._reasons: dict[str, int] = {}  # of each model's last failure
         self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
         self._config = config
         self._on_change = on_change
@@ -433,6 +436,7 @@ class Library:
         if version.stamp:
             self._rota.failed((name, version.stamp, access), longest_s)
             self._report(name, problem)
+            self._reasons[name] = answer.reason
         else:
             pinned = key in self.pinned.builds
             self._failed |= set() if answer.is_passing else {key}
@@ -475,12 +479,19 @@ class Library:
         files = self._seen or {}
         ready = {name for name, sha256 in wanted if is_in(files, self._versions[name, sha256])}
         fetched = self._missing() if self._config.models_in_vault else set()
-        before = self.unready, self.coming
+        before = self.unready, self.coming, self.unoffered
         self.unready = sorted(files.keys() - ready)
+        self._reasons = {name: self._reasons[name] for name in self.unready if name in self._reasons}
+        begun = {name for name, _ in self._preparing}.intersection(self.unready)
+        self.unoffered = dict.fromkeys(begun, PREPARING) | self._reasons
         unprepared = self._versions.keys() - self._prepared.keys() - self._withdrawn.keys()
         self._failed &= unprepared
         self.coming = sorted(fetched | (unprepared - (self._failed - self.pinned.builds)))
-        if self._offers_stale or wanted != self._wanted or before != (self.unready, self.coming):
+        if (
+            self._offers_stale
+            or wanted != self._wanted
+            or before != (self.unready, self.coming, self.unoffered)
+        ):
             self._offers_stale, self._untidy, self._wanted = False, True, wanted
             self._make_offers()
             self._on_change()

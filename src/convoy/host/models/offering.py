@@ -27,14 +27,15 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
         timing=model.timing,
         scouts=chosen(config.scouts, name) and not prepared.scouts_problem,
         scouts_problem=prepared.scouts_problem if chosen(config.scouts, name) else None,
-        exact_state=(model.is_contained or is_vouched_for) and prepared.repeatable,
-        repeatable=prepared.repeatable,
+        exact_state=model.is_contained or is_vouched_for,
         loadable=prepared.loadable,
         own_process=bool(model.own_process),
     )
     interface = narrowed(interface, rules.terms)
-    platform = prepared.footing.platform(each.name for each in interface.outputs)
-    interface = structs.replace(interface, platform=platform)
+    published = {each.name for each in interface.outputs}
+    repeats = published.isdisjoint(prepared.differing) if prepared.differing else prepared.repeatable
+    platform, exact_state = prepared.footing.platform(published), interface.exact_state and repeats
+    interface = structs.replace(interface, platform=platform, repeatable=repeats, exact_state=exact_state)
     shared_seats = least(rules.seats, rules.instances)
     seats = least(shared_seats, rules.host_seats)
     costs = prepared.step_cost_s, prepared.memory_bytes

@@ -25,6 +25,7 @@ from convoy.fmi.probe.qualify import probe
 from convoy.fmi.sandbox import confinement, host_libraries
 from convoy.host.models.model_folder import is_alike, stamp_of
 from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
+from convoy.wire.messages import unoffered
 
 _NICENESS = 10
 _OF_THE_MACHINE = (
@@ -65,7 +66,7 @@ def prepare(order: Order) -> Answer:
             prepared = _probed(unpack(copy, folder, order.text_bytes, order.wine), order, shelf)
         except ConvoyError as error:
             problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
-            return Answer(problem=problem, is_passing=_may_pass(error))
+            return Answer(problem=problem, is_passing=_may_pass(error), reason=_reason(error.__cause__))
         copy.replace(shelf.fmu(sha256))
         stock = replace(prepared.model.stock, archive=str(shelf.fmu(sha256)))
         shelf.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
@@ -90,6 +91,12 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     )
     del facts["conduct"], facts["missed_server"]
     return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
+
+
+def _reason(error: BaseException | None) -> int:
+    if isinstance(error, unoffered.Unfit):
+        return error.reason
+    return unoffered.UNUSABLE if isinstance(error, ValueError) else unoffered.OTHER
 
 
 def _may_pass(error: BaseException | None) -> bool:

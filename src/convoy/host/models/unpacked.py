@@ -21,6 +21,7 @@ from convoy.fmi.sandbox.host_libraries import Footing, present_setting
 from convoy.host.models.version import Stamp
 from convoy.scenario.model.interface import ProbedStart
 from convoy.vault.access import remove
+from convoy.wire.messages import unoffered
 
 T = TypeVar("T")
 
@@ -46,6 +47,7 @@ class Prepared(Struct):
     purity_problem: str | None = None
     fmu_checksum: int = 0
     loadable: bool = True
+    differing: tuple[str, ...] = ()  # it is `repeatable` if none of these outputs is published
 
 
 class Order(Struct):
@@ -71,6 +73,7 @@ class Answer(Struct):
     problem: str | None = None
     is_passing: bool = False  # the problem is the machine's, and not the file's
     stamp: Stamp | None = None  # of the file as it was copied
+    reason: int = unoffered.OTHER  # what customers learn of the problem
 
 
 def write(path: Path, value: object) -> None:

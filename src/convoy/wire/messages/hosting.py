@@ -70,6 +70,7 @@ class Offer(Message):
     coming: list[
         tuple[str, str]
     ] = []  # builds that it has yet to prepare again or to fetch, by model and hash
+    unoffered: dict[str, int] = {}  # of `unready`, those that it has taken up, with a reason of `unoffered`
 
 
 class Elsewhere(Message):
