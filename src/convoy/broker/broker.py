@@ -80,7 +80,7 @@ class Shell(Notary, Protocol):
         """A bug ended one piece of work. The rest goes on."""
 
     def directory_changed(self, directory: Directory) -> None:
-        """Its brokers, its revocations or its sign-outs have."""
+        """Its brokers have, or whom it lets in."""
 
     def resolve(self, order: Order) -> Resolution:
         """Begins to work out `resolving.pieces`."""
@@ -363,7 +363,7 @@ class Broker:
         kinds = {type(entry) for entry in applied}
         if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:
             self.membership.discard_what_was_sent(self._hosts)
-        if self.addresses.have_changed() or revoked or entries.SignedOut in kinds:
+        if self.addresses.have_changed() or revoked or kinds & {entries.SignedOut, entries.TokenRevoked}:
             self._brokers_changed()
 
     # Other brokers

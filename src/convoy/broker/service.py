@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from convoy import capabilities
+from convoy.broker.api.tokens import Tokens
 from convoy.broker.archive.settings import open_all
 from convoy.broker.base.tasks import Crashed, Future
 from convoy.broker.broker import TICK_S, Broker
@@ -48,6 +49,7 @@ from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import Certificate, Credentials, Identity, read_issued, write_secret
 from convoy.wire.trust.revocation import Holder
 from convoy.wire.trust.sign_outs import SignOuts
+from convoy.wire.trust.tokens import Token
 
 log = logging.getLogger(__name__)
 
@@ -64,10 +66,11 @@ Dashboard = Callable[
         Callable[[Identity, AnyRequest], Awaitable[Reply]],
         Callable[[Certificate], bool],
         SignOuts,
+        Callable[[str], Token | None],
     ],
     Http,
 ]
-"""Makes the web pages from the broker's credentials, a way to ask as a user, and who is revoked or out."""
+"""Makes the web pages from the broker's credentials, a way to ask as a user, and who gets in."""
 
 
 async def outcome(future: Future[T]) -> T:
@@ -130,6 +133,7 @@ class Service:
             self._ask,
             lambda certificate: self._server is None or self._server.is_void(certificate),
             DirectorySignOuts(broker.cluster),
+            Tokens(broker.cluster).find,
         )
 
     def _publish_code(self) -> None:

@@ -48,6 +48,7 @@ COMMANDS = {
     "delete": Command("customer.runs", "delete", "Delete ended runs and their results."),
     "batches": Command("customer.catalogue", "batches", "List your batches."),
     "hosts": Command("customer.catalogue", "hosts", "Show the suppliers' hosts and their load."),
+    "token": Command("customer.token", "app", "Make, list or revoke tokens for plain HTTP."),
     "reference": Command("customer.reference", "reference", "Run scenarios here, from FMUs that you hold."),
     "fleet": Command("local.fleet", "app", "Run a whole deployment on this machine."),
     "broker": Command("admin.broker", "app", "Run a broker."),

@@ -1,4 +1,4 @@
-"""The process that does a broker's dashboard work, as errands: see `wire.jobs.child`."""
+"""The process that does a broker's work for the dashboard and /v1, as errands: see `wire.jobs.child`."""
 
 import gzip
 import traceback
@@ -8,11 +8,12 @@ import msgspec
 from msgspec import Raw
 
 from convoy.client.api import Client
-from convoy.errors import ConvoyError, Refused
+from convoy.errors import ConvoyError
 from convoy.web.api import Api
-from convoy.web.messages import Visit, failure
+from convoy.web.messages import Visit, failure, json_response, refusal
+from convoy.web.v1 import openapi, reads
 from convoy.wire.jobs.child import Session, serve
-from convoy.wire.link.http import Response
+from convoy.wire.link.http import V1, Response
 
 _THREADS = 16
 _GZIP_FROM_BYTES = 1000
@@ -26,12 +27,18 @@ class _ErrandClient(Client):
         self.session = session  # type: ignore[assignment]
 
 
+def _route(api: Api, client: Client, visit: Visit) -> Response:
+    if visit.path == "/v1/openapi.json":
+        return json_response(openapi.description())
+    return (reads.answer if visit.path.startswith(V1) else api.answer)(client, visit.path, visit.query)
+
+
 def _answer(api: Api, session: Session, task: Raw) -> Response:
     visit = msgspec.msgpack.decode(task, type=Visit)
     try:
-        response = api.answer(_ErrandClient(session), visit.path, visit.query)
+        response = _route(api, _ErrandClient(session), visit)
     except ConvoyError as error:
-        response = failure(400 if isinstance(error, Refused) else 503, str(error))
+        response = refusal(error)
     except Exception:
         traceback.print_exc()
         response = failure(500, "an internal error; the broker's log has the details")

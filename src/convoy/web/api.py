@@ -1,13 +1,9 @@
 """The dashboard's questions, by path. Each first asks the cluster, as its user, before it trusts a cache."""
 
-import os
-import tempfile
 import threading
 import time
 from functools import partial
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
-from urllib.parse import quote
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 from msgspec import Meta, Struct
@@ -16,15 +12,13 @@ from convoy.client.api import Client
 from convoy.client.api.following import unreadable
 from convoy.client.base.files import Format
 from convoy.client.base.wording import warned
-from convoy.client.batches.folder import stem_of
 from convoy.client.progress.forecast import forecast, rivals
 from convoy.client.progress.pace import Conditions
 from convoy.errors import Refused, Unavailable
 from convoy.scenario.model import limits
-from convoy.scenario.model.interface import CELL_BYTES
 from convoy.text import quoted, suggestion
-from convoy.web import outline
-from convoy.web.messages import exact, failure, json_response
+from convoy.web import downloads, outline
+from convoy.web.messages import exact, failure, json_response, read_query, signal_names
 from convoy.web.night import Nights
 from convoy.web.verdicts import Verdicts
 from convoy.wire.formats.cache import Cache
@@ -35,8 +29,6 @@ from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
     from convoy.web.series import Plotter
-
-Q = TypeVar("Q", bound=Struct)
 
 PLOTTED_SIGNALS = 24
 DOWNLOAD_BYTES = 128 << 20  # of values, before they are formatted
@@ -66,12 +58,6 @@ class _Range(_Target):
     first: Step = 0
     last: Step = limits.STEPS
 
-    def names(self) -> list[str]:
-        try:
-            return msgspec.json.decode(self.signals, type=list[str])
-        except msgspec.MsgspecError:
-            raise Refused("signals must be a JSON list of names") from None
-
 
 class _Plot(_Range):
     """A query for a plot."""
@@ -83,13 +69,6 @@ class _Download(_Range):
     """A query for a file."""
 
     format: Format = "parquet"
-
-
-def _read(query: dict[str, str], shape: type[Q]) -> Q:
-    try:
-        return msgspec.convert(query, shape, strict=False)
-    except msgspec.ValidationError as error:
-        raise Refused(f"the address is not valid: {error}") from None
 
 
 class Api:
@@ -109,30 +88,30 @@ class Api:
             case "/api/batches":
                 document = client.batches()
             case "/api/night":
-                document = self._nights.night(client, _read(query, _Target).id)
+                document = self._nights.night(client, read_query(query, _Target).id)
             case "/api/load":
                 brokers = client.session.ask(GetBrokers(), BrokerList)
                 hosts = [] if brokers.stale else client.hosts()
                 document = {"hosts": hosts, "brokers": brokers.brokers, "stale": brokers.stale}
             case "/api/run":
-                document = self._run(client, _status(client, _read(query, _Target).id, current=False))
+                document = self._run(client, _status(client, read_query(query, _Target).id, current=False))
             case "/api/outline":
-                status = _status(client, _read(query, _Target).id)
+                status = _status(client, read_query(query, _Target).id)
                 document = outline.outline(self._job(client, status).plan)
             case "/api/verdicts":
-                runs, tally = self._nights.to_judge(client, _read(query, _Target).id)
+                runs, tally = self._nights.to_judge(client, read_query(query, _Target).id)
                 document = exact(self._verdicts.sheet(client, runs, tally))
             case "/api/verdict":
-                document = exact(self._verdict(client, _status(client, _read(query, _Target).id)))
+                document = exact(self._verdict(client, _status(client, read_query(query, _Target).id)))
             case "/api/baseline":
-                document, _ = _pair(client, _read(query, _Pair))
+                document, _ = _pair(client, read_query(query, _Pair))
             case "/api/comparison":
-                pair = _pair(client, _read(query, _Pair))
+                pair = _pair(client, read_query(query, _Pair))
                 document = exact(self._verdicts.comparison(client, *pair, self._readers))
             case "/api/series":
-                document = exact(self._series(client, _read(query, _Plot)))
+                document = exact(self._series(client, read_query(query, _Plot)))
             case "/api/download":
-                return self._download(client, _read(query, _Download))
+                return self._download(client, read_query(query, _Download))
             case _:
                 return failure(404, "there is no such page")
         return json_response(document)
@@ -164,7 +143,7 @@ class Api:
         status = _status(client, asked.id)
         if status.saved_step is None:
             raise Unavailable(unreadable(status))
-        plan, names = self._job(client, status).plan, asked.names()
+        plan, names = self._job(client, status).plan, signal_names(asked.signals)
         if not 1 <= len(names) <= PLOTTED_SIGNALS:
             raise Refused(f"a plot holds 1 to {PLOTTED_SIGNALS} signals")
         known = {signal.name: signal for signal in outline.signals(plan) if signal.cell is not None}
@@ -191,23 +170,11 @@ class Api:
         status = _status(client, asked.id)
         step_s = self._job(client, status).plan.step_s
         start_s, stop_s = asked.first * step_s, asked.last * step_s
-        result = client.result(status, signals=asked.names(), start_s=start_s, stop_s=stop_s, partial=True)
-        cells = 1 + sum(column.variable.cells for column in result.columns)
-        if len(result.steps) * cells * CELL_BYTES > DOWNLOAD_BYTES:
-            raise Refused(
-                f"a download holds up to {DOWNLOAD_BYTES >> 20} MiB of values; "
-                f"choose less, or use `convoy results {status.id}`"
-            )
-        with self._downloading, self._readers, tempfile.TemporaryDirectory(prefix="convoy-") as folder:
-            draft = Path(folder, f"result.{asked.format}")
-            in_part = result.write(draft).partial
-            name = f"{stem_of(status.name)}{'.partial' * in_part}.{asked.format}"
-            descriptor, path = tempfile.mkstemp(prefix="convoy-download-")  # the broker deletes it
-            os.close(descriptor)
-            draft.chmod(0o600)
-            draft.replace(path)
-        headers = {"Content-Disposition": f"attachment; filename*=UTF-8''{quote(name, safe='')}"}
-        return Response(200, b"", "application/octet-stream", headers, file=path)
+        result = client.result(
+            status, signals=signal_names(asked.signals), start_s=start_s, stop_s=stop_s, partial=True
+        )
+        with self._downloading, self._readers:
+            return downloads.of_result(result, asked.format, DOWNLOAD_BYTES)[0]
 
 
 def _status(client: Client, run: str, current: bool = True) -> RunStatus:

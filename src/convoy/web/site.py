@@ -12,10 +12,12 @@ import msgspec
 from convoy.errors import Unavailable
 from convoy.web.messages import Visit, failure, json_response
 from convoy.web.passes import COOKIE_S, Passes
+from convoy.web.v1.front import Front
 from convoy.wire.jobs.parent import AskBroker, Liaison
-from convoy.wire.link.http import Request, Response
+from convoy.wire.link.http import V1, Request, Response
 from convoy.wire.trust.identity import Certificate, Credentials, Denied, Identity
 from convoy.wire.trust.sign_outs import SignOuts
+from convoy.wire.trust.tokens import Token
 
 _OPEN_ERRANDS = 16  # of one company
 _PUBLIC = frozenset({"login.html", "login.js", "base.css", "icon.svg"})
@@ -47,10 +49,12 @@ class Site:
         ask: AskBroker,
         is_revoked: Callable[[Certificate], bool],
         sign_outs: SignOuts,
+        find_token: Callable[[str], Token | None],
     ) -> None:
         self._name = broker.identity.name
         self._passes = Passes(broker, is_revoked)
         self._sign_outs = sign_outs
+        self._v1 = Front(ask, find_token, self._ask_analyst)
         self._liaison = Liaison(["convoy.web.analyst"], ask, Response, _discard)
         self._files = {file.name: file.read_bytes() for file in (files("convoy.web") / "static").iterdir()}
         # Browsers keep cookies by host and not by port, and one host may lead to several clusters.
@@ -68,6 +72,8 @@ class Site:
         path = request.path
         if path != "/" and request.headers.get("sec-fetch-site", "none") not in ("same-origin", "none"):
             return failure(403, "only the dashboard's own pages may ask for this")
+        if path.startswith(V1):
+            return await self._v1.answer(request)
         if request.method == "POST" and path in ("/login", "/logout"):
             if request.headers.get("content-type") != "application/json":  # which no form can send
                 return failure(415, "send JSON")
@@ -85,29 +91,23 @@ class Site:
         if path == "/api/session":
             return json_response({"user": who, "broker": self._name})
         if path.startswith("/api/"):
-            return await self._ask_analyst(who, request)
+            return await self._ask_analyst(request, lambda: self._holder(request)[0])
         return failure(404, "there is no such page")
 
-    async def _ask_analyst(self, who: Identity, request: Request) -> Response:
+    async def _ask_analyst(self, request: Request, user: Callable[[], Identity]) -> Response:
+        who = user()
         if self._liaison.errands_of(who.company) >= _OPEN_ERRANDS:
             return failure(429, f"{who.company} has {_OPEN_ERRANDS} requests open on this broker")
         visit = Visit(request.path, request.query, "gzip" in request.headers.get("accept-encoding", ""))
         response = await self._liaison.run(who, visit)
         try:
-            self._holder(request)  # the broker has caught up meanwhile, perhaps with a revocation
+            user()  # the broker has caught up meanwhile, perhaps with a revocation
         except Denied:
             if response:
                 _discard(response)
             raise
-        request.is_allowed = lambda: self._is_signed_in(request)
+        request.is_allowed = lambda: _is_admitted(user)
         return response or failure(503, "the dashboard's process ended; it starts again")
-
-    def _is_signed_in(self, request: Request) -> bool:
-        try:
-            self._holder(request)
-        except Denied:
-            return False
-        return True
 
     def _file(self, name: str, status: int = 200) -> Response:
         return Response(status, self._files[name], _TYPES[PurePath(name).suffix])
@@ -143,6 +143,14 @@ class Site:
         response = json_response({})
         response.headers["Set-Cookie"] = cookie
         return response
+
+
+def _is_admitted(user: Callable[[], Identity]) -> bool:
+    try:
+        user()
+    except Denied:
+        return False
+    return True
 
 
 def _discard(response: Response) -> None:

@@ -8,6 +8,7 @@ import msgspec
 
 from convoy.broker.api.customers import CustomerRequests, customer_of
 from convoy.broker.api.operators import OperatorRequests
+from convoy.broker.api.tokens import Tokens
 from convoy.broker.base import halt
 from convoy.broker.base.tasks import Future
 from convoy.broker.cluster import adoption, read_barrier
@@ -55,6 +56,7 @@ class Desk:
         self._verdicts = verdicts
         self._submissions = Submissions(cluster, random, resolve)
         self._tickets = Tickets(cluster, random)
+        self._tokens = Tokens(cluster)
         self.customers = CustomerRequests(cluster, held.tables)
         self.operators = OperatorRequests(cluster, self._tickets, probation)
 
@@ -110,7 +112,8 @@ class Desk:
     async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
         if who.role not in PEOPLE:
             raise Refused(f"{who} may make no requests")
-        if who.role == "viewer" and isinstance(request, rq.Change):
+        is_about_tokens = isinstance(request, rq.MakeToken | rq.RevokeToken)
+        if who.role == "viewer" and isinstance(request, rq.Change) and not is_about_tokens:
             raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
         if self.stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
@@ -161,6 +164,10 @@ class Desk:
                 if request.survival and doubt is None:
                     listing.survives = await survival.survey(self._cluster)
                 return listing
+            case rq.GetTokens():
+                return rq.TokenList(list(self._tokens.visible_to(who).values()))
+            case rq.MakeToken() | rq.RevokeToken():
+                return rq.Done(await tickets.decide(who, request, lambda: self._tokens.prepare(who, request)))
             case rq.Cancel():
                 await tickets.decide(who, request, lambda: customers.prepare_cancel(who, request))
                 return await customers.cancelled(customer, request)

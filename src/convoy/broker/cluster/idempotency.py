@@ -127,6 +127,10 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
             return f"members of {request.company}"
         case rq.SetShare():
             return f"share of {request.company}"
+        case rq.MakeToken():
+            return f"{who.company}: token {request.token_sha256}"
+        case rq.RevokeToken():
+            return f"{who.company}: token {request.token}"
         case rq.Withdraw():
             return f"invitation {request.invitation}"
     return type(request).__name__

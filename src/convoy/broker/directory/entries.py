@@ -18,6 +18,7 @@ from convoy.wire.messages.requests import Act
 from convoy.wire.messages.seating import SeatChange
 from convoy.wire.trust.identity import Identity, InvitedRole
 from convoy.wire.trust.revocation import Holder, Key, Revocation
+from convoy.wire.trust.tokens import Token
 
 
 class Location(Struct, frozen=True):
@@ -267,6 +268,20 @@ class MetricsToken(Entry, frozen=True):
     token_sha256: str
 
 
+class TokenMade(Entry, frozen=True):
+    """A token for /v1."""
+
+    token_sha256: str
+    token: Token
+    waivers: int  # as in Invited
+
+
+class TokenRevoked(Entry, frozen=True):
+    """That token opens nothing any more."""
+
+    token_sha256: str
+
+
 class SignedOut(Entry, frozen=True):
     """A dashboard cookie is void, and with it every copy."""
 
@@ -278,7 +293,7 @@ Effect = (
     Batch | Abandoned | Cancelled | Deleted | Retention | BrokerAdded | BrokerLeaving | BrokerRemoved
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
-    | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived
+    | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
 )  # fmt: skip
 
 

@@ -49,6 +49,8 @@ from convoy.broker.directory.entries import (
     SignedOut,
     SitesSet,
     Stated,
+    TokenMade,
+    TokenRevoked,
     Vouched,
     Withdrawn,
 )
@@ -114,6 +116,7 @@ class Directory:
         self.running_time = RunningTime()
         self.register = Register()
         self.keys = KeyRecords()
+        self.tokens: dict[str, TokenMade] = {}  # by hash
         self.versions: dict[tuple[str, str], str] = {}  # of Convoy, by company and name
         self.adopted: set[str] = set()  # capabilities
         self.metrics_token_sha256: str | None = None
@@ -209,6 +212,10 @@ class Directory:
                     self._closings_to_change(entry.company).may_have_short_lived = True
             case Withdrawn():
                 self.register.withdraw(entry.token_sha256)
+            case TokenMade():
+                self.tokens.setdefault(entry.token_sha256, entry)
+            case TokenRevoked():
+                self.tokens.pop(entry.token_sha256, None)
             case Enrolled():
                 self.register.enrol(entry)
             case Met():
@@ -478,6 +485,9 @@ class Directory:
     def _revoke(self, revocation: Revocation, keeps_closings: bool) -> None:
         """A model stays only if no revoked host had it and another has. Hosts that are up offer anew."""
         supplier, ended = revocation.company, self.register.revoke(revocation)
+        for made in list(self.tokens.values()):
+            if revocation.names(made.token.owner.role, made.token.owner.company, made.token.owner.name):
+                del self.tokens[made.token_sha256]
         hosts, theirs = self.statements.get(supplier, {}), set[str]()
         named = [host for host in hosts if revocation.names("host", supplier, host)]
         gone = [host for host in named if not self.register.holders_of(supplier, host)]

@@ -7,6 +7,7 @@ import tomllib
 import types
 import typing
 from collections.abc import Callable
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -18,6 +19,9 @@ from convoy.scenario.model import limits
 from convoy.text import printable, quoted, suggestion
 
 T = TypeVar("T")
+
+finder: ContextVar[Callable[[Path, str], Path] | None] = ContextVar("finder", default=None)
+"""Stands in for `beside` where the files are someone else's, and must name none of this machine's."""
 
 _TYPE_WORDS = {
     "str": "text in quotes",
@@ -65,7 +69,8 @@ def parse(path: Path) -> dict[str, Any]:
 
 def beside(path: Path, name: str) -> Path:
     """What a name in the file at `path` stands for. A `~` that names no user's home is plain text."""
-    return path.parent / os.path.expanduser(name)
+    find = finder.get()
+    return find(path, name) if find else path.parent / os.path.expanduser(name)
 
 
 def convert(document: dict[str, Any], schema: type[T], path: Path) -> T:

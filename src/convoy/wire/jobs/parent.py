@@ -26,6 +26,10 @@ _READ_BUFFER_BYTES = 1 << 20
 _decode = msgspec.msgpack.Decoder(Ask | Answer).decode
 
 
+def child_environment() -> dict[str, str]:
+    return os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"}
+
+
 def start_child(command: Sequence[str]) -> tuple[subprocess.Popen[bytes], socket.socket]:
     """Runs a module with these arguments. The socket's other end is its standard input."""
     ours, theirs = socket.socketpair()
@@ -33,7 +37,7 @@ def start_child(command: Sequence[str]) -> tuple[subprocess.Popen[bytes], socket
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", *command],
             stdin=theirs.fileno(),
-            env=os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"},
+            env=child_environment(),
         )
     return process, ours
 

@@ -1,9 +1,10 @@
-"""Plain HTTPS on the port of the links: one request a connection, for health, metrics and the dashboard."""
+"""Plain HTTPS on the port of the links: one request a connection, for monitoring, the dashboard and /v1."""
 
 import asyncio
 import logging
 import os
 from collections.abc import Awaitable, Callable
+from functools import partial
 from http import HTTPStatus
 from typing import cast
 from urllib.parse import parse_qsl, unquote
@@ -11,6 +12,7 @@ from urllib.parse import parse_qsl, unquote
 import h11
 from msgspec import Struct
 
+from convoy.errors import Refused
 from convoy.wire.link.channel import HANDSHAKE_LIMIT_S
 from convoy.wire.link.websocket import feed
 from convoy.wire.trust import handshake
@@ -18,9 +20,11 @@ from convoy.wire.trust import handshake
 log = logging.getLogger(__name__)
 
 REQUEST_LIMIT_BYTES = 32 * 1024
+V1 = "/v1/"  # a POST under it is handled before its body is read
 _ANSWER_LIMIT_S = 120.0
 _PIECE_BYTES = 256 * 1024
 _LINK_REQUEST = f"GET {handshake.PATH}".encode()
+_UPLOAD_REQUEST = f"POST {V1}".encode()
 
 
 class Request(Struct):
@@ -31,8 +35,11 @@ class Request(Struct):
     query: dict[str, str]
     headers: dict[str, str]  # names in lower case
     body: bytes = b""
+    repeats_a_key: bool = False  # of the query, which then has its last value
     # A handler sets this if its answer is for some callers only. Once it says no, the rest is not sent.
     is_allowed: Callable[[], bool] | None = None
+    # In place of `body`, for a POST under V1. It gives None if that has more than so many bytes.
+    read_body: Callable[[int], Awaitable[bytearray | None]] | None = None
 
 
 class Response(Struct):
@@ -62,6 +69,8 @@ class Gate(asyncio.Protocol):
         self._request: Request | None = None
         self._writable = asyncio.Event()
         self._writable.set()
+        self._parser = h11.Connection(h11.SERVER)
+        self._arrival: asyncio.Event | None = None  # while a body is still to be read
 
     def review(self) -> None:
         """Cuts off an answer that its reader may no longer have."""
@@ -85,6 +94,10 @@ class Gate(asyncio.Protocol):
             self._answering.cancel()
 
     def data_received(self, data: bytes) -> None:
+        if self._arrival:
+            self._parser.receive_data(data)
+            self._transport.pause_reading()
+            self._arrival.set()
         if self._answering:
             return
         self._data += data
@@ -105,28 +118,57 @@ class Gate(asyncio.Protocol):
         feed(protocol, self._data)
 
     def _read_request(self) -> None:
-        parser = h11.Connection(h11.SERVER)
+        self._parser = parser = h11.Connection(h11.SERVER)
         parser.receive_data(self._data)
+        is_upload = self._data.startswith(_UPLOAD_REQUEST)
         try:
             head, body = parser.next_event(), b""
-            while isinstance(event := parser.next_event(), h11.Data):
+            while not is_upload and isinstance(event := parser.next_event(), h11.Data):
                 body += event.data
         except h11.RemoteProtocolError:
             self._transport.abort()
             return
-        if isinstance(head, h11.Request) and isinstance(event, h11.EndOfMessage):
+        if isinstance(head, h11.Request) and (is_upload or isinstance(event, h11.EndOfMessage)):
             path, _, query = head.target.decode("latin-1").partition("?")
             headers = {name.decode(): value.decode("latin-1") for name, value in head.headers}
             request = Request(head.method.decode(), unquote(path), dict(parse_qsl(query)), headers, body)
+            request.repeats_a_key = len(parse_qsl(query)) > len(request.query)
+            if is_upload:
+                self._arrival = asyncio.Event()
+                request.read_body = partial(self._read_body, int(headers.get("content-length", 0)))
             self._allow_time()
             self._request = request
-            self._answering = asyncio.create_task(self._answer(parser, request))
+            self._answering = asyncio.create_task(self._answer(request))
+
+    async def _read_body(self, announced_bytes: int, most_bytes: int) -> bytearray | None:
+        parser, arrival, body = self._parser, self._arrival, bytearray()
+        assert arrival
+        while max(announced_bytes, len(body)) <= most_bytes:
+            if parser.they_are_waiting_for_100_continue:
+                self._transport.write(parser.send(h11.InformationalResponse(status_code=100, headers=[])))
+            try:
+                event = parser.next_event()
+            except h11.RemoteProtocolError:
+                raise Refused("the request's body is malformed") from None
+            if isinstance(event, h11.EndOfMessage):
+                self._arrival = None
+                self._transport.resume_reading()  # to notice if the caller hangs up
+                self._allow_time()
+                return body
+            if isinstance(event, h11.Data):
+                body += event.data
+                await asyncio.sleep(0)  # or tiny chunks would hold up the broker
+            else:
+                arrival.clear()
+                self._transport.resume_reading()
+                await arrival.wait()
+        return None
 
     def _allow_time(self) -> None:
         self._deadline.cancel()
         self._deadline = asyncio.get_running_loop().call_later(_ANSWER_LIMIT_S, self._transport.abort)
 
-    async def _answer(self, parser: h11.Connection, request: Request) -> None:
+    async def _answer(self, request: Request) -> None:
         try:
             response = await self._http(request) if self._http else Response(404, b"Not found\n")
             head = _head(response)
@@ -134,7 +176,9 @@ class Gate(asyncio.Protocol):
             log.exception("answering %r failed", request.path)
             response = Response(500, b"Internal error\n")
             head = _head(response)
-        self._transport.write(parser.send(head) + (b"" if request.method == "HEAD" else response.body))
+        self._arrival = None  # what is left of a body is dropped as it comes
+        self._transport.resume_reading()
+        self._transport.write(self._parser.send(head) + (b"" if request.method == "HEAD" else response.body))
         if response.file:
             await self._send_file(response.file, request.method != "HEAD")
         self._transport.close()

@@ -19,6 +19,7 @@ from convoy.wire.messages.status import HostStatus, RunStatus, State
 from convoy.wire.messages.survival import Survival
 from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import InvitedRole
+from convoy.wire.trust.tokens import LABEL_CHARACTERS, Scope, Token
 
 MAX_PAGE_BYTES = 8 << 20
 PAGE_RUNS = 5000  # the most statuses in one reply
@@ -532,9 +533,35 @@ class SetMetricsToken(Change):
     token_sha256: str
 
 
+class MakeToken(Change):
+    """Let a bearer token act as the caller under /v1. Reply: Done."""
+
+    token_sha256: str
+    scope: Scope
+    days: float
+    label: Annotated[str, Meta(max_length=LABEL_CHARACTERS)]
+
+
+class RevokeToken(Change):
+    """Reply: Done."""
+
+    token: str  # its id
+
+
+class GetTokens(Request):
+    """Reply: TokenList."""
+
+
+class TokenList(Reply):
+    """Those that the caller may revoke, oldest first."""
+
+    tokens: list[Token]
+
+
 CustomerRequest = (
     Submit | Check | GetStatus | GetBatches | GetModels | GetHosts | GetBrokers | GetJob | GetRows
     | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete | Pause | Keep
+    | MakeToken | RevokeToken | GetTokens
 )  # fmt: skip
 OperatorRequest = (
     AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
@@ -543,5 +570,5 @@ OperatorRequest = (
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
-    | RunIds | Members | SharedTable | Verdicts | Issued | Void
+    | RunIds | Members | SharedTable | Verdicts | Issued | Void | TokenList
 )  # fmt: skip

@@ -1,0 +1,46 @@
+"""Answers that are files. The analyst writes one at a time, and the broker sends and deletes it."""
+
+import os
+import tempfile
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+from urllib.parse import quote
+
+from convoy.client.base.files import Written
+from convoy.client.batches.folder import stem_of
+from convoy.errors import Refused
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.wire.link.http import Response
+
+if TYPE_CHECKING:
+    from convoy.client.results.result import Result
+
+T = TypeVar("T")
+
+_writing = threading.Lock()
+
+
+def of_file(format: str, write: Callable[[Path], T], stem: Callable[[T], str]) -> tuple[Response, T]:
+    with _writing, tempfile.TemporaryDirectory(prefix="convoy-") as folder:
+        draft = Path(folder, f"draft.{format}")
+        written = write(draft)
+        descriptor, path = tempfile.mkstemp(prefix="convoy-download-")
+        os.close(descriptor)
+        draft.chmod(0o600)
+        draft.replace(path)
+    name = quote(f"{stem(written)}.{format}", safe="")
+    headers = {"Content-Disposition": f"attachment; filename*=UTF-8''{name}"}
+    return Response(200, b"", "application/octet-stream", headers, file=path), written
+
+
+def of_result(result: "Result", format: str, most_bytes: int) -> tuple[Response, Written]:
+    """`most_bytes` counts the values, before they are formatted."""
+    cells = 1 + sum(column.variable.cells for column in result.columns)
+    if len(result.steps) * cells * CELL_BYTES > most_bytes:
+        raise Refused(
+            f"a download holds up to {most_bytes >> 20} MiB of values; "
+            f"choose less, or use `convoy results {result.run}`"
+        )
+    return of_file(format, result.write, lambda written: stem_of(written.name) + ".partial" * written.partial)

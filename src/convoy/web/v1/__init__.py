@@ -1,0 +1,1 @@
+"""Plain HTTP for other programs. See docs/http.md, and journal/plain-http.md."""

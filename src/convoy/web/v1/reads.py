@@ -1,0 +1,51 @@
+"""The GETs under /v1. The analyst answers them, with the calls of the Python API."""
+
+from msgspec import Struct
+
+from convoy.client.api import Client
+from convoy.client.reports.verdict import RunReport
+from convoy.web import downloads
+from convoy.web.messages import failure, json_response, read_query, signal_names
+from convoy.web.v1 import routes
+from convoy.wire.link.http import Response
+from convoy.wire.messages.status import ENDED
+
+
+class Verdict(Struct):
+    """`passed` is true if every run has finished and passed its checks."""
+
+    passed: bool
+    runs: list[RunReport]
+
+
+def answer(client: Client, path: str, query: dict[str, str]) -> Response:
+    match path.split("/", 3)[2:]:
+        case ["batches"]:
+            read_query(query, routes.NoQuery)
+            return json_response(routes.Batches(client.batches()))
+        case ["status", target] if target:
+            runs = client.status(target, brief=read_query(query, routes.StatusQuery).brief)
+            return json_response(routes.Status(all(run.state in ENDED for run in runs), runs))
+        case ["report", target] if target:
+            format = read_query(query, routes.ReportQuery).format
+            report = client.report(target, plots=format == "html")
+            if format == "json":
+                return json_response(Verdict(report.passed, report.runs))
+            return downloads.of_file(format, report.write, lambda _: "report")[0]
+        case ["results", run] if run:
+            return _results(client, run, read_query(query, routes.ResultQuery))
+    return failure(404, "there is no such address; /v1/openapi.json lists them")
+
+
+def _results(client: Client, run: str, asked: routes.ResultQuery) -> Response:
+    signals = signal_names(asked.signals) if asked.signals.startswith("[") else asked.signals
+    status, span = client.run(run), {"start_s": asked.start, "stop_s": asked.stop}
+    result = client.result(status, signals=signals, every=asked.every, partial=asked.partial, **span)
+    response, written = downloads.of_result(result, asked.format, routes.RESULT_BYTES)
+    response.headers |= {
+        "Convoy-Rows": str(written.rows),
+        "Convoy-Digest": str(written.digest),
+        "Convoy-State": str(written.state),
+        "Convoy-Warnings": str(len(written.warnings)),
+    }
+    return response
