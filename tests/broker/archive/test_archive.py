@@ -76,6 +76,19 @@ def test_logs_stay_while_one_archive_fails_and_operators_hear_why(fault):
     assert cluster.rows(runs[0]) == toys.lockstep(ring(5))
 
 
+def test_a_file_that_vanishes_after_it_was_read_back_keeps_the_logs_too():
+    cluster = ArchivingCluster()
+    [store] = cluster.stores
+
+    def put(key, data):
+        store.objects = {key: data} | ({} if "/index-" in key else store.objects)
+
+    store.put = put
+    cluster.finish(runs := cluster.submit([ring(5)]))
+    cluster.run(15)
+    assert "vanished" in trouble(cluster) and cluster["b1"].runs() == set(runs)
+
+
 def test_a_damaged_copy_is_passed_over_and_mended():
     cluster = ArchivingCluster(archives=2)
     [run] = archived(cluster, [ring(5)])

@@ -38,9 +38,6 @@ class BrokerConfig(Struct, frozen=True):
     archive: settings.Setting = None
     archive_is_redundant: bool = False
 
-    def __post_init__(self) -> None:
-        settings.check(self.archive, self.archive_is_redundant)
-
 
 def check_location(name: str, location: Location) -> None:
     check_name(name, "broker")
@@ -73,7 +70,9 @@ def load(path: Path) -> BrokerConfig:
                     raise Refused(f"has the same address as {owners[location.address]}")
         with at("brokers"):
             topology_of(config.brokers, config.replicas).check()
-    try:
-        return structs.replace(config, archive=[*settings.places(config.archive, path)] or None)
-    except ValueError as error:
-        raise Refused(f"{path}: {error}") from None
+        config = structs.replace(config, archive=[*settings.places(config.archive, path)] or None)
+        try:
+            settings.check(config.archive, config.archive_is_redundant)
+        except ValueError as error:
+            raise Refused(str(error)) from None
+    return config

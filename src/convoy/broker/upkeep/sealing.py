@@ -100,6 +100,9 @@ class _Writer:
         await self._settle(0)
         file, data = await self._cluster.archive.stores.offload(lambda: files.pack_index(self._index))
         await _store(self._cluster, self._index.batch, file, data)
+        needed = self._index.files()
+        if not all(map(needed.issubset, await self._cluster.archive.stores.listings(self._index.batch))):
+            raise Unavailable("some of its files have vanished since they were read back")
         return file
 
 

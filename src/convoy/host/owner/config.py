@@ -16,6 +16,7 @@ from msgspec import Meta, Struct, field, structs
 
 from convoy.errors import Refused
 from convoy.fmi.package.model import Access, Network
+from convoy.objects.locations import S3
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.patterns import fits
 from convoy.scenario.model.sized_variables import MOST_TEXT_BYTES
@@ -129,39 +130,6 @@ def least(*limits: int | None) -> int | None:
     return min((limit for limit in limits if limit is not None), default=None)
 
 
-class S3(Struct, frozen=True):
-    """The [s3] table."""
-
-    endpoint: str | None = None
-    region: str = "us-east-1"
-    access_key_id: str | None = None
-    secret_access_key: str | None = None
-    # Spares the owner a stored key, a gain that was not measured. Off, so that a host never asks a metadata
-    # service or uses a role that nobody chose. Turn it on where the machine's role is meant for the vault.
-    # journal/policy-across-hosts.md has the like case of AWS variables.
-    instance_credentials: bool = False
-
-    def keys(self) -> tuple[str, ...] | None:
-        """The key's id, its secret and any session token: all from the file, or all from the environment.
-
-        None only if the owner chose the machine's own.
-        """
-        if bool(self.access_key_id) != bool(self.secret_access_key):
-            raise ValueError("s3: give both access_key_id and secret_access_key, or neither")
-        if self.access_key_id and self.secret_access_key:
-            return self.access_key_id, self.secret_access_key
-        if self.instance_credentials:
-            return None
-        key, secret = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
-        if not (key and secret):
-            raise ValueError(
-                "an S3 vault needs access_key_id and secret_access_key under [s3], or AWS_ACCESS_KEY_ID and "
-                "AWS_SECRET_ACCESS_KEY in the environment, or instance_credentials = true"
-            )
-        token = os.environ.get("AWS_SESSION_TOKEN")
-        return (key, secret, token) if token else (key, secret)
-
-
 class HostConfig(Struct, kw_only=True, dict=True):
     """The whole file."""
 
@@ -231,12 +199,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
             if not _CPU_FEATURE.fullmatch(feature):
                 raise ValueError(f'mask_cpu_features: {quoted(feature)} is not a name such as "FMA"')
         self.vault = self.vault or str(self.data.absolute() / "vault")
-        if "://" in self.vault and not re.match(r"s3://[^/]", self.vault):
-            raise ValueError(f'vault: must be a folder or "s3://BUCKET/PREFIX", not {quoted(self.vault)}')
-        if self.s3.endpoint and not re.match(r"https?://[^/\s]+", self.s3.endpoint):
-            raise ValueError(f's3.endpoint: must be like "https://HOST:PORT", not {quoted(self.s3.endpoint)}')
-        if self.vault_is_s3:
-            self.s3.keys()
+        self.s3.check("vault", self.vault)
 
     @property
     def vault_is_s3(self) -> bool:
