@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import threading
+import time
 from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
@@ -36,6 +38,7 @@ logger = logging.getLogger(__name__)
 
 LIVE_KEYS = ("defaults", "policy", "scouts", "scout_cores", "exact_state", "shares")
 _POLL_S = 0.5
+_CALM_POLLS = 5  # while nothing changes, one poll in so many does more than compare the file's bytes
 _TOO_LONG = (
     f"it is closed, as the policies of all models take over {offers.MAX_STATEMENT_BYTES >> 20} MiB; "
     "use patterns in place of lists of names"
@@ -66,6 +69,7 @@ class Rulebook:
         self._closings = HeardClosings()
         self._stored: dict[str, Statement | Heard | None] = {"stated": None, "heard": None}
         self._order: status_file.Order | None = None
+        self._has_work = threading.Event()
         self._disk_work: asyncio.Task[None] | None = None
 
     def _memory_files(self, kind: str) -> list[Path]:
@@ -94,6 +98,8 @@ class Rulebook:
                     await in_thread(partial(_write, self._memory_files(kind), memory))
                     self._stored[kind] = memory
         self._order = await in_thread(read_order)
+        if self._order and self._order.ticket == self.ticket:
+            self._has_work.set()
 
     @property
     def is_settled(self) -> bool:
@@ -168,6 +174,8 @@ class Rulebook:
             self._agent.offer()
         if has_changed:
             self._agent.policy_changed(before)
+        if has_news or not self.is_settled:
+            self._has_work.set()
         return has_news
 
     def _restate(self) -> bool:
@@ -212,17 +220,28 @@ class Rulebook:
     async def follow(self, path: Path) -> None:
         """A file that is half written may be valid, and laxer. So it counts once it is read twice alike."""
         last: HostConfig | str = ""
+        text = None
         while True:
-            await asyncio.sleep(_POLL_S)
             order = self._order
-            found = await in_thread(lambda: _read(path))
+            text, found = await in_thread(partial(self._read_later, path, text))
             if found == last:
                 self._take(found)
                 self._obey(order)  # it was read first, so an edit from before the command is in force
+            else:
+                self._has_work.set()
             last = found
             self._update()  # files may have come or gone that are not on offer
             if not self._disk_work or self._disk_work.done():
                 self._disk_work = asyncio.create_task(self._use_data())
+
+    def _read_later(self, path: Path, text: bytes | None) -> tuple[bytes | None, HostConfig | str]:
+        """After one poll if there is work or the file's text has changed, and otherwise after several."""
+        for _ in range(_CALM_POLLS):
+            time.sleep(_POLL_S)
+            if (new_text := _text(path)) != text or self._has_work.is_set():
+                break
+        self._has_work.clear()
+        return new_text, _read(path)
 
     def _obey(self, order: status_file.Order | None) -> None:
         if self._has_order and not self._own.is_opening:
@@ -252,6 +271,12 @@ class Rulebook:
 def _write(paths: list[Path], memory: Statement | Heard | None) -> None:
     for path in paths:
         unpacked.write(path, memory)
+
+
+def _text(path: Path) -> bytes | None:
+    with contextlib.suppress(OSError):
+        return path.read_bytes()
+    return None
 
 
 def _read(path: Path) -> HostConfig | str:
