@@ -10,7 +10,7 @@ from convoy.master.scouts.member import Lately
 ROUND_S = 0.06
 
 
-def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500, is_weak=False, is_urgent=False):
+def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500, is_weak=False, is_urgent=False, **more):
     member = SimpleNamespace(
         asked=0,
         idle_rounds=0,
@@ -19,7 +19,7 @@ def rounds_at_rest(cpu_s, queue_s=0.0, lag_s=0.0, first_change=500, is_weak=Fals
         is_prompt=lambda usual_s: cpu_s + queue_s < usual_s / 4,
         has_answered=lambda solver, sheet, last_step: last_step < first_change,
     )
-    cadence = Cadence(None, None, range(101, 1101), 40.0, ROUND_S, lag_s, is_weak, is_urgent)
+    cadence = Cadence(None, None, range(101, 1101), 40.0, ROUND_S, lag_s, is_weak, is_urgent, **more)
     return next(rounds for rounds in range(100) if not cadence.rests(member))
 
 
@@ -36,6 +36,11 @@ def test_where_cpu_is_short_a_group_skips_one_round_unless_the_proof_waits_for_i
     assert rounds_at_rest(0.005, **wait) == 1
     assert rounds_at_rest(0.005, **wait, first_change=120) == 0
     assert rounds_at_rest(0.005, **wait, is_urgent=True) == 0
+
+
+def test_where_cores_set_a_loops_pace_only_the_group_that_holds_up_the_proof_goes_twice_running():
+    assert [rounds_at_rest(0.005, is_queued=True, first_change=step) for step in (101, 102)] == [0, 1]
+    assert rounds_at_rest(0.005, is_queued=True, is_urgent=True) == 0
 
 
 def test_in_a_weak_loop_a_group_skips_one_round_unless_the_proof_will_soon_need_it():

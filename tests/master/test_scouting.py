@@ -127,6 +127,19 @@ def test_rounds_do_not_wait_for_a_costly_group(short_windows, monkeypatch):
     assert asked["birch-1"] < 0.7 * max(asked.values())
 
 
+def test_a_loop_whose_scouts_wait_for_cores_takes_its_real_steps_about_once_a_second(
+    short_windows, late_second_copies, monkeypatch
+):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 1000)
+    delay_scouts(monkeypatch, world, world.hosts.values(), 0.15)
+    log = world.submit(scenario)
+    world.run(3)
+    world.traffic.clear()
+    world.run(10)
+    assert 6 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 10
+    assert log.rows() == toys.lockstep(scenario)[: len(log.rows())]
+
+
 def test_a_longer_route_shows_within_seconds_and_leaves_the_window_as_it_was(short_windows):
     world = world_of([0.008] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))

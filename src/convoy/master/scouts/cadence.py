@@ -26,6 +26,7 @@ class Cadence(NamedTuple):
     lag_s: float  # the broker's
     is_weak: bool  # the loop has never had a strong cycle
     is_urgent: bool  # its run needs pace more than the others need its CPU
+    is_queued: bool = False  # cores set its pace, so only a group that holds up the proof goes twice running
 
     def rests(self, member: Member) -> bool:
         """Call this once a round."""
@@ -39,8 +40,8 @@ class Cadence(NamedTuple):
             if member.idle_rounds <= _MOST_REST_ROUNDS and (member.idle_rounds - 1) * self.round_s < rest_s:
                 return True
         dear = max(queue_s, self.lag_s) > _DEAR_SHARE * self.round_s
-        if member.idle_rounds > 1 or self.is_urgent or not (dear or self.is_weak):
+        if member.idle_rounds > 1 or self.is_urgent or not (dear or self.is_weak or self.is_queued):
             return False
-        near_steps = round((_DEAR_NEAR_ROUNDS if dear else _NEAR_ROUNDS) * self.steps_a_round)
-        last_step = min(self.steps.start + near_steps, self.steps.stop - 1)
+        near_rounds = 0.0 if self.is_queued else _DEAR_NEAR_ROUNDS if dear else _NEAR_ROUNDS
+        last_step = min(self.steps.start + round(near_rounds * self.steps_a_round), self.steps.stop - 1)
         return member.has_answered(self.solver, self.sheet, last_step)

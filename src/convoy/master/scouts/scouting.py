@@ -29,6 +29,7 @@ from convoy.wire.messages.stepping import Guess, Scouted
 _WINDOW_BYTES = 16 << 20  # the most that a loop's rows may take over a window
 _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its links
 _FEED_S = 0.4  # real steps go with a guess this often, or alone a little later
+_QUEUED_FEED_S = 1.0  # the same where cores are short, as real steps cost as much Python however few
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _STUCK_S = 3.0
 _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
@@ -71,6 +72,7 @@ class Scouting:
             self.window.tuning.expect_resolutions()
         self._news = self._starved = self._failed = False  # since the last round
         self._was_strong = False
+        self._is_queued = False  # its rounds wait for cores more than for round trips
         self._rounds, self._end_step, self._most_end = 0, 0, exact.plan.steps
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
         self._extended_s = float("-inf")  # when its window's end last moved on
@@ -217,8 +219,17 @@ class Scouting:
         self._renew_echoes(solver, newton)
         usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
         pace, is_urgent = self.window.steps_a_round, self._progress.is_urgent
+        self._is_queued = self._clock.lag_s > usual_s / 2 or any(m.waits_for_a_core for m in self._all)
         cadence = Cadence(
-            solver, exact.sheet, steps, pace, usual_s, self._clock.lag_s, self._is_weak, is_urgent
+            solver,
+            exact.sheet,
+            steps,
+            pace,
+            usual_s,
+            self._clock.lag_s,
+            self._is_weak,
+            is_urgent,
+            self._is_queued,
         )
         resting = [member for member in self._all if cadence.rests(member)]
         asked = [m for m in self._all if m not in resting and self._ask(m, solver, end, usual_s)]
@@ -301,7 +312,9 @@ class Scouting:
             return  # its steps go with its next guess
         else:
             limit = min(marks.proven, ceiling)
-            due_s = member.fed_s + (_FEED_S if member.asked else 1.5 * _FEED_S)
+            due_s = member.fed_s + (_QUEUED_FEED_S if self._is_queued else _FEED_S) * (
+                1 if member.asked else 1.5
+            )
             if now_s < due_s and 4 * (limit - sent) < ceiling - sent and limit < self._exact.end_step:
                 return
         if sent < limit:
