@@ -12,7 +12,7 @@
 enum { MOST_BITS = 56 };                             /* in one call */
 enum { SIZE_BITS = 7, NUMBER_BITS = SIZE_BITS + 64 }; /* a number is its width, and then so many bits */
 
-static inline int width_of(Cell value) { return value ? 64 - __builtin_clzll(value) : 0; }
+static inline int width_of(Cell value) { return 64 - __builtin_clzll(value | 1) - !value; }
 static inline Cell lowest(Cell value, int count) { return value & (((Cell)1 << count) - 1); }
 
 /* It needs a Cell of room beyond what it writes. */

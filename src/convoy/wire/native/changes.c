@@ -3,15 +3,16 @@
  * A cell's change is its difference, as an integer, from the same cell of the base; past the base's end, from
  * the base's last row. Each column begins with the number of rows from its first change on. Those follow in runs.
  * Changes are smooth in time, so a run holds their differences of whichever order takes fewest bits, with the sign
- * in the lowest bit. It names that order and a width. Each value is how much wider it is, in unary, and then its bits.
+ * in the lowest bit. It has that order, a width, how much wider each value is, in unary, and then the values' bits.
  * A column that has a Beat holds only the first row that changed, and the beat's.
  */
 #include "beat.h"
 #include "bits.h"
 
 enum { RUN = 32, ORDER_BITS = 3, MOST_ORDER = 7, WIDTH_BITS = 6, LEAST_HELD_ROWS = 4 };
-enum { ALL_ZERO = 63 };   /* in place of a width */
-enum { MOST_UNARY = 8 }; /* so many zeros say that a number follows */
+enum { ROOM = 40, SAMPLE_GAP = 3 }; /* the former holds a run and the values before it */
+enum { MOST_UNARY = 8, UNARIES = MOST_BITS / (MOST_UNARY + 1) }; /* a value that is so much wider is sent as a number */
+enum { WIDEST = MOST_BITS - (MOST_UNARY - 2), ALL_ZERO = 63 };   /* widths */
 
 typedef struct { const char *rows; Size count, cells; } Base;
 
@@ -40,7 +41,7 @@ typedef struct {
     Size next, end, base_end;
     Beat beat;
     int known, count;
-    Cell changes[MOST_ORDER + RUN];
+    Cell changes[ROOM + 1];
 } Run;
 
 static inline void begin_runs(Run *run, Size row, Size end, Base base, Beat beat) {
@@ -63,52 +64,74 @@ static inline bool next_run(Run *run) {
 }
 
 /* From the order below. The first values keep the highest order that they can have. */
-static inline void take_differences(const Cell *restrict lower, Cell *restrict higher, int order, int count) {
-    memcpy(higher, lower, MOST_ORDER * sizeof(Cell));
-    for (int i = order; i < count; i++) higher[i] = lower[i] - lower[i - 1];
+static inline void take_differences(const Cell *restrict lower, Cell *restrict higher, int order) {
+    for (int i = 1; i <= ROOM; i++) higher[i] = lower[i] - lower[i - 1];
+    for (int i = 0; i < order; i++) higher[i] = lower[i];
 }
 
 static inline Cell code_of(Cell value) { return (value << 1) ^ -(value >> 63); }
 
+/* Of a sample. */
 static inline int widths_of(const Cell *values, int count) {
     int sum = 0;
-    for (int i = 0; i < count; i++) sum += width_of(code_of(values[i]));
+    for (int i = count - 1; i >= 0; i -= SAMPLE_GAP) sum += 63 - __builtin_clzll(code_of(values[i]) << 1 | 1);
     return sum;
 }
 
-static inline void pack_run(Writer *to, const Run *run) {
-    Cell room[2][MOST_ORDER + RUN];
+/* Of a value that is so much wider than its run's width. Its highest bit is then known. */
+static inline int bits_of(int width, int wider) { return width + wider - (wider + MOST_UNARY - 1u) / MOST_UNARY; }
+
+static inline void pack_run(Writer *writer, const Run *run) {
+    Cell room[2][ROOM + 1], any = 0;
     const Cell *best = run->changes;
-    int order = 0, end = run->known + run->count, least = widths_of(best + run->known, run->count);
+    int order = 0, count = run->count, least = widths_of(best + run->known, count);
     for (; least && order < MOST_ORDER; best = room[order++ % 2]) {
-        take_differences(best, room[order % 2], order + 1, end);
-        int sum = widths_of(room[order % 2] + run->known, run->count);
+        take_differences(best, room[order % 2], order + 1);
+        int sum = widths_of(room[order % 2] + run->known, count);
         if (sum >= least) break;
         least = sum;
     }
-    int width = Py_MIN((least - run->count / 4) / run->count, ALL_ZERO - 1);
-    put_bits(to, (least ? width : ALL_ZERO) << ORDER_BITS | order, WIDTH_BITS + ORDER_BITS);
-    for (int i = run->known; least && i < end; i++) {
-        Cell code = code_of(best[i]);
-        int wider = width_of(code >> width), size = width + wider - (wider > 0); /* its highest bit is then known */
-        if (wider < MOST_UNARY && wider + size < MOST_BITS) put_bits(to, (lowest(code, size) << 1 | 1) << wider, wider + 1 + size);
-        else put_bits(to, 0, MOST_UNARY), put_number(to, code);
+    Cell *codes = room[order % 2];
+    for (int i = 0; i < count; i++) any |= codes[i] = code_of(best[run->known + i]);
+    int samples = (count + SAMPLE_GAP - 1) / SAMPLE_GAP, width = Py_MIN((least - samples / 4) / samples, WIDEST), widers[RUN];
+    Writer to = *writer;
+    put_bits(&to, (any ? width : ALL_ZERO) << ORDER_BITS | order, WIDTH_BITS + ORDER_BITS);
+    for (int i = 0; any && i < count;) {
+        Cell bits = 0;
+        int size = 0;
+        for (int end = Py_MIN(i + UNARIES, count); i < end; i++) {
+            int wider = width_of(codes[i] >> width);
+            size += widers[i] = Py_MIN(wider, MOST_UNARY), bits |= (Cell)1 << size++;
+        }
+        put_bits(&to, bits, size);
     }
+    for (int i = 0; any && i < count; i++)
+        if (widers[i] == MOST_UNARY) put_number(&to, codes[i]);
+        else put_bits(&to, lowest(codes[i], bits_of(width, widers[i])), bits_of(width, widers[i]));
+    *writer = to;
 }
 
-static inline void unpack_run(Reader *from, Run *run) {
-    int order = take_bits(from, ORDER_BITS), width = take_bits(from, WIDTH_BITS), end = run->known + run->count;
-    Cell *values = run->changes;
+static inline void unpack_run(Reader *reader, Run *run) {
+    Reader from = *reader;
+    int order = take_bits(&from, ORDER_BITS), width = take_bits(&from, WIDTH_BITS), end = run->known + run->count;
+    int count = width > WIDEST ? 0 : run->count, widers[RUN];
+    Cell *values = run->changes, *fresh = values + run->known;
     for (int each = 1; each <= order; each++)
         for (int i = run->known - 1; i >= each; i--) values[i] -= values[i - 1];
-    if (width == ALL_ZERO) memset(values + run->known, 0, RUN * sizeof(Cell));
-    for (int i = run->known; width != ALL_ZERO && i < end; i++) {
-        Cell bits = peek_bits(from), code;
-        int wider = __builtin_ctzll(bits | 1 << MOST_UNARY), size = (width + wider - (wider > 0)) % 64;
-        if (wider == MOST_UNARY) from->at += MOST_UNARY, code = take_number(from);
-        else code = lowest(bits >> wider >> 1, size) | (Cell)(wider > 0) << size, from->at += wider + 1 + size;
-        values[i] = (code >> 1) ^ -(code & 1);
+    if (!count) memset(fresh, 0, RUN * sizeof(Cell));
+    for (int i = 0; i < count;) {
+        Cell bits = peek_bits(&from) | ~(Cell)0 << MOST_BITS;
+        int size = 0;
+        for (int end = Py_MIN(i + UNARIES, count); i < end; i++, bits &= bits - 1)
+            widers[i] = __builtin_ctzll(bits) - size, size = __builtin_ctzll(bits) + 1;
+        from.at += size;
     }
+    for (int i = 0; i < count; i++) {
+        int size = bits_of(width, widers[i]);
+        Cell code = widers[i] >= MOST_UNARY ? take_number(&from) : take_bits(&from, size) | (Cell)(width + widers[i] - size) << size;
+        fresh[i] = (code >> 1) ^ -(code & 1);
+    }
+    *reader = from;
     for (order = Py_MIN(order, end); order > 0; order--) {
         Cell sum = values[order - 1];
         for (int i = order; i < end; i++) values[i] = sum += values[i];
