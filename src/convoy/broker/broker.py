@@ -32,6 +32,7 @@ from convoy.broker.runs.disk_budget import Stock
 from convoy.broker.runs.local_runs import Held
 from convoy.broker.runs.local_status import Reporter
 from convoy.broker.runs.salvage import OldStore, Salvage
+from convoy.broker.runs.saved_inputs import InputService
 from convoy.broker.runs.seats import SeatDesk
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
@@ -54,6 +55,7 @@ from convoy.wire.messages.hosting import Load, Offer, OfferPart
 from convoy.wire.messages.leaving import Leave
 from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
 from convoy.wire.messages.receipts import Receipts
+from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.messages.stepping import FromHost
 from convoy.wire.trust import override_code
 from convoy.wire.trust.identity import Identity
@@ -153,6 +155,7 @@ class Broker:
         self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
         self.operators.set_aside = self._salvage.directory_positions
         self.membership = desk.operators.membership
+        self._inputs = InputService(cluster, self.held)
         self._leaving = leaving_hosts.LeavingHosts(cluster, probation, self.membership.record)
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug, masters.on_lead = shell.crashed, precedents.Precedents(cluster).note_led
@@ -437,6 +440,8 @@ class Broker:
                 return await admitter.answer(self.cluster, self.held, question)
             case peer_wire.ReadRows():
                 return await self.held.reader.read_rows(question)
+            case peer_wire.ReadInputs():
+                return await self._inputs.read(question)
             case peer_wire.ReadJob():
                 return self.held.reader.read_job(question)
             case peer_wire.Judge():
@@ -499,6 +504,9 @@ class Broker:
             return
         if type(message) is Leave:
             self._tasks.spawn(self._leaving.leave(host)).then(partial(self._shell.to_host, host.name))
+            return
+        if type(message) is AskInputs:
+            self._tasks.spawn(self._inputs.serve(host, message)).then(partial(self._shell.to_host, host.name))
             return
         if type(message) is OfferPart:
             self.cluster.catalogue.gather(host.company, host.name, message.models)

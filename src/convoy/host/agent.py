@@ -153,8 +153,9 @@ class Agent:
         distrusted = sorted(self.unfaithful), sorted(self.unlike_scouts), sorted(self.lost_scouts)
         room = config.cores, config.memory_bytes
         unready = sorted(self.library.overruled) if self.awaits_closings else self.library.unready
-        awaited = unready, self.library.coming
-        self.shell.send(broker, Offer(models, *room, self.statement, *distrusted, *awaited))
+        offer = Offer(models, *room, self.statement, *distrusted, unready, self.library.coming)
+        offer.unoffered = {} if self.awaits_closings else self.library.unoffered
+        self.shell.send(broker, offer)
 
     def policy_changed(self, before: HostConfig) -> None:
         """Ends what is no longer allowed. `before` has the policy that held until now."""

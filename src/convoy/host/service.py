@@ -25,6 +25,7 @@ from convoy.host.base.worker_messages import TRANSIT
 from convoy.host.distrusted_builds import Unfaithful
 from convoy.host.links.allowed_addresses import Reach
 from convoy.host.links.brokers import BrokerBook, BrokerFile
+from convoy.host.links.input_fetcher import InputFetcher
 from convoy.host.links.receipts import ReceiptFile
 from convoy.host.models.library import Library
 from convoy.host.owner import status_file
@@ -42,6 +43,7 @@ from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
 from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
 from convoy.wire.messages.offers import in_parts
+from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.stepping import ForCopy, Guess, Inputs, ToHost
 from convoy.wire.trust.identity import Barred, Credentials
 
@@ -81,6 +83,7 @@ class Service:
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
         self._links: dict[str, Link] = {}
+        self._inputs = InputFetcher(config.data, self._links)
         self._waiting: dict[Link, dict[str, None]] = {}  # the copies that wait for room on each
         self._offers: dict[Link, Offer] = {}  # likewise
         self._brokers = BrokerBook(config.brokers)
@@ -204,6 +207,8 @@ class Service:
         if kind is Guess or kind is Inputs:
             return
         self._loop.call_soon(self._agent.review)
+        if isinstance(message, SavedInputs):
+            self._inputs.hear(message)
         if isinstance(message, Pins):
             self._library.pinned.hear(broker, message)
             self._snapshots.distrust(message.revoked)
@@ -255,7 +260,7 @@ class Service:
             self._follow_brokers()
             gc.freeze()
             jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy, self._note_usage
-            await asyncio.gather(self._beat(), *map(_persist, jobs))
+            await asyncio.gather(self._beat(), *map(_persist, (*jobs, self._inputs.follow)))
         finally:
             self._agent.on_room = lambda: None
             self._evict_all()  # for the audit log

@@ -21,7 +21,7 @@ from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.blocks import cut, unpack
 from convoy.wire.formats.records import Job, Kind
-from convoy.wire.messages.peers import ReadJob, ReadRows
+from convoy.wire.messages.peers import ReadInputs, ReadJob, ReadRows
 from convoy.wire.messages.requests import MAX_DIGEST_BYTES, Rows
 
 _DIGEST_BYTES_A_SLICE = 128 << 10  # packed
@@ -35,10 +35,12 @@ def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
 
 
 async def ask_replicas(
-    cluster: Cluster, question: ReadJob | ReadRows, answer_type: Any, here_first: bool = True
+    cluster: Cluster, question: ReadInputs | ReadJob | ReadRows, answer_type: Any, here_first: bool = True
 ) -> Any:
     """Asks each in turn about a committed run. None if none answers. For an archived one it may raise."""
     if cluster.directory.seal_of(question.run):
+        if isinstance(question, ReadInputs):
+            raise Refused("the run has been archived, and no archive has its initialisation")
         return await _from_archive(cluster, question)
     own = [cluster.name] if cluster.logs.holds(question.run) and here_first else []
     # Any other broker may hold it by now, if a replica has been replaced.

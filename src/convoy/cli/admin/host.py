@@ -14,7 +14,7 @@ import typer
 
 from convoy.cli.base import model_access
 from convoy.cli.base.logs import start_logging
-from convoy.cli.base.output import print_json, say
+from convoy.cli.base.output import print_json, say, table
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.host.owner import access_log, config, cpu_mask, status_file
 from convoy.text import listed
@@ -244,6 +244,45 @@ def show_audit(
             say(f"  {key}:")
             for line in str(text).splitlines():
                 say(f"    {line}")
+
+
+@app.command()
+def usage(context: typer.Context, path: ConfigFile = None, as_json: Json = False) -> None:
+    """Add up the audit log's instances and CPU time, by month, customer and model."""
+    from convoy.host.commands.usage import add_up
+
+    sums = add_up(access_log.entries(_load(context, path)))
+    if as_json:
+        print_json({"usage": sums})
+        return
+    rows = (
+        [u.month, u.customer, u.model, u.instances, f"{u.cpu_s:,.1f}", f"{u.scout_cpu_s:,.1f}"] for u in sums
+    )
+    table(["month", "customer", "model", ">instances", ">CPU s", ">of it, scouts"], rows)
+
+
+@app.command()
+def replay(
+    context: typer.Context,
+    reference: Annotated[str, typer.Argument(metavar="REFERENCE", help="From an error, or the audit log.")],
+    path: ConfigFile = None,
+    csv_folder: Annotated[
+        Path | None,
+        typer.Option(
+            "--csv", metavar="DIR", file_okay=False, help="Write each unit's inputs there, for FMPy."
+        ),
+    ] = None,
+) -> None:
+    """Run a group of units again on the inputs that its run saved, with the models' logging on.
+
+    Exit status: 0 if it gives the saved rows and no model fails; 1 if not; 2 refused input.
+    """
+    from convoy.host.commands import replaying
+
+    settings = _load(context, path)
+    cpu_mask.restart_masked(settings.mask_cpu_features)
+    if not replaying.replay(settings, reference, csv_folder):
+        raise typer.Exit(1)
 
 
 def qualify(

@@ -27,6 +27,8 @@ static bool failure(Call *call) {
 
 static bool last_reading(Call *call) { return give(call, "y", call->loop->reading, call->loop->reading_cells * sizeof(Cell)); }
 
+static bool last_staged(Call *call) { return give(call, "y", call->loop->staged, call->loop->staged_cells * sizeof(Cell)); }
+
 static bool read_outputs(Call *call) { return ready(call, INITIALISING) && loop_read(call->loop) && last_reading(call); }
 
 static bool set_inputs(Call *call) {
@@ -200,6 +202,7 @@ static const struct {
     {"has_ended", has_ended},
     {"warning_texts", warning_texts},
     {"last_reading", last_reading},
+    {"last_staged", last_staged},
     {"create", create},
     {"share_progress", share_progress},
     {"add_unit", add_unit},

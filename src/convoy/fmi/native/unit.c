@@ -145,17 +145,18 @@ static bool load(Loop *loop, Unit *unit, const char *path) {
 static bool instantiate(Loop *loop, Unit *unit) {
     void *function = unit_function(loop, unit, unit->version == 2 ? "Instantiate" : "InstantiateCoSimulation");
     if (!function) return false;
+    bool logs = getenv("CONVOY_MODEL_LOGGING"); /* `convoy host replay` sets it */
     fill_heaps_gaps();
     if (unit->version == 2) {
         typedef FMI void *Instantiate(const char *, int, const char *, const char *, void *, int visible, int logging);
         void *callbacks[] = {log2_, MODELS(calloc), MODELS(free), NULL, unit};
         memcpy(unit->callbacks, callbacks, sizeof callbacks);
         unit->instance = ((Instantiate *)function)(unit->name, FMI2_CO_SIMULATION, unit->token, unit->resources,
-                                                   unit->callbacks, 0, 0);
+                                                   unit->callbacks, 0, logs);
     } else {
         typedef FMI void *Instantiate(const char *, const char *, const char *, bool visible, bool logging, bool events,
                                       bool early_return, const uint32_t *, size_t, void *, void *log, void *update);
-        unit->instance = ((Instantiate *)function)(unit->name, unit->token, unit->resources, false, false,
+        unit->instance = ((Instantiate *)function)(unit->name, unit->token, unit->resources, false, logs,
                                                    unit->uses_events, false, NULL, 0, unit, log3, NULL);
     }
     return unit->instance || unit_fail(loop, unit, "load", "Instantiate returned no instance");

@@ -11,7 +11,7 @@ from convoy.fmi.package import cell_layout
 from convoy.fmi.package.cell_layout import Placed
 from convoy.fmi.package.model import Model, Pace
 from convoy.fmi.run import ranges
-from convoy.fmi.run.deferred_init import Member
+from convoy.fmi.run.deferred_init import Member, Waking
 from convoy.fmi.run.homes import Home
 from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.progress import noting_full_disk
@@ -62,6 +62,20 @@ def assemble(
     for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
         _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
     return loop, members
+
+
+def feeds_alone(spec: GroupSpec, model: Model, home: Home) -> tuple[Loop, list[Placed]]:
+    """A started loop that works out one unit's inputs and loads no model, and where those are staged."""
+    (unit,) = spec.units
+    model = sized_variables.fitted(model, unit.parameters, unit.may_end, unit.text_cells)
+    inputs, staged_cells = cell_layout.place(_connected(unit, model), 0)
+    loop, member = Loop(home, spec.input_cells, 0, 0, staged_cells), Member(unit, model, inputs, [], [])
+    for feed, placed in zip(unit.feeds, member.fed(), strict=True):
+        _add_feed(loop, 0, member, feed, placed)
+    loop.initialise()
+    Waking(loop, [member], ())  # for the elements that nothing feeds
+    loop.start()
+    return loop, inputs
 
 
 def _pace(member: Member, step_s: float, care: Care, told_stop: bool) -> Pace:

@@ -192,6 +192,10 @@ class Loop:
         """As `read` gives it, but with no call of a model, and after a failure too."""
         return self._bytes("last_reading")
 
+    def last_staged(self) -> bytes:
+        """The values of the connected inputs in the last step."""
+        return self._bytes("last_staged")
+
     def failure(self) -> tuple[int, int, str, str] | None:
         """The unit's index, the step, the kind and the detail."""
         return _with_texts(self.ask("failure")) or None

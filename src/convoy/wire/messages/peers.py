@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
+from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.messages.seating import SeatNews
 from convoy.wire.messages.verdicts import Case
 
@@ -110,6 +111,14 @@ class ReadJob(Part):
 
     run: str
     has_rows: bool = False  # as in `requests.GetJob`
+
+
+class ReadInputs(Part):
+    """Answer: SavedInputs, or None."""
+
+    run: str
+    supplier: str
+    question: AskInputs
 
 
 class ReadTable(Part):
@@ -264,6 +273,7 @@ Question = (
     | Propose
     | Survey
     | ReadJob
+    | ReadInputs
     | ReadTable
     | ReadRows
     | Judge

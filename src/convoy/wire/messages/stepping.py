@@ -31,6 +31,7 @@ from convoy.wire.messages.hosting import (
 )
 from convoy.wire.messages.leaving import Farewell, Leave
 from convoy.wire.messages.receipts import Receipt, Receipts
+from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
 from convoy.wire.messages.seating import Ledger, Tally
 
 PART_BYTES = 1 << 20
@@ -334,6 +335,7 @@ ToHost = (
     | Elsewhere
     | Tally
     | Farewell
+    | SavedInputs
     | Reserve
     | Start
     | StartPart
@@ -346,4 +348,4 @@ ToHost = (
     | Release
 )
 FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | Leave | FromCopy
+FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy

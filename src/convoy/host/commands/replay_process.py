@@ -1,0 +1,76 @@
+"""The process that runs a group for `replaying`, in the folder that holds its order and its pages."""
+
+import ctypes
+import math
+import os
+from itertools import count, takewhile, zip_longest
+from pathlib import Path
+
+import msgspec
+
+from convoy.errors import ConvoyError
+from convoy.fmi.package.model import Model
+from convoy.fmi.run import progress
+from convoy.fmi.run.input_files import RecordingHousehold
+from convoy.fmi.run.split_group import Ensemble
+from convoy.fmi.run.unit_process import Household
+from convoy.fmi.sandbox import child_programs, isolate
+from convoy.host.base.replay_files import page_file
+from convoy.host.models import unpacked
+from convoy.scenario.model.interface import CELL_BYTES
+from convoy.text import printable
+from convoy.wire.messages.saved_inputs import SavedInputs
+from convoy.wire.messages.stepping import Beginning
+
+ORDER, PROGRESS = "order", "progress"
+_LOGGING = "CONVOY_MODEL_LOGGING"  # native/unit.c reads it
+
+
+def _replay(folder: Path, progress_fd: int) -> str:
+    """Gives the verdict if all went as in the run."""
+    order = unpacked.read_surely(folder / ORDER, tuple[list[Model], str | None])
+    first = unpacked.read_surely(page_file(folder, 0), SavedInputs)
+    assert order and first and first.spec
+    (models, csv_folder), spec = order, first.spec
+    beginning = (
+        msgspec.msgpack.decode(first.beginning, type=Beginning) if first.beginning else Beginning([], b"")
+    )
+    if not first.beginning:
+        print("The run saved no inputs, as it never began. So inputs keep their start values.", flush=True)
+    household = RecordingHousehold(Path(csv_folder)) if csv_folder else Household()
+    household.settle(folder, models)
+    group = Ensemble(spec, models, folder, progress_fd, beginning.care, household)
+    group.read()
+    for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
+        group.set(inputs, gaps)
+        group.read()
+    differing = [0] if group.start() != beginning.row and first.beginning else []
+    row_bytes = spec.output_cells * CELL_BYTES
+    for page in takewhile(bool, (unpacked.read_surely(page_file(folder, n), SavedInputs) for n in count())):
+        assert page
+        done, rows = group.advance(page.inputs, page.count, math.inf)
+        parts = (slice(n * row_bytes, (n + 1) * row_bytes) for n in range(min(done, page.saved_count)))
+        steps = enumerate(parts, page.question.first_step)
+        differing = differing or [step for step, part in steps if rows[part] != page.outputs[part]]
+    problems = [f"The rows differ from the saved ones, first at step {step}" for step in differing[:1]]
+    if problems := problems + [str(group.failure)] * bool(group.failure):
+        raise ConvoyError(". ".join(problems))
+    return f"No model failed in {group.step:,} steps, and no row differs from the saved ones"
+
+
+def main() -> None:
+    child_programs.join(child_programs.family_of(folder := Path.cwd()))
+    progress_fd, status = progress.create(folder / PROGRESS), 0
+    os.environ[_LOGGING] = "1"
+    isolate.dedicate_process()
+    try:
+        verdict = _replay(folder, progress_fd)
+    except (ConvoyError, OSError) as error:
+        verdict, status = str(error), 1
+    ctypes.CDLL(None).fflush(None)
+    print(printable(verdict), flush=True)
+    os._exit(status)  # a model may block while it is unloaded
+
+
+if __name__ == "__main__":
+    main()
