@@ -40,6 +40,17 @@ Only files that the host has begun to prepare are named. One that waits for a po
 
 ## Measured
 
+`experiments/public_windows.py` probed the FMUs with a 64-bit Windows library in the public collection of [the runner's page](runner.md#making-it-the-default). The FMI cross-check was too large to fetch, so none had `CPUtime`.
+
+| Of 107 files | |
+| --- | --- |
+| Refused as on Linux: FMI 1.0, model exchange, or a misnamed library | 17 |
+| Refused, as it needs Microsoft's debugging runtime | 1 |
+| Do not start: two Overture wrappers of another program, which take no step on Linux either | 2 |
+| **Step, repeat themselves, and have scouts that give their rows** | **87** |
+| Of 82 with a Linux build that runs, the same bits for up to 300 steps | 80 |
+| Of 23 that declare saved states, continue from one in a new process | 21 |
+
 `experiments/wine_costs.py` ran the Linux and the Windows build of three public FMUs alternately, three times each, on a busy machine. Ranges are from the best to the worst.
 
 | | Start, Linux | Start, Wine | Step, Linux | Step, Wine | Wine's own memory |
