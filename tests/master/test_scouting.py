@@ -140,6 +140,17 @@ def test_a_loop_whose_scouts_wait_for_cores_takes_its_real_steps_about_once_a_se
     assert log.rows() == toys.lockstep(scenario)[: len(log.rows())]
 
 
+def test_in_a_long_run_both_copies_of_a_group_take_their_steps_about_once_a_second(short_windows):
+    world = world_of([0.06] * 4)
+    log = world.submit(toys.ring(SUPPLIERS, 10**6))
+    world.run(22)
+    world.traffic.clear()
+    before = log.status().saved_step
+    world.run(10)
+    assert 14 <= world.traffic["Inputs"] / len(SUPPLIERS) <= 20
+    assert log.status().saved_step > 1.3 * before
+
+
 def test_a_longer_route_shows_within_seconds_and_leaves_the_window_as_it_was(short_windows):
     world = world_of([0.008] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))

@@ -36,6 +36,7 @@ _EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries
 _EARLY_SEAT_SHARE, _YIELD_SEAT_SHARE = 0.5, 0.75  # likewise of seats; they are ended beyond the second
 _EARLY_TRIES = 3
 _TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
+_REST_S = 1.0  # between its blocks, each of which costs an exchange and a look into the log
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
 _GATHER_S = 2.0  # a cohort waits for copies that are still starting until none has come for so long
 _MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
@@ -395,18 +396,22 @@ class Repeats:
             self.feed(member)
 
     def feed(self, copy: Copy) -> None:
-        exact, stream = self._exact, copy.stream
+        exact, stream, state = self._exact, copy.stream, copy.slot.repeating
+        rests = not exact.is_complete and self._clock.now_s < state.level_s + _REST_S
         if copy.is_sample:
             if stream.attached:
                 self._follow_sample(copy)
-        elif not self._awaits_cohort(copy):
+        elif not (rests or self._awaits_cohort(copy)):
             saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
             if copy.placed_s < self._complete_s or copy.placed_s == self._begun_s:
                 saved = min(saved, self._ageing.step)
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
             half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1
+            sent = stream.sent
             self._feeder.feed(copy, min(saved, (done // half + 2) * half))
+            if sent < saved <= stream.sent:
+                state.level_s = self._clock.now_s
 
 
 def reached_step(slot: Slot) -> int:

@@ -29,7 +29,7 @@ from convoy.wire.messages.stepping import Guess, Scouted
 _WINDOW_BYTES = 16 << 20  # the most that a loop's rows may take over a window
 _FIRST_BYTES = 64 << 10  # the same at first, before anything is known of its links
 _FEED_S = 0.4  # real steps go with a guess this often, or alone a little later
-_QUEUED_FEED_S = 1.0  # the same where cores are short, as real steps cost as much Python however few
+_RARE_FEED_S, _MANY_ROUNDS = 1.0, 300  # the same where cores are short, or after so many rounds
 _GATHER_S = 2.0  # a loop that is short of inputs waits this long at most for half a window of them
 _STUCK_S = 3.0
 _PATIENCE_S = 0.5  # while an answer takes longer than this and a round trip, the loop takes plain steps too
@@ -72,7 +72,7 @@ class Scouting:
             self.window.tuning.expect_resolutions()
         self._news = self._starved = self._failed = False  # since the last round
         self._was_strong = False
-        self._is_queued = False  # its rounds wait for cores more than for round trips
+        self._feed_s = _FEED_S
         self._rounds, self._end_step, self._most_end = 0, 0, exact.plan.steps
         self._round_s, self._round_front = clock.now_s, stage.released  # of the last round
         self._extended_s = float("-inf")  # when its window's end last moved on
@@ -169,9 +169,6 @@ class Scouting:
 
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
-        if self._rests_on_snapshot():
-            self.recall()
-            return
         now_s, waits, late, crowded = self._clock.now_s, False, self.window.is_wary, False
         for member in self._all:
             if member.asked:
@@ -184,6 +181,9 @@ class Scouting:
                     else:
                         late = True
         if waits and not (late or crowded):
+            return
+        if self._rests_on_snapshot():
+            self.recall()
             return
         if self._solver and not waits and now_s >= self._round_s + self.window.gap_s:
             self._proof.extend()
@@ -219,17 +219,11 @@ class Scouting:
         self._renew_echoes(solver, newton)
         usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
         pace, is_urgent = self.window.steps_a_round, self._progress.is_urgent
-        self._is_queued = self._clock.lag_s > usual_s / 2 or any(m.waits_for_a_core for m in self._all)
+        lag_s = self._clock.lag_s
+        is_queued = lag_s > usual_s / 2 or any(member.waits_for_a_core for member in self._all)
+        self._feed_s = _RARE_FEED_S if is_queued or self._rounds > _MANY_ROUNDS else _FEED_S
         cadence = Cadence(
-            solver,
-            exact.sheet,
-            steps,
-            pace,
-            usual_s,
-            self._clock.lag_s,
-            self._is_weak,
-            is_urgent,
-            self._is_queued,
+            solver, exact.sheet, steps, pace, usual_s, lag_s, self._is_weak, is_urgent, is_queued
         )
         resting = [member for member in self._all if cadence.rests(member)]
         asked = [m for m in self._all if m not in resting and self._ask(m, solver, end, usual_s)]
@@ -312,9 +306,7 @@ class Scouting:
             return  # its steps go with its next guess
         else:
             limit = min(marks.proven, ceiling)
-            due_s = member.fed_s + (_QUEUED_FEED_S if self._is_queued else _FEED_S) * (
-                1 if member.asked else 1.5
-            )
+            due_s = member.fed_s + self._feed_s * (1 if member.asked else 1.5)
             if now_s < due_s and 4 * (limit - sent) < ceiling - sent and limit < self._exact.end_step:
                 return
         if sent < limit:
