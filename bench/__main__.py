@@ -8,6 +8,7 @@ BENCHMARKS = {
     "vehicles": "steps a round trip and scout steps a step, for single vehicles 60 ms away",
     "night": "an example's whole batch on one machine: time, CPU, bytes and memory",
     "campaign": "a study of many short runs: time, CPU a run, processes, and its commands",
+    "fair": "a colleague's run behind a busy batch, and what two companies get for their shares",
     "backlog": "what a batch of 100,000 waiting runs costs the brokers, and a colleague",
     "deployed": "the same on separate machines: time, CPU, scout bytes, the slowest runs and pauses",
     "commands": "how long an engineer's commands and the dashboard take on a cluster",

@@ -65,6 +65,23 @@ def test_a_loop_behind_one_in_lockstep_keeps_its_scouts_and_takes_few_rounds():
     assert status.ended_at - status.started_at < 1000 * 0.06 * 1.05
 
 
+@pytest.mark.parametrize(
+    ("batch_runs", "is_crowded", "cpu_s"),
+    [(5000, True, 0.2), (400, True, 0.2), (5000, False, 0.2), (5000, True, 0)],
+)
+def test_only_a_large_batch_on_crowded_machines_gives_up_scouts_that_use_more_cpu_than_they_save(
+    short_windows, monkeypatch, batch_runs, is_crowded, cpu_s
+):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 500)
+    monkeypatch.setattr(toys.ToyGroup, "scouted", lambda group: group._answer._replace(cpu_s=cpu_s / 10))
+    monkeypatch.setattr(scouting.Scouting, "_is_crowded", lambda *_: is_crowded)
+    log = world.submit(scenario, batch_runs=batch_runs)
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    is_dear = batch_runs > 1000 and is_crowded and cpu_s
+    assert log.status().loops[0].scouts_off == (scouting.TOO_DEAR if is_dear else None)
+
+
 def delay_scouts(monkeypatch, world, hosts, seconds):
     """Their scouts take so long, while their real units go on."""
 

@@ -167,6 +167,7 @@ class Host:
             **{"cores": 1.0, "memory_bytes": 1 << 30, "recovery_target_s": 1.0, "vault": "/v", **settings},
         )  # fmt: skip
         self.agent, self.link, self.cut = None, None, False
+        self.unoffered = {}
         self.has_data = False  # of an earlier life
         self.start()
 

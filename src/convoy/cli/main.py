@@ -35,7 +35,7 @@ COMMANDS = {
     "results": Command("customer.results", "results", "Write results as Parquet, CSV or MDF4."),
     "dashboard": Command("customer.dashboard", "dashboard", "Open the dashboard in a browser."),
     "cancel": Command("customer.runs", "cancel", "End runs and free their places."),
-    "pause": Command("customer.runs", "pause", "Start no more of a batch's runs for now."),
+    "pause": Command("customer.runs", "pause", "Hold a batch's runs, and free their hosts and seats."),
     "resume": Command("customer.runs", "resume", "Go on with a paused batch."),
     "models": Command("customer.catalogue", "models", "List or describe the models on offer."),
     "check": Command("customer.scenarios", "check", "Check scenarios without running them."),

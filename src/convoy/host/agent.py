@@ -219,7 +219,7 @@ class Agent:
             tenant = self.tenants.get(message.copy)
             if tenant is not None and tenant.master == broker:
                 tenant.receive(message)
-                if message.copy in self.places.starts.under_way and type(message) is not Exchange:
+                if message.copy in self.places.starts.under_way:  # its models are loaded
                     self.places.starts.drop(message.copy)
                     self._review_due = True
                     self.on_room()

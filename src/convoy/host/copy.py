@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.symbols import UNBOUND_STATUS
 from convoy.host.admission.shedding import Burden
+from convoy.host.admission.turns import Gate, Turns
 from convoy.host.base.io_interface import DISK_FULL, Shell
 from convoy.host.base.worker_messages import (
     Broke,
@@ -74,6 +75,7 @@ class Landlord(Protocol):
     library: Library
     meter: Meter
     shell: Shell
+    turns: Turns
     unlike_scouts: set[str]
     disk_hangs: bool
     tenants: dict[str, "Tenant"]
@@ -103,6 +105,7 @@ class Tenant:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
         self._worker = shell.start_worker(self)
+        self._gate = Gate(agent.turns, place, self._worker.send)
         self._dues = Dues(agent.meter)
         self.standstill = Standstill(self._worker)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
@@ -145,7 +148,7 @@ class Tenant:
             is_bare = self.has_images and not self.snapshotting.wants_origin
             self._held = []
             if not is_bare:
-                self._worker.send(create)
+                self._gate.send(create)
             self.snapshotting.fetch(start.snapshot_step, partial(self._restore, create if is_bare else None))
         else:
             self._ask(create)
@@ -166,11 +169,11 @@ class Tenant:
 
     def _ask(self, message: ToWorker) -> None:
         self._dues.note_sent(message, self._shell.now_s())
-        self._worker.send(message)
+        self._gate.send(message)
 
     def _restore(self, create: Create | None, snapshot: Path | None) -> None:
         if create:
-            self._worker.send(replace(create, is_bare=bool(snapshot)))
+            self._gate.send(replace(create, is_bare=bool(snapshot)))
         if not snapshot and self._start.second_chance:
             self._second_chance = SecondChance(self.place, self._start.snapshot_step, self._shell)
         held, self._held = self._held or [], None
@@ -241,7 +244,7 @@ class Tenant:
                 self._tell(Scouted(message.copy, message.turn, 0, b"", 0.0, off, number=message.number))
                 return
         elif type(message) is Guess:
-            self._worker.send(message)  # it has no answer
+            self._gate.send(message)  # it has no answer
             return
         elif type(message) is Attach:
             if message.second != self.burden.second:
@@ -314,6 +317,7 @@ class Tenant:
                 return
             elif type(message) is Initialised:
                 self._initialising_s, self._unreported_cpu_s = message.cpu_s, 0.0
+                self._agent.turns.use.add(self._gate.account, message.cpu_s)
                 continue
             elif type(message) is WarningText:
                 name = self.place.spec.units[message.unit].name
@@ -340,6 +344,7 @@ class Tenant:
             self._tell(message)
         self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
         self._dues.note_answers(messages, cpu_s, now_s)
+        self._gate.note_answer(messages, cpu_s + ANSWER_CPU_S, self._dues.owed, now_s)
 
     def _published_outputs(self, unit: UnitSpec) -> set[str]:
         offered = (offer.interface for offer in self._agent.library.offers())
@@ -443,6 +448,7 @@ class Tenant:
             self._call_cpu_s = cpu_s
 
     def close(self, gone: Callable[[], None]) -> None:
+        self._gate.close()
         self._worker.stop(gone)
         self.snapshotting.close()
         if self.sample:

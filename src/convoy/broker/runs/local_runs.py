@@ -358,7 +358,8 @@ class Held:
             log.info("run taken over", extra={"run": run, "step": step})
         self.led[run] = self._tasks.now_s
         self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
-        job = msgspec.structs.replace(job, submitted_by=self._directory.batches[job.batch].submitted_by or "")
+        batch = self._directory.batches[job.batch]
+        job = msgspec.structs.replace(job, submitted_by=batch.submitted_by or "", batch_runs=batch.runs)
         was_paused = run in self._were_paused
         self._were_paused.discard(run)
         self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s, was_paused)

@@ -53,7 +53,7 @@ class Starts:
         self._counts[account_of(place)] += 1
 
     def drop(self, copy: str) -> None:
-        """It steps, or has no place any more."""
+        """It has been given inputs, or has no place any more."""
         if found := self.under_way.pop(copy, None):
             self._counts -= Counter([found[0]])
 

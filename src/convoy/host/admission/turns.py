@@ -1,21 +1,23 @@
 """Divides a busy host's CPU by shares, where the kernel would divide it by processes.
 
-While several accounts want a host that lacks CPU, only one copy for each core is given work at a time, and
-the account that has lately used least goes first. See journal/fair-shares.md.
+While several accounts want a host that lacks CPU, each core is given only a few milliseconds' work at a time,
+and the account that has lately used least goes first. See journal/fair-shares.md.
 """
 
 from collections.abc import Callable
 from math import ceil
 
 from convoy.host.admission.shares import Account, account_of
-from convoy.host.base.worker_messages import Hold, ToWorker
+from convoy.host.base.worker_messages import FromWorker, Hold, ToWorker
 from convoy.shares import RecentUse
-from convoy.wire.messages.stepping import Reserve
+from convoy.wire.messages.stepping import Guess, Inputs, Reserve, Scouted
 
 _HALF_LIFE_S = 2.0
 _ACTIVE_S = 2.0  # an account that has been sent no work for so long does not compete
-_TURN_S = 0.03  # a worker that is silent for longer, and for longer than it computed before, may be asleep
-_LONGEST_WAIT_S = 5.0  # so that nobody takes a copy for stuck
+_TURN_S = 0.1  # a worker that is silent for longer, and for longer than it computed before, may be asleep
+_SCOUTS_TURN_S = 1.0
+_IN_HAND_S = 0.005  # of work for each core. Cheap exchanges go together, as they share wake-ups and frames
+_LONGEST_WAIT_S = 20.0  # so that nobody takes a copy for stuck
 _RECOVERY_S = 10.0  # so long a rebuilt copy takes no turns
 
 
@@ -31,7 +33,7 @@ class Turns:
         self._share = share
         self._is_short = False
         self._shares: dict[Account, float] = {}  # of those that compete
-        self._working: dict[Gate, float] = {}  # until when each counts
+        self._working: dict[Gate, tuple[float, float]] = {}  # until when each counts, and as how many cores
         self._waiting: dict[Account, dict[Gate, float]] = {}  # since when
 
     def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> None:
@@ -72,18 +74,26 @@ class Turns:
 
     def _deal(self) -> None:
         now_s = self.now_s()
-        self._working = {gate: until_s for gate, until_s in self._working.items() if until_s > now_s}
+        self._working = {gate: turn for gate, turn in self._working.items() if turn[0] > now_s}
         for account in sorted(self._waiting, key=self._turn):
             # It does not wait for those that have had more than it.
             before = {other for other in self._shares if self._turn(other) <= self._turn(account)}
-            free = self._cores - sum(gate.account in before for gate in self._working)
-            for _ in range(min(free, len(self._waiting[account]))):
-                self._begin(next(iter(self._waiting[account])))
+            free = self._cores - sum(
+                each for gate, (_, each) in self._working.items() if gate.account in before
+            )
+            if 2 * free >= 1:
+                while free > 0 and account in self._waiting:
+                    free -= self._begin(next(iter(self._waiting[account])))
 
-    def _begin(self, gate: "Gate") -> None:
+    def _begin(self, gate: "Gate") -> float:
+        """Gives the cores that it counts as."""
         self._stop_waiting(gate)
-        self._working.setdefault(gate, self.now_s() + _TURN_S + 2 * gate.answer_cpu_s)
+        is_routine = not gate.is_scouting and all(type(each) is Inputs for each in gate.held)
+        cores = min(gate.answer_cpu_s / _IN_HAND_S, 1.0) if is_routine else 1.0
+        turn_s = (_SCOUTS_TURN_S if gate.is_scouting else _TURN_S) + 2 * gate.answer_cpu_s
+        self._working[gate] = self.now_s() + turn_s, cores
         gate.open()
+        return cores
 
     def _stop_waiting(self, gate: "Gate") -> None:
         if (line := self._waiting.get(gate.account)) and line.pop(gate, None) is not None and not line:
@@ -98,13 +108,16 @@ class Gate:
         self.held: list[ToWorker] = []
         self.active_s = turns.now_s()
         self.exempt_until_s = self.active_s + _RECOVERY_S * place.urgent
-        self.answer_cpu_s = 0.0
+        self.answer_cpu_s, self.is_scouting = _IN_HAND_S, False
         self._turns = turns
         self._send = send
         turns.gates[self] = None
         turns.note_active(self)
 
-    def send(self, message: ToWorker, is_work: bool = True) -> None:
+    def send(self, message: ToWorker) -> None:
+        is_work = True
+        if type(message) is Guess:
+            self.is_scouting = is_work = message.count > 0
         if self.held or (is_work and self._turns.are_taken):
             self.held.append(message)
             self._turns.ask(self)
@@ -116,11 +129,14 @@ class Gate:
         for message in held:
             self._send(message)
 
-    def note_answer(self, cpu_s: float, has_more_steps: bool, now_s: float) -> None:
-        """That ends its turn."""
+    def note_answer(
+        self, answers: list[FromWorker], cpu_s: float, has_more_steps: bool, now_s: float
+    ) -> None:
+        """That ends its turn, unless its scout is still at work."""
+        self.is_scouting = self.is_scouting and Scouted not in map(type, answers)
         turns, self.active_s, self.answer_cpu_s = self._turns, now_s, cpu_s
         turns.use.add(self.account, cpu_s)
-        if turns.are_taken:
+        if turns.are_taken and not self.is_scouting:
             turns.end(self)
             if has_more_steps and not self.held:
                 self._send(Hold(True))

@@ -15,6 +15,7 @@ from convoy.host.base.worker_messages import (
     Broke,
     Create,
     FromWorker,
+    Hold,
     Initialised,
     Restore,
     Sampled,
@@ -67,7 +68,7 @@ class Stepper:
         self._restored_step, self._has_images = 0, False
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._input_sum, self._logs_sum = 0, create.start.input_sum
-        self._tells_sum = False
+        self._tells_sum = self._is_held = False
         self._stretch, self._sample_path = create.start.stretch or (), create.sample_path
         self._memory_sum: int | None = None
         self._broke: Broke | None = None
@@ -180,6 +181,8 @@ class Stepper:
                 self._exchange(message)
             case Restore():
                 self._restore(message.path)
+            case Hold():
+                self._is_held = message.is_held
             case Save():
                 self._save(Path(message.path))
 
@@ -255,7 +258,7 @@ class Stepper:
 
     @property
     def idle(self) -> bool:
-        return not self._queue
+        return self._is_held or not self._queue
 
     @property
     def awaited_scout(self) -> tuple[int, float] | None:
@@ -273,7 +276,7 @@ class Stepper:
     def work(self) -> None:
         """Set the scout to work if that is next, take a slice of real steps, and send its answer."""
         self._scout_if_next()
-        if self._queue and isinstance(self._queue[0], Inputs):
+        if not self.idle and isinstance(self._queue[0], Inputs):
             self._advance(self._queue[0])
             self._note_progress()
             self._scout_if_next()

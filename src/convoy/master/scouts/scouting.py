@@ -20,6 +20,7 @@ from convoy.master.scouts.member import Member, slowest_timing, usual_answer_s
 from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.progress import Progress
 from convoy.master.scouts.standings import Standings
+from convoy.master.scouts.thrift import TOO_DEAR, Thrift
 from convoy.master.scouts.window import Round, Window
 from convoy.master.surroundings import Clock
 from convoy.wire.formats.records import Job
@@ -55,6 +56,7 @@ class Scouting:
         self._clock = clock
         self._progress = Progress(standings, job, stage.released, clock.now_s)
         self._job = job
+        self._thrift = Thrift(job.batch_runs)
         self._proof = Proof(stage.groups, exact.sheet)
         self._solver: Solver | None = None  # while the scouts are out
         self._members = {marks: Member(index, slots[marks.index]) for index, marks in enumerate(stage.groups)}
@@ -334,7 +336,11 @@ class Scouting:
         step_cost_s = max(member.step_cost_s for member in self._all)
         self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
-        self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
+        self.window.give_way(elapsed_s, urgency, is_crowded := self._is_crowded(copies))
+        if self._solver:
+            self._thrift.note(steps / self._plain_steps, progress.rounds, [each.cpu_s for each in self._all])
+            if is_crowded and self._thrift.is_spent:
+                self.window.forbid(TOO_DEAR)
         # After a change of master, scouts would only hold up the first save of each run it took over.
         waits = 0 < progress.first_step == self._stage.released or self._rests_on_snapshot()
         if self.window.steps and not self._solver and not waits:

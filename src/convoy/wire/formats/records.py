@@ -42,3 +42,4 @@ class Job(Struct, frozen=True):
     bound_units: tuple[str, ...] | None = None  # that must keep their platforms; None for all
     first_platforms: dict[str, str] = {}  # of the units that have got another since
     submitted_by: str = ""  # only as its master has it
+    batch_runs: int = 0  # likewise

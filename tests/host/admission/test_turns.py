@@ -1,0 +1,79 @@
+"""A busy host's CPU goes by shares, however many copies each account has."""
+
+from collections import Counter, deque
+
+import pytest
+
+from convoy.host.admission.turns import Gate, Turns
+from convoy.host.base.worker_messages import Hold
+from convoy.scenario.model.plan import GroupSpec
+from convoy.wire.messages.stepping import Reserve
+
+SLICE_S = 0.01
+
+
+class Core:
+    """It serves the workers that have work in a round, as a kernel would."""
+
+    def __init__(self):
+        self.now_s, self.used, self.runnable = 0.0, Counter(), deque()
+        self.turns = Turns(1.0, lambda place: place.share, lambda: self.now_s)
+
+    def run(self, seconds, is_short=True):
+        for number in range(round(seconds / SLICE_S)):
+            if not number % 50:
+                self.turns.tick(50 * SLICE_S, is_short)
+            self.now_s += SLICE_S
+            if self.runnable:
+                self.runnable.popleft().work()
+
+
+class Worker:
+    """It has one endless block, or is sent its next slice with each answer."""
+
+    def __init__(self, core, customer, share=1.0, has_block=False):
+        spec, self.core, self.has_block, self.got = GroupSpec(1.0, (), 0, 0), core, has_block, []
+        place = Reserve("copy", "run", 0, 0, customer, spec, (0, 0.0, ""), 0.0, 0, False, share=share)
+        self.gate = Gate(core.turns, place, self.receive)
+        self.gate.send(0)
+
+    def receive(self, message):
+        self.got.append(message)
+        if self in self.core.runnable:
+            self.core.runnable.remove(self)
+        if message != Hold(True):
+            self.core.runnable.append(self)
+
+    def work(self):
+        self.core.used[self.gate.place.customer] += 1
+        if self.has_block:
+            self.core.runnable.append(self)
+        self.gate.note_answer([], SLICE_S, self.has_block, self.core.now_s)
+        if not self.has_block:
+            self.gate.send(len(self.got))
+
+
+@pytest.mark.parametrize("has_block", [False, True])
+def test_two_copies_with_a_share_of_3_get_three_times_the_cpu_of_sixty(has_block):
+    core = Core()
+    many = [Worker(core, "big", has_block=has_block) for _ in range(60)]
+    core.run(5)
+    few = [Worker(core, "small", 3.0) for _ in range(2)]
+    core.run(10)
+    core.used.clear()
+    core.run(20)
+    assert core.used.total() == 2000 and 2.8 < core.used["small"] / core.used["big"] < 3.2
+    assert all(each.got == list(range(len(each.got))) for each in few + many if not each.has_block)
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_nothing_is_held_once_the_host_has_cpu_or_one_account(is_alone):
+    core = Core()
+    many, other = [Worker(core, "big", has_block=True) for _ in range(9)], Worker(core, "small")
+    core.run(2)
+    assert len(core.runnable) <= 2
+    if is_alone:
+        other.gate.close()
+        other.work = lambda: None
+    core.run(1, is_short=is_alone)
+    assert set(core.runnable) >= set(many)
