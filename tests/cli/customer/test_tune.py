@@ -5,6 +5,7 @@ No outcome depends on the machine's speed: pilots have a day's time, and their p
 
 import json
 import math
+import shlex
 
 import numpy as np
 import pytest
@@ -13,18 +14,37 @@ from typer.testing import CliRunner
 
 from convoy.cli.main import build
 from convoy.client.api import Client
-from convoy.client.tuning import pilots
+from convoy.client.tuning import errors, pilots, search
 from convoy.client.tuning.yardstick import Yardstick
 from convoy.examples.layout import Supplier
 from convoy.examples.write import make
 
 RULES = '[checks.calm]\nsignal = "east.x"\nmax = 9\n[figures.first]\nsignal = "east.x"\ntake = "max"\n'
+# Two more units, which stay balanced only while each is the exact opposite of the other.
+SADDLE = f"""
+[units.left]
+model = "eastwork/linear2"
+parameters = {{ x0 = 1, gain = 30 }}
+[units.right]
+model = "westwork/linear3"
+parameters = {{ x0 = -1, gain = 30 }}
+[[connections]]
+from = "left.x"
+to = "right.u"
+[[connections]]
+from = "right.x"
+to = "left.u"
+resolution = {2.0**-200}
+[figures.fall]
+signal = "left.x"
+take = "final"
+"""
 
 
 @pytest.fixture(scope="module")
 def night(tmp_path_factory):
     example = make("exact", 4, 150, 1)
-    example.suppliers = dict.fromkeys(example.suppliers, Supplier(1, 20, cores=16))
+    example.suppliers = dict.fromkeys(example.suppliers, Supplier(1, 4, cores=16))
     text = example.fleet_text()
     example.fleet_text = lambda: text.replace("scouts = true", "scouts = false")
     with running(tmp_path_factory.mktemp("tune"), example) as night:
@@ -35,20 +55,12 @@ def night(tmp_path_factory):
 
 @pytest.fixture
 def tune(night, tmp_path, monkeypatch):
-    """A pilot is as fast as its units and wires are seldom due."""
-    note, submit = pilots.Pilot.note, Client.submit
-
-    def counted(pilot, status, now_s):
-        note(pilot, status, now_s)
-        own = pilot.scenario
-        times_s = [each.period_s for each in own.connections] + [each.step_s for each in own.units.values()]
-        pilot.steps_per_s = math.prod(each / own.step_s for each in times_s if each)
+    submit = Client.submit
 
     def only_cold(client, *arguments, **options):
         assert client is night.client or options["cold"]
         return submit(client, *arguments, **options)
 
-    monkeypatch.setattr(pilots.Pilot, "note", counted)
     monkeypatch.setattr(Client, "submit", only_cold)
 
     def run(source, *more, expect=0):
@@ -61,7 +73,7 @@ def tune(night, tmp_path, monkeypatch):
     return run
 
 
-def test_what_it_writes_has_the_error_that_it_reports(night, tune, tmp_path):
+def test_what_it_writes_is_faster_and_has_the_error_that_it_reports(night, tune, tmp_path):
     batches = night.client.batches()
     found = json.loads(tune(night.folder / "scenarios", "--json").stdout)
     assert night.client.batches() == batches
@@ -71,13 +83,14 @@ def test_what_it_writes_has_the_error_that_it_reports(night, tune, tmp_path):
         "# The tolerance held over the whole of 3 runs.\n# Nothing was measured of the family's 1 other"
         in text
     )
-    assert all(run["tuned"]["run_s"] < run["untuned"]["run_s"] / 1.2 for run in found["runs"])
     assert found["tuning"] and all(set(each) <= {"period", "step"} for each in found["tuning"].values())
-    assert found["runs"][0]["chosen_by_s"] > found["runs"][2]["chosen_by_s"] == 0
+    assert [run["chosen_by_s"] for run in found["runs"]] == [1.5, 1.5, 0]
     assert 0 < found["half_step"]["error"]["share"] < found["half_step"]["tuned_error"]["share"]
     batches = [night.client.submit(each) for each in (night.folder / "scenarios", tmp_path)]
     untuned, tuned = ({run.name: run for run in night.client.wait(each)} for each in batches)
     night.assert_matches_reference(list(tuned.values()), found["files"])
+    for name, run in untuned.items():
+        assert run.loops[0].steps_per_round == 1 and tuned[name].loops[0].steps_per_round > 1.9
     for run in found["runs"]:
         before, after = (night.client.result(each[run["name"]]).table() for each in (untuned, tuned))
         shares = {each["name"]: each["share"] for each in run["errors"] + run["excepted"]}
@@ -86,6 +99,32 @@ def test_what_it_writes_has_the_error_that_it_reports(night, tune, tmp_path):
             old, new = before[name].to_numpy(), after[name].to_numpy()
             assert 0 < shares[name] == pytest.approx(np.sqrt(np.mean((new - old) ** 2)) / np.ptp(old))
         assert shares["east.x"] <= 0.2 and shares["calm"] == 0 and shares["first"] <= 0.02
+
+
+def test_it_backs_off_if_the_check_shows_what_the_search_missed(night, tune, tmp_path_factory, monkeypatch):
+    """The search is made blind, as one is that sees only a run's start. Its boldest steps move `swing` 4%."""
+    monkeypatch.setattr(search, "_MARGIN", math.inf)
+    monkeypatch.setattr(errors, "FIGURE_SHARE", 0.03)
+    file = tmp_path_factory.mktemp("strict") / "strict.toml"
+    file.write_text(night.scenarios[0].read_text() + '[figures.swing]\nsignal = "east.x"\ntake = "rms"\n')
+    result = tune(file, "--json", "--tolerance", "90%")
+    assert "It moves swing by 4.3% in strict, so it backs off" in result.stderr
+    found = json.loads(result.stdout)
+    assert found["is_confirmed"] and found["tuning"]["east"] == {"step": 0.05}  # of 0.1
+    assert 0 < {each["name"]: each["share"] for each in found["runs"][0]["errors"]}["swing"] < 0.9 * 0.03
+
+
+def test_it_names_what_last_bits_move_and_keeps_the_refused_tuning(night, tune, tmp_path, tmp_path_factory):
+    file = tmp_path_factory.mktemp("saddle") / "saddle.toml"
+    file.write_text(night.scenarios[0].read_text() + SADDLE)
+    result, options = tune(file, expect=1), "--except 'west.*' --except fall --except left.x --except right.x"
+    early, _ = result.stderr.split("It checks the fastest")
+    for text in early, result.stdout:
+        assert "a change of last bits alone moves" in text and f"give {options}\n" in text
+    assert not list(tmp_path.glob("*.toml"))
+    refused, table = (tmp_path / "refused" / file.name).read_text().split("[tuning]")
+    assert "# REFUSED: no tuning within the tolerance saves" in refused and table.strip()
+    assert "last bits" not in tune(file, *shlex.split(options), expect=1).output
 
 
 def test_a_tuning_that_was_compared_in_part_is_not_confirmed(night, tune, tmp_path, monkeypatch):

@@ -1,7 +1,6 @@
 """The parts of `convoy tune` that need no cluster."""
 
 import math
-from collections import defaultdict
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,7 +9,7 @@ from msgspec.structs import replace
 from support.scenario import MODELS, plans, refusal, unit, vehicle, wire
 
 from convoy.client.tuning import errors, family, files, moves
-from convoy.client.tuning.agenda import Agenda
+from convoy.client.tuning.choice import Choice, Outcome, mended
 from convoy.client.tuning.moves import Move, Moves
 from convoy.client.tuning.pilots import Pilot
 from convoy.client.tuning.yardstick import Yardstick
@@ -99,12 +98,19 @@ def test_an_error_is_the_rms_over_the_range_of_the_worst_element():
     assert errors.distance(0 * RAMP, 1e-9 * RAMP) == errors.distance(RAMP, RAMP + math.inf) == math.inf
 
 
-def test_an_error_that_was_growing_is_carried_on_to_the_end():
-    before = dict.fromkeys(["steady", "drifting", "gear", "text"], RAMP)
-    after = {"steady": RAMP + 0.07, "drifting": 1.01 * RAMP, "gear": 1.01 * RAMP, "text": RAMP + (RAMP < 0.1)}
-    types = {"steady": "Float64", "drifting": "Float64", "gear": "Int32", "text": "String"}
-    found = errors.of_outputs(before, after, types, 4 * len(RAMP))
-    assert [each.of(0.01) for each in found] == pytest.approx([0.7, 4 / 3**0.5, 1 / 3**0.5, 10], rel=1e-3)
+def test_an_error_that_kept_growing_is_carried_on_to_the_end():
+    wave = 5 * np.sin(10 * np.pi * RAMP)
+    apart = {
+        "steady": 0.07,
+        "drifting": RAMP / 100,
+        "late": (RAMP > 7.5) / 10,
+        "gear": RAMP / 100,
+        "text": RAMP < 0.1,
+    }
+    types = dict.fromkeys(apart, "Float64") | {"gear": "Int32", "text": "String"}
+    after = {name: wave + each for name, each in apart.items()}
+    found = errors.of_outputs(dict.fromkeys(apart, wave), after, types, 4 * len(RAMP))
+    assert [e.of(0.01) for e in found] == pytest.approx([0.7, 4 / 3**0.5, 0.5, 1 / 3**0.5, 10], rel=1e-3)
 
 
 def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
@@ -134,7 +140,7 @@ def pilot(step, is_whole, **rows):
 )
 def test_a_run_that_a_stop_ends_at_another_time_has_an_error(tmp_path, step, is_whole, shares):
     (plan,), exact = plans(tmp_path, vehicle()), pilot(100, True)
-    found = Yardstick(None, plan, {}, {}, exact, exact).errors_of(pilot(step, is_whole))
+    found = Yardstick(None, plan, {}, set(), exact, exact).errors_of(pilot(step, is_whole))
     assert [each.share for each in found] == shares
 
 
@@ -143,7 +149,7 @@ def test_one_late_switch_is_forgiven_only_in_a_trial(tmp_path):
     late = gear.copy()
     late[40:49], late[80] = 0, 1
     exact = pilot(99, False, gear=gear)
-    run = Yardstick(None, plan, {"gear": "Int32"}, {}, exact, exact)
+    run = Yardstick(None, plan, {"gear": "Int32"}, set(), exact, exact)
     for is_final, is_whole, rows_off in (False, False, 1), (True, False, 10), (False, True, 10):
         (error,) = run.errors_of(pilot(99, is_whole, gear=late), is_final)
         assert error.share == pytest.approx((rows_off / 100) ** 0.5 / 2)
@@ -161,7 +167,7 @@ def test_a_run_is_whole_only_if_every_row_met_the_untuned_runs_own(
         for step in (exact_step, 1000, tuned_step)
     )
     (plan,) = plans(tmp_path, vehicle())
-    run = Yardstick(SimpleNamespace(name="a"), plan, {"x": "Float64"}, {}, exact, exact, stand_in)
+    run = Yardstick(SimpleNamespace(name="a"), plan, {"x": "Float64"}, set(), exact, exact, stand_in)
     assert run.checked(tuned, 0.01, 0).is_whole == is_whole
 
 
@@ -175,87 +181,99 @@ def test_a_pilots_pace_counts_from_when_it_left_the_queue():
     assert measured.steps_per_s == 100
 
 
-@pytest.fixture
-def possible(tmp_path):
+def moves_for(folder, **more):
     (scenario,) = scenarios(
-        tmp_path,
+        folder,
         vehicle(LOOP + '[figures.e]\nsignal = "pack.T"\ntake = "mean"', top="step = 0.1\nstop = 1000"),
     )
     plan = resolve(scenario, [replace(each, scouts=True) for each in MODELS])
     rows = {column.name: 0 * RAMP for column in plan.columns}
     rows |= {"pack.voltage": 400 - RAMP, "inverter.current": 5000 * np.sin(1000 * RAMP)}
-    return Moves(scenario, plan, [rows], 0.01)
+    return Moves(scenario, plan, [rows | more], 0.01)
 
 
-def test_resolutions_follow_the_ranges_in_the_inputs_units_and_leave_a_buss_own(possible):
+@pytest.fixture
+def possible(tmp_path):
+    return moves_for(tmp_path)
+
+
+def test_resolutions_follow_the_ranges_in_the_inputs_units_and_leave_a_buss_own(tmp_path):
+    possible = moves_for(tmp_path, **{"pack.voltage": 400 + 5 * np.sin(100 * RAMP)})
     resolutions = {name: each.resolution for name, each in possible.rounded(0.1).items()}
     assert resolutions == {"inverter.dc_voltage": 0.01, "inverter.demand": 0.03}  # that has not moved yet
 
 
+def test_a_signal_of_that_range_that_creeps_is_rounded_more_finely(possible):
+    assert possible.rounded(0.1)["inverter.dc_voltage"].resolution == 0.003
+
+
 def test_only_what_changes_slowly_is_slowed(possible):
-    _, steps, periods = possible.general()
+    *_, steps, periods = possible.offered([], [])
     assert steps.changes == {"pack": Declaration(step=1.0)}
     assert possible.slower("pack").changes == {"pack": Declaration(step=2.0)}
     assert not possible.slower("inverter").changes
     assert periods.changes["inverter.dc_voltage"].period == 0.4 and "pack.current" not in periods.changes
 
 
-def test_signals_that_stop_the_proof_are_rounded_or_held_and_no_others(possible):
-    assert possible.coarser(["inverter.current"]).changes == {"pack.current": Declaration(resolution=100.0)}
-    assert possible.coarser(["pack.voltage", "pack.count"]).changes == {
-        "inverter.dc_voltage": Declaration(resolution=0.1)
-    }
-    held = possible.period("inverter.current")
-    assert [each["pack.current"].period for each in (held.changes, *held.milder)] == [5.0, 1.0, 0.2]
+def test_signals_that_stop_the_proof_are_rounded_and_no_others(possible):
+    stops = (
+        {"inverter.current": 0.2, "pack.count": 0.9},
+        {"inverter.current": 0.2, "pack.voltage": 0.2, "pack.wear": 0.1},
+    )
+    together, *each = (move.changes for move in possible.offered(stops, []))
+    assert each[:2] == [
+        {"pack.current": Declaration(resolution=50.0)},
+        {"inverter.dc_voltage": Declaration(resolution=0.01)},
+    ]
+    assert together == each[0] | each[1]
 
 
-def test_a_signal_that_would_rest_between_two_multiples_is_rounded_more_finely(possible):
+def test_a_signal_that_would_rest_between_two_multiples_is_rounded_more_finely(tmp_path):
     rest = np.full_like(RAMP, 10.0)
     rest[0] = 10_010
-    possible.record(defaultdict(lambda: RAMP, {"inverter.current": rest}))
+    possible = moves_for(tmp_path, **{"inverter.current": rest})
     assert possible.rounded(moves.COARSE, ["pack.current"]) == {"pack.current": Declaration(resolution=10.0)}
 
 
-def test_mending_undoes_the_moves_that_gained_least_and_ends_with_none():
-    gains = {"a": 1.0, "b": 2.2, "cpu": 0.9, "c": 1.2, "d": 1.1, "e": 1.05}
-    kept = [moves.Kept(gain, Move(name, {}, saves_cpu=name == "cpu")) for name, gain in gains.items()]
-    for names in ["b", "cpu", "c"], ["b"], []:
-        kept = moves.better_half(kept)
-        assert [each.move.words for each in kept] == names
+def test_a_twin_differs_in_last_bits_and_leaves_a_buss_own_resolution(possible):
+    nudged = possible.nudged(moves.finer(TUNING))
+    assert set(nudged) == {"inverter.dc_voltage", "inverter.demand"}
+    assert 0 < nudged["inverter.dc_voltage"].resolution / 0.0025 - 1 < 1e-11
+    assert nudged["inverter.dc_voltage"].period is None and nudged["inverter.demand"].resolution < 1e-10
 
 
-def test_the_agenda_offers_each_move_once_and_none_that_is_refused_or_changes_nothing(possible):
-    agenda = Agenda(possible, lambda tuning: {name: each for name, each in tuning.items() if not each.step})
-    for _ in range(2):
-        agenda.oppose({"inverter.current": 40, "pack.count": 20, "pack.voltage": 20, "pack.wear": 10})
-    taken = agenda.take(possible.rounded(moves.MEDIUM), 3) + agenda.take(possible.rounded(moves.MEDIUM), 9)
-    assert [each.words for each in taken] == [
-        "a coarser inverter.current, pack.voltage", "a coarser inverter.current", "periods for slow signals",
-        "a coarser pack.voltage", "a period for pack.count", "a period for inverter.current",
-        "a period for pack.voltage",
-    ]  # fmt: skip
-    agenda.renew()
-    agenda.oppose({"pack.voltage": 1})
-    assert [(each.words, each.is_aimed) for each in agenda.take({}, 9)] == [("a coarser pack.voltage", True)]
-    possible.record(defaultdict(lambda: 100 * RAMP))
-    agenda.oppose({"pack.voltage": 1})
-    assert [each.changes for each in agenda.take({}, 9)] == [
-        {"inverter.dc_voltage": Declaration(resolution=10.0)}
+def test_noise_excuses_only_its_own_output():
+    found = [
+        errors.Error("output", name, name, share) for name, share in {"a": 0.05, "b": 0.05, "c": 0.07}.items()
     ]
+    excused = [(3, replace(each, share=0.02)) for each in found[1:]]
+    assert [each.name for each in errors.beyond(found, 0.01, 1, excused)] == ["a", "c"]
 
 
-def test_a_costly_units_longer_step_waits_for_the_last_rounds(possible):
-    early, late = (Agenda(possible, lambda tuning: tuning, ["pack"]) for _ in range(2))
-    late.hurry()
-    assert [each.saves_cpu for each in early.take({}, 9)] == [False, False, False, True]
-    assert [each.saves_cpu for each in late.take({}, 9)] == [True, False, False, False]
+def test_mending_undoes_the_moves_that_gained_least_and_ends_with_none():
+    gains = {"a": 1.0, "b": 2.2, "c": 1.2, "d": 1.1, "e": 1.05, "f": 1.5}
+    kept = [Outcome(Move(name, {}, (TUNING,)), gain, True) for name, gain in gains.items()]
+    for names in "bfc", "b", "b", "":
+        kept = mended(kept)
+        assert [each.move.words for each in kept] == list(names)
 
 
-def test_a_move_that_went_too_far_spares_the_blamed_units_and_then_grows_milder():
-    move = Move("", TUNING, ({"pack": Declaration(step=0.1)},))
-    spared = move.retreat({"inverter"})
-    assert set(spared.changes) == {"pack"}
-    assert spared.retreat({"pack"}).changes == move.retreat({"other"}).changes == move.milder[0]
-    assert spared.retreat({"pack"}).retreat({"pack"}) is None
+def test_a_round_keeps_its_best_move_and_the_others_return_as_they_deserve():
+    def move(name, worth=1.0):
+        return moves.move_of(name, ({name: Declaration(step=each)} for each in (2, 1)), worth)
+
+    def untried():
+        return {each.words: each.changes[each.words].step for each in choice.untried(offered)}
+
+    offered = [*map(move, ["best", "good", "far", "idle", "best", "forbidden"]), move("cpu", 1.5)]
+    choice = Choice({}, lambda tuning: {} if "forbidden" in tuning else tuning)
+    best, good, far, idle, cpu = choice.untried(offered)
+    assert not choice.note([Outcome(far, 9, False), Outcome(idle, 1.05, True)])
+    assert untried() == {"best": 2, "good": 2, "far": 1, "cpu": 2}
+    assert choice.note([Outcome(good, 2, True), Outcome(best, 3, True), Outcome(cpu, 1.5, True)]) == [
+        cpu,
+        best,
+    ]
+    assert untried() == {"good": 2, "far": 1, "idle": 2} and choice.tuning == best.changes
     both = moves.merged(TUNING, {"inverter.dc_voltage": Declaration(period=0.2, resolution=1.0)})
     assert both == TUNING | {"inverter.dc_voltage": Declaration(period=0.4, resolution=1.0)}

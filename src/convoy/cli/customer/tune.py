@@ -1,6 +1,5 @@
 """`convoy tune`."""
 
-import shlex
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,12 +13,20 @@ from convoy.client.api import Client, load_scenarios
 from convoy.client.api.submitting import files_of
 from convoy.client.base.wording import count, duration
 from convoy.client.tuning import files, search
-from convoy.client.tuning.errors import FIGURE_SHARE, Error
-from convoy.client.tuning.findings import Checked, Findings, Pace, too_far
+from convoy.client.tuning.errors import FIGURE_SHARE, in_words, percent
+from convoy.client.tuning.findings import (
+    SHOWN_ERRORS,
+    Checked,
+    Findings,
+    Pace,
+    about_noise,
+    except_options,
+    too_far,
+)
 from convoy.errors import Refused
 from convoy.text import listed
 
-_SHOWN_ERRORS = 12
+_REFUSED = "refused"  # a folder in DIR, which `convoy submit DIR` passes over
 
 
 def tune(
@@ -31,7 +38,9 @@ def tune(
     excepted: Annotated[
         list[str] | None,
         typer.Option(
-            "--except", metavar="NAME", help="An output that may move further, or a pattern. Repeatable."
+            "--except",
+            metavar="NAME",
+            help="An output, a pattern or a figure that may move further. Repeatable.",
         ),
     ] = None,
     minutes: Annotated[float, typer.Option(min=0.1, max=1440, help="The most that it takes.")] = 15,
@@ -49,7 +58,8 @@ def tune(
         raise Refused(f"--tolerance: must be a share, such as 0.01 or 1%, not {tolerance}") from None
     paths = list(dict.fromkeys(path for source in sources for path in files_of(source)))
     scenarios = load_scenarios(paths)
-    files.require_writable(paths, output)
+    for folder in output, output / _REFUSED:
+        files.require_writable(paths, folder)
     texts = list(map(files.read, paths))
     with Client(profile) as client:
         found = search.tune(
@@ -61,7 +71,8 @@ def tune(
             priority=priority,
             say=lambda line: say(f"{time.strftime('%H:%M:%S')} {line}", err=True),
         )
-    if not found.problem:
+    output = output / _REFUSED if found.problem else output
+    if found.tuning:
         ending = files.table(found.tuning, list(_comments(found, excepted or [])))
         tables = {name for each in scenarios for name in each.tables}
         found.files = [
@@ -70,13 +81,13 @@ def tune(
     if as_json:
         print_json(found)
     else:
-        _show(found, output)
+        _show(found, output, excepted or [])
     if not found.is_confirmed:
         raise typer.Exit(1)
 
 
 def _comments(found: Findings, excepted: list[str]) -> Iterator[str]:
-    chosen = "".join(f" --except {shlex.quote(each)}" for each in excepted)
+    chosen = f" {except_options(excepted)}".rstrip()
     yield f"By convoy tune --tolerance {found.tolerance:g}{chosen}. Tune again if models or wiring change."
     yield from _outcome(found)
     for run in found.runs:
@@ -84,7 +95,9 @@ def _comments(found: Findings, excepted: list[str]) -> Iterator[str]:
 
 
 def _outcome(found: Findings) -> Iterator[str]:
-    if found.is_confirmed:
+    if found.problem:
+        yield f"REFUSED: {found.problem}."
+    elif found.is_confirmed:
         yield f"The tolerance held over the whole of {count(len(found.runs), 'run')}."
     else:
         short = min((run for run in found.runs if not run.is_whole), key=lambda run: run.exact_s / run.stop_s)
@@ -96,9 +109,11 @@ def _outcome(found: Findings) -> Iterator[str]:
         yield f"Nothing was measured of the family's {count(found.unchecked_runs, 'other run')}."
 
 
-def _show(found: Findings, folder: Path) -> None:
+def _show(found: Findings, folder: Path, excepted: list[str]) -> None:
     if found.problem:
         say(f"Found no tuning: {found.problem}.", bold=True)
+        if found.files:
+            say(f"The files with that refused tuning are in {folder}.")
     else:
         keys = {
             key: sum(bool(getattr(e, key)) for e in found.tuning.values())
@@ -127,13 +142,13 @@ def _show(found: Findings, folder: Path) -> None:
         ),
     )
     say()
-    for line in _remarks(found):
+    for line in (*_remarks(found), *_advice(found, excepted)):
         say(line)
 
 
 def _remarks(found: Findings) -> Iterator[str]:
     tolerance = found.tolerance
-    yield f"An output may move {_percent(tolerance)}, and a figure {_percent(tolerance * FIGURE_SHARE)}."
+    yield f"An output may move {percent(tolerance)}, and a figure {percent(tolerance * FIGURE_SHARE)}."
     chosen = [f"{run.chosen_by_s:g} s of {run.name}" for run in found.runs if run.chosen_by_s]
     yield f"It chose by the first {listed(chosen) or '0 s'}. All other rows only checked it."
     if exact_s := [run.exact_s for run in found.runs if run.exact_s < run.compared_s]:
@@ -143,38 +158,36 @@ def _remarks(found: Findings) -> Iterator[str]:
     if not (found.problem or found.is_confirmed):
         yield "To confirm a tuning, give more --minutes, best after these runs have once finished untuned."
     if others := [run.excepted[0] for run in found.runs if run.excepted]:
-        yield f"Of the excepted outputs, it moves {_error(max(others, key=lambda each: each.share))}."
+        yield f"Of the excepted outputs, it moves {in_words(max(others, key=lambda each: each.share))}."
     if half := found.half_step:
         yield (
-            f"In the first {half.compared_s:g} s of {half.name}, halving the step moves {_error(half.error)}"
-            + (f", and the tuning {_error(half.tuned_error)}." if half.tuned_error else ".")
+            f"In the first {half.compared_s:g} s of {half.name}, halving the step moves "
+            + in_words(half.error)
+            + (f", and the tuning {in_words(half.tuned_error)}." if half.tuned_error else ".")
         )
     else:
         yield "The error of the step itself is unknown, as the scenario did not run at half of it."
     yield f"{count(found.pilots, 'pilot')} took {duration(found.took_s)}. A run that is alone may be faster."
-    if outside := too_far(found.runs, tolerance):
+
+
+def _advice(found: Findings, excepted: list[str]) -> Iterator[str]:
+    if unkeepable := too_far((each for run in found.runs for each in run.noise), found.tolerance):
         yield ""
-        yield f"Too far: {listed(map(_error, outside), _SHOWN_ERRORS)}."
-        yield "Give a larger --tolerance, or name with --except the outputs that may move further."
+        yield f"With no tuning, {about_noise(unkeepable, excepted)}"
+    outside = too_far((each for run in found.runs for each in run.errors), found.tolerance)
+    if others := [each for each in outside if each.name not in {own.name for own in unkeepable}]:
+        options = except_options(excepted, [*unkeepable, *others])
+        yield ""
+        yield f"Too far with this tuning: {listed(map(in_words, others), SHOWN_ERRORS)}."
+        yield "To allow that, give a larger --tolerance" + f", or {options}" * bool(options)
 
 
 def _stretch(run: Checked) -> str:
     return f"{run.compared_s:g} of {run.stop_s:g} s"
 
 
-def _percent(share: float) -> str:
-    return f"{float(f'{100 * share:.2g}'):g}%"
-
-
-def _error(error: Error) -> str:
-    if error.kind == "verdict":
-        return f"the verdict of {error.name}"
-    later = f" (heading for {_percent(error.share * error.growth)})" * (error.growth > 1.05)
-    return f"{error.name} by {_percent(error.share)}{later}"
-
-
 def _worst(run: Checked, kind: str) -> str | None:
-    return next((_error(each) for each in run.errors if each.kind == kind and each.share), None)
+    return next((in_words(each) for each in run.errors if each.kind == kind and each.share), None)
 
 
 def _verdicts(run: Checked) -> str | None:

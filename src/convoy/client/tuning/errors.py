@@ -1,7 +1,9 @@
 """How far one pilot lies from another. No I/O."""
 
+import itertools
 import math
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -14,6 +16,7 @@ from convoy.scenario.resolve import checks
 from convoy.wire.messages.verdicts import Judgement
 
 FIGURE_SHARE = 0.1  # of the tolerance
+END = "the run's end"  # a figure's name
 # Of an output's size. Early in a run, a temperature may not have moved by more than its solver's noise.
 LEAST_RANGE, LEAST_EARLY_RANGE = 1e-9, 1e-3
 
@@ -39,9 +42,26 @@ class Error(Struct, frozen=True):
             return math.inf if self.share else 0.0
         return self.share * self.growth / (tolerance * (FIGURE_SHARE if self.kind == "figure" else 1))
 
-    @property
-    def unit(self) -> str:
-        return self.signal.partition(".")[0]
+
+def percent(share: float) -> str:
+    return f"{float(f'{100 * share:.2g}'):g}%"
+
+
+def in_words(error: Error) -> str:
+    if error.kind == "verdict":
+        return f"the verdict of {error.name}"
+    later = f" (heading for {percent(error.share * error.growth)})" * (error.growth > 1.05)
+    return f"{error.name} by {percent(error.share)}{later}"
+
+
+def beyond(
+    found: Iterable[Error], tolerance: float, limit: float, excused: Iterable[tuple[float, Error]]
+) -> list[Error]:
+    """Those above `limit` times what they are allowed, and above the `excused` multiples of other errors."""
+    limits = defaultdict[tuple[str, str], float](lambda: limit)
+    for times, each in excused:
+        limits[each.kind, each.name] = max(limits[each.kind, each.name], times * each.of(tolerance))
+    return [each for each in found if each.of(tolerance) > limits[each.kind, each.name]]
 
 
 class Extent(NamedTuple):
@@ -91,8 +111,8 @@ def of_outputs(
 ) -> Iterator[Error]:
     """Of the outputs that have `types`. A text that differs is off by its whole range.
 
-    If the run goes on to `end_rows`, a floating-point output's error is taken to keep growing as it has since
-    half the time, but no faster than the time, as a drift does.
+    If the run goes on to `end_rows`, a floating-point output's error is taken to keep growing as it has in
+    both of the last two doublings of the time, but no faster than the time, as a drift does.
     """
     count = min(length(before), length(after))
     for name, kind in types.items() if count else ():
@@ -101,10 +121,10 @@ def of_outputs(
         else:
             share = distance(before[name], after[name], least_range)
         growth = 1.0
-        if kind in FLOATS and 0 < share < math.inf and 1 < count < end_rows:
-            halfway = distance(before[name], after[name][: count // 2], least_range)
-            power = math.log2(share / halfway) if halfway else math.inf
-            growth = (end_rows / count) ** min(max(power, 0.0), 1.0)
+        if kind in FLOATS and 0 < share < math.inf and 3 < count < end_rows:
+            shares = (distance(before[name][: count // n], after[name], LEAST_EARLY_RANGE) for n in (4, 2, 1))
+            doubling = min(b / a if 0 < a < math.inf else 1.0 for a, b in itertools.pairwise(shares))
+            growth = (end_rows / count) ** math.log2(min(max(doubling, 1.0), 2.0))
         yield Error("output", name, name, share, growth)
 
 

@@ -1,11 +1,15 @@
 """What `convoy tune` has measured. `--json` prints it as it is."""
 
-from collections.abc import Iterable
+import shlex
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from convoy.client.tuning.errors import Error
+from convoy.client.tuning.errors import END, Error, in_words
 from convoy.scenario.model.tuning import Tuning
+from convoy.text import listed
+
+SHOWN_ERRORS = 12
 
 
 class Pace(Struct):
@@ -26,7 +30,8 @@ class Checked(Struct):
     exact_s: float  # up to here the untuned run itself was the yardstick, and then its stand-in
     stop_s: float
     errors: list[Error]  # the largest first, for what each is allowed
-    excepted: list[Error]  # of the outputs that may move further, the largest first
+    excepted: list[Error]  # of what may move further, the largest first
+    noise: list[Error]  # what a change of last bits does with no tuning, the largest first
     untuned: Pace
     tuned: Pace
     failure: str | None = None  # of the tuned run
@@ -42,7 +47,7 @@ class HalfStep(Struct):
 
 
 class Findings(Struct):
-    """If there is a `problem`, the tuning is the last that was checked, and is not to be used."""
+    """If there is a `problem`, the tuning is the last that was checked, and is refused."""
 
     tolerance: float
     tuning: Tuning
@@ -56,10 +61,22 @@ class Findings(Struct):
     files: list[str] = []
 
 
-def too_far(runs: Iterable[Checked], tolerance: float) -> list[Error]:
+def too_far(found: Iterable[Error], tolerance: float) -> list[Error]:
     """Each once, and the worst first."""
     worst: dict[tuple[str, str], Error] = {}
-    for error in sorted((each for run in runs for each in run.errors), key=lambda each: -each.of(tolerance)):
+    for error in sorted(found, key=lambda each: -each.of(tolerance)):
         if error.of(tolerance) > 1:
             worst.setdefault((error.kind, error.name), error)
     return list(worst.values())
+
+
+def except_options(excepted: Iterable[str], more: Iterable[Error] = ()) -> str:
+    """For a shell. Verdicts and the time of a run's end cannot be excepted."""
+    names = sorted(each.name for each in more if each.kind != "verdict" and each.name != END)
+    return " ".join(f"--except {shlex.quote(name)}" for name in dict.fromkeys([*excepted, *names]))
+
+
+def about_noise(unkeepable: Sequence[Error], excepted: Iterable[str]) -> str:
+    moved, options = listed(map(in_words, unkeepable), SHOWN_ERRORS), except_options(excepted, unkeepable)
+    advice = f" To leave that out, give {options}" * bool(except_options((), unkeepable))
+    return f"a change of last bits alone moves {moved}, which no rounding can keep.{advice}"

@@ -4,15 +4,15 @@ Nothing here is believed: a move counts only once a pilot has shown its pace and
 """
 
 import math
-from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import asdict
 
 from convoy.client.tuning import errors
-from convoy.client.tuning.errors import LEAST_EARLY_RANGE, Rows
+from convoy.client.tuning.errors import LEAST_EARLY_RANGE, Rows, Values
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import FLOATS
 from convoy.scenario.model.plan import Connection, Plan
@@ -20,14 +20,20 @@ from convoy.scenario.model.tuning import Declaration, Tuning
 from convoy.scenario.resolve.checks import column_name
 from convoy.text import listed
 
-# Resolutions, as shares of the tolerance times a signal's range. At 1% these are 16, 14, 12 and 7 bits.
-STAND_IN, FINEST, MEDIUM, COARSE = 1 / 500, 1 / 125, 1 / 30, 1.0
+# Resolutions, as shares of the tolerance times a signal's range. At 1% these are 14, 12 and 8 bits.
+FINEST, MEDIUM, COARSE = 1 / 125, 1 / 30, 0.5
+_STAND_IN = 4  # times as fine as the tuning that it checks
+_LAST_BITS = 2.0**-40
+# A signal that creeps would cross a threshold many steps late. So its range counts as no more than
+# its change in so many steps, though as at least this share of what it is.
+_CREEP_STEPS, _CREEP_SHARE = 3000, 1 / 16
+_LEADING, _TOGETHER = 0.4, 3  # of the stops at the signal that has most; and at most so many signals
 _MULTIPLES = (2, 5, 10, 20, 50, 100)  # of a period or a step
-_HOLDS = (50, 10, 2)  # the same, for a signal that stops the proof
 _HELD_SHARES = (1 / 20, 1 / 100)  # of the tolerance: how far holding may move a signal
 _STEPPED_SHARES = (1 / 10, 1 / 30)  # the same for a unit's outputs, which its longer step holds and delays
 _UNMOVED = 0.03  # of the middle range in its unit of measure: what a signal gets that has only been 0
-_CPU_GAIN = 1.5  # what a costly unit's longer step counts as
+_CPU_WORTH = 1.5  # of a costly unit's longer step, which need not gain any steps a round
+_WIDE_WORTH = 0.85  # of a move that changes many signals, some of which will matter only later in the run
 _SAMPLE_ROWS = 50_000
 
 
@@ -37,15 +43,11 @@ class Move(NamedTuple):
     words: str
     changes: Tuning
     milder: tuple[Tuning, ...] = ()
-    saves_cpu: bool = False  # in some run, so it need not make the trials' faster
-    is_aimed: bool = False  # it only rounds signals at which proofs stop
+    worth: float = 1.0  # its gain in pace counts so many times
 
-    def retreat(self, blamed: Collection[str]) -> "Move | None":
-        """Spares the units whose outputs moved too far, or is milder if that is none of them, or all."""
-        spared = {name: each for name, each in self.changes.items() if name.partition(".")[0] not in blamed}
-        if 0 < len(spared) < len(self.changes):
-            return self._replace(changes=spared)
-        return self._replace(changes=self.milder[0], milder=self.milder[1:]) if self.milder else None
+    @property
+    def saves_cpu(self) -> bool:
+        return self.worth > 1
 
 
 def merged(*tunings: Tuning) -> Tuning:
@@ -57,17 +59,9 @@ def merged(*tunings: Tuning) -> Tuning:
     return {name: Declaration(**own) for name, own in values.items()}
 
 
-class Kept(NamedTuple):
-    """A move that its trial bore out."""
-
-    gain: float  # in pace
-    move: Move
-
-
-def better_half(kept: Sequence[Kept]) -> list[Kept]:
-    """For a tuning that goes too far. The output with the error seldom tells which move caused it."""
-    ranked = sorted(kept, key=lambda each: -max(each.gain, _CPU_GAIN * each.move.saves_cpu))
-    return ranked[: len(ranked) // 2]
+def finer(tuning: Tuning) -> Tuning:
+    """For a stand-in, which has none of the periods and steps."""
+    return {n: Declaration(resolution=e.resolution / _STAND_IN) for n, e in tuning.items() if e.resolution}
 
 
 class Moves:
@@ -92,10 +86,9 @@ class Moves:
         figures = [each for each in plan.rules.figures.values() if each.take in ("integral", "mean", "final")]
         self._summing = {each.signal.partition(".")[0] for each in figures}
 
-    def record(self, rows: Rows) -> None:
-        """Stands in for the first recording, which it carries on."""
-        self._recordings = [rows, *self._recordings[1:]]
-        self._ranges = self._measure()
+    def _recorded(self, output: str) -> list[Values]:
+        """Another run's model may lack it."""
+        return [rows[output] for rows in self._recordings if output in rows]
 
     def _output(self, connection: Connection) -> str:
         return column_name(connection.source, self._variables)
@@ -104,8 +97,7 @@ class Moves:
         """Of the floating-point outputs. One that has hardly moved yet may do so later, and needs one too."""
         ranges, by_unit = {}, dict[str | None, list[float]]()
         for name in (name for name, each in self._variables.items() if each.type in FLOATS):
-            extents = [errors.extent(rows[name]) for rows in self._recordings]
-            ranges[name] = max(max(each.range, LEAST_EARLY_RANGE * each.size) for each in extents)
+            ranges[name] = max(map(_range, self._recorded(name)), default=0.0)
             by_unit.setdefault(self._variables[name].unit, []).append(ranges[name])
         usual = {unit: float(np.median(each)) or max(each) or 1.0 for unit, each in by_unit.items()}
         return {name: each or _UNMOVED * usual[self._variables[name].unit] for name, each in ranges.items()}
@@ -116,7 +108,7 @@ class Moves:
         for name in [n for n, c in self._wires.items() if not c.resolution] if inputs is None else inputs:
             if (wire := self._wires[name]).units[1] in self._unscouted:
                 continue  # only a guess gains by rounding
-            size = self._ranges.get(self._output(wire), 0.0) * abs((wire.conversion or (1.0,))[0])
+            size = self._size(wire)
             resolution = float(f"{size * self._tolerance * share:.0e}")
             while resolution > size * self._tolerance * FINEST * 1.5 and self._is_biased(wire, resolution):
                 resolution = float(f"{resolution / 2:.0e}")
@@ -124,12 +116,25 @@ class Moves:
                 found[name] = Declaration(resolution=resolution)
         return found
 
+    def nudged(self, rounding: Tuning) -> Tuning:
+        """Changes only the last bits of inputs that are rounded so, or else exact."""
+        found = {}
+        for name, wire in self._wires.items():
+            if own := rounding.get(name, Declaration()).resolution:
+                found[name] = Declaration(resolution=own * (1 + _LAST_BITS))
+            elif not wire.resolution and 0 < (least := self._size(wire) * _LAST_BITS) < math.inf:
+                found[name] = Declaration(resolution=least)
+        return found
+
+    def _size(self, wire: Connection) -> float:
+        return self._ranges.get(self._output(wire), 0.0) * abs((wire.conversion or (1.0,))[0])
+
     def _is_biased(self, wire: Connection, resolution: float) -> bool:
         """A signal that rests between two multiples is off in one direction, which a figure may add up."""
         if wire.units[1] not in self._summing:
             return False
         factor, offset = wire.conversion or (1.0, 0.0)
-        values = factor * max(self._recordings, key=errors.length)[self._output(wire)] + offset
+        values = factor * max(self._recorded(self._output(wire)), key=len) + offset
         bias = np.abs((np.rint(values / resolution) * resolution - values).mean(axis=0))
         return bool((bias > self._tolerance * errors.FIGURE_SHARE * np.abs(values).mean(axis=0)).any())
 
@@ -149,7 +154,7 @@ class Moves:
         """The most steps for which these outputs can be held, within that share of the tolerance."""
         longest = own
         for steps in (own * multiple for multiple in _MULTIPLES):
-            for values in (rows[name][:_SAMPLE_ROWS] for name in outputs for rows in self._recordings):
+            for values in (each[:_SAMPLE_ROWS] for name in outputs for each in self._recorded(name)):
                 read = np.maximum(np.arange(len(values)) // steps * steps - is_late * (steps - own) // 2, 0)
                 if (
                     len(values) < 10 * steps
@@ -169,14 +174,25 @@ class Moves:
 
     def slower(self, unit: str) -> Move:
         """A costly unit may use up more of the tolerance than the others."""
-        tunings = (self._slowed([unit], share) for share in (1 / 2, 1 / 4, 1 / 8))
-        return move_of(f"a longer step for {unit}", tunings, saves_cpu=True)
+        tunings = (self._slowed([unit], share) for share in (1 / 4, 1 / 10))
+        return move_of(f"a longer step for {unit}", tunings, _CPU_WORTH)
 
-    def general(self) -> Iterator[Move]:
-        """For the whole system: fewer bits, longer steps for slow units, and periods for slow signals."""
-        yield move_of("coarser resolutions everywhere", [self.rounded(MEDIUM)])
+    def offered(self, stops: Iterable[Mapping[str, float]], costly: Iterable[str]) -> Iterator[Move]:
+        """The most promising first. Noise goes round a cycle until all of its signals hide it."""
+        totals = defaultdict[str, float](float)
+        for signal, share in (pair for each in stops for pair in each.items()):
+            totals[column_name(signal, self._variables)] += share
+        ranked = sorted(totals.keys() & self._ranges.keys(), key=lambda name: (-totals[name], name))
+        leading = [name for name in ranked[:_TOGETHER] if totals[name] >= _LEADING * totals[ranked[0]]]
+        kinds = {name: (name.partition(".")[0], self._variables[name].unit) for name in ranked}
+        groups = [[name for name in ranked if kinds[name] == kinds[each]] for each in leading]
+        yield self.coarser(leading)
+        yield from map(self.slower, costly)
+        yield from map(self.coarser, groups)  # such as the loads on four wheels
         yield move_of(
-            "longer steps for slow units", (self._slowed(self._strides, s) for s in _STEPPED_SHARES)
+            "longer steps for slow units",
+            (self._slowed(self._strides, s) for s in _STEPPED_SHARES),
+            _WIDE_WORTH,
         )
         periods = (
             self._held(
@@ -187,34 +203,23 @@ class Moves:
             )
             for share in _HELD_SHARES
         )
-        yield move_of("periods for slow signals", periods)
+        yield move_of("periods for slow signals", periods, _WIDE_WORTH)
 
-    def _readers(self, signals: Iterable[str]) -> list[str]:
-        outputs = {column_name(signal, self._variables) for signal in signals}
-        return [name for name, each in self._wires.items() if self._output(each) in outputs]
-
-    def alike(self, signals: Iterable[str]) -> list[list[str]]:
-        """In groups with one producer and one unit of measure, as the loads on four wheels have."""
-        groups: dict[tuple[str, str | None], list[str]] = {}
-        for signal in signals:
-            variable = self._variables.get(column_name(signal, self._variables))
-            groups.setdefault((signal.partition(".")[0], variable.unit if variable else None), []).append(
-                signal
-            )
-        return list(groups.values())
-
-    def coarser(self, signals: Sequence[str]) -> Move:
-        """For signals at which proofs stop. Noise goes round a cycle until all of its signals hide it."""
-        floats = [each for each in signals if column_name(each, self._variables) in self._ranges]
-        tunings = (self.rounded(share, self._readers(floats)) for share in (COARSE, COARSE / 4, MEDIUM))
-        return move_of(f"a coarser {listed(sorted(floats))}", tunings)._replace(is_aimed=True)
-
-    def period(self, signal: str) -> Move:
-        """For one of those."""
-        tunings = (self._held(dict.fromkeys(self._readers([signal]), steps)) for steps in _HOLDS)
-        return move_of(f"a period for {signal}", tunings)
+    def coarser(self, outputs: Sequence[str]) -> Move:
+        """For signals at which proofs stop."""
+        readers = [name for name, each in self._wires.items() if self._output(each) in outputs]
+        tunings = (self.rounded(share, readers) for share in (COARSE, COARSE / 4, MEDIUM))
+        return move_of(f"a coarser {listed(sorted(outputs))}", tunings)
 
 
-def move_of(words: str, tunings: Iterable[Tuning], saves_cpu: bool = False) -> Move:
+def _range(values: Values) -> float:
+    whole, size = errors.extent(values)
+    changes = np.diff(np.where(np.isfinite(values), values, 0.0), axis=0)
+    creep = _CREEP_STEPS * math.sqrt(np.square(changes).sum() / max(changes.size, 1))
+    whole = max(whole, LEAST_EARLY_RANGE * size)
+    return min(max(creep, _CREEP_SHARE * whole), whole)
+
+
+def move_of(words: str, tunings: Iterable[Tuning], worth: float = 1.0) -> Move:
     first, *milder = [each for each in tunings if each] or [{}]
-    return Move(words, first, tuple(milder), saves_cpu)
+    return Move(words, first, tuple(milder), worth)

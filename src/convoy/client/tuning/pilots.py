@@ -36,6 +36,7 @@ class Pilot:
         self._rows: Rows = {}
         self._began_s: float | None = None
         self.steps_per_s = 0.0
+        self.steps_per_round = [1.0]  # of each loop
         self.stops: dict[str, float] = {}  # by signal: the share of rounds whose proofs stopped there
 
     @property
@@ -51,6 +52,9 @@ class Pilot:
     def is_whole(self) -> bool:
         return self.status.state == "finished" or self.status.is_repeating
 
+    def step_in(self, time_s: float) -> float:
+        return self.step + self.steps_per_s * time_s * (not self.is_done)
+
     def note(self, status: RunStatus, now_s: float) -> None:
         """Its pace counts from when it was first seen to have left the queue, so start-up is in it."""
         if status.saved_step is None:
@@ -61,6 +65,8 @@ class Pilot:
         if status.state != "cancelled":
             self.live = status
             self.stops = dict(pair for loop in status.loops for pair in loop.stops.items()) or self.stops
+            if paces := [loop.steps_per_round for loop in status.loops if loop.steps_per_round]:
+                self.steps_per_round = paces
         if status.state == "finished" and status.started_at and status.ended_at:
             self.steps_per_s = self.step / max(status.ended_at - status.started_at, 1e-3)
         elif status.state != "queued":

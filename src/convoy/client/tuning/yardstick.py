@@ -1,10 +1,13 @@
 """What tuned pilots are held against.
 
 An untuned run may be far too slow to reach its end in the time. So a *stand-in*, which rounds more finely
-than any tuning does, carries its rows on.
+than the tuning does, carries its rows on. A *twin* differs from that, or else from the untuned run, only in
+its inputs' last bits. No tuning can keep what those move.
 """
 
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from convoy.client.tuning import errors
 from convoy.client.tuning.errors import Error, Rows
@@ -20,11 +23,16 @@ class Yardstick(NamedTuple):
 
     scenario: Scenario
     plan: Plan  # which keeps every connected output too
-    held: dict[str, str]  # the types of the outputs that must stay within the tolerance
-    excepted: dict[str, str]  # and of the other kept ones
+    types: dict[str, str]  # of the kept outputs
+    excepted: set[str]  # the outputs and figures that may move further
     as_submitted: Pilot  # with scouts, for its pace
     exact: Pilot  # for its rows
     stand_in: Pilot | None = None
+    twin: Pilot | None = None
+
+    @property
+    def held(self) -> dict[str, str]:
+        return {name: kind for name, kind in self.types.items() if name not in self.excepted}
 
     @property
     def furthest(self) -> Pilot:
@@ -34,7 +42,19 @@ class Yardstick(NamedTuple):
     def rows(self) -> Rows:
         return errors.spliced(self.exact.rows(self.plan), self.furthest.rows(self.plan))
 
+    def noise(self, is_final: bool = False) -> list[Error]:
+        """The twin's errors, as far as they were measured."""
+        original = self._replace(exact=self.stand_in or self.exact, stand_in=None)
+        found = original.errors_of(self.twin, is_final) if self.twin else []
+        return [replace(each, growth=1.0) for each in found]
+
+    def _is_excepted(self, error: Error) -> bool:
+        return error.kind != "verdict" and error.name in self.excepted
+
     def errors_of(self, pilot: Pilot, is_final: bool = False) -> list[Error]:
+        return [each for each in self._all_errors(pilot, is_final) if not self._is_excepted(each)]
+
+    def _all_errors(self, pilot: Pilot, is_final: bool) -> list[Error]:
         """Figures and verdicts are taken at the last step that both have, or at both ends."""
         rows, step = self.rows(), min(pilot.step, self.furthest.step)
         if not step:
@@ -48,25 +68,28 @@ class Yardstick(NamedTuple):
         if not (is_final or pilot.is_whole):
             whole_numbers = [name for name, kind in self.held.items() if kind not in FLOATS]
             after |= {name: errors.without_worst_spell(rows[name], after[name]) for name in whole_numbers}
-        return [*errors.of_outputs(rows, after, self.held, end_rows, least), *of_rules, *self._of_end(pilot)]
+        return [*errors.of_outputs(rows, after, self.types, end_rows, least), *of_rules, *self._of_end(pilot)]
 
     def _of_end(self, pilot: Pilot) -> list[Error]:
         """When a stop ends a run counts as a figure."""
         first = min(self.furthest, pilot, key=lambda each: each.step)
         if not (first.is_whole and (apart := abs(pilot.step - self.furthest.step))):
             return []
-        return [Error("figure", "the run's end", "", apart / self.furthest.step)]
+        return [Error("figure", errors.END, "", apart / self.furthest.step)]
 
     def checked(self, pilot: Pilot, tolerance: float, chosen_by_step: int) -> Checked:
-        found = sorted(self.errors_of(pilot, is_final=True), key=lambda each: -each.of(tolerance))
+        every, noise = (
+            sorted(own, key=lambda each: -each.of(tolerance))
+            for own in (self._all_errors(pilot, True), self.noise(True))
+        )
+        found, others = ([e for e in every if self._is_excepted(e) == wanted] for wanted in (False, True))
         before, after = self.rows(), pilot.rows(self.plan)
-        others = sorted(errors.of_outputs(before, after, self.excepted), key=lambda each: -each.share)
         last_step = max(min(errors.length(before), errors.length(after)) - 1, 0)
         steps = chosen_by_step, last_step, min(self.exact.step, last_step), self.furthest.status.steps
         chosen_by_s, compared_s, exact_s, stop_s = (each * self.plan.step_s for each in steps)
         is_whole = self.exact.is_whole and pilot.is_whole and last_step == min(self.exact.step, pilot.step)
         return Checked(
-            self.scenario.name, is_whole, chosen_by_s, compared_s, exact_s, stop_s, found, others,
+            self.scenario.name, is_whole, chosen_by_s, compared_s, exact_s, stop_s, found, others, noise,
             _pace(self.as_submitted, self.plan), _pace(pilot, self.plan), pilot.status.error,
         )  # fmt: skip
 
