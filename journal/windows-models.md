@@ -30,7 +30,7 @@ as Wine reads some libraries into anonymous memory. An FMU with a Linux library,
 ## Outputs that do not repeat themselves
 
 Some Dymola models have an output `CPUtime`. If two probes differ, two more find out in which outputs, and the model is then probed without those.
-It is offered as repeatable if its policy publishes none of them. Probing only the published outputs was the other option. It needs a new probe at each change of policy,
+It is offered as repeatable if its policy publishes none of them, and they are then never read, or they would keep the initial values from settling. Probing only the published outputs was the other option. It needs a new probe at each change of policy,
 and cannot tell the owner which name to leave out. If the difference reaches a published output later, the second computation fails the run, as for any model.
 
 ## Why a model is not on offer

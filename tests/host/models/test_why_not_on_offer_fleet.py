@@ -29,7 +29,9 @@ def test_an_output_that_never_repeats_itself_does_no_harm_unless_it_is_published
         lab.fmu(name, variables, top=f"#include <time.h>\nint {name}_;", step="R[2]++;", get=clock)
     lab.up(hosts=2, more='policy.hiding.outputs = ["y"]')
     assert "does not repeat itself" in (said := refusal(lab, "open")) and "CPUtime" not in said
-    columns = lab.run({"a": "hiding", "b": "hiding"}, [("a.y", "b.u"), ("b.y", "a.u")])
+    run = lab.submit(lab.scenario("run", {"a": "hiding", "b": "hiding"}, [("a.y", "b.u"), ("b.y", "a.u")]))
+    columns = lab.columns(run)
+    assert not lab.status(run)["notes"], "nor does it keep the initial values from settling"
     assert columns["a.y"] == list(range(11)) and "a.CPUtime" not in columns
     told = " ".join(lab.convoy("host", "check", "--config", next(lab.dir.rglob("host.toml"))).stdout.split())
     assert told.count("leave CPUtime out of its `outputs`") == 1

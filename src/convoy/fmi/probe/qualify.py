@@ -73,22 +73,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
     """A model that fails, crashes or hangs is reported. One that cannot be confined is Refused.
 
     `timeout_s` is for one call of the model, as in a run. No more than `seats` instances live at once.
-    If only some outputs are `differing`, all but `repeatable` tells of the others.
     """
-    found = _probe(model, timeout_s, seats)
-    if not (differing := set(found.differing)):
-        return found
-    others = tuple(each for each in model.outputs if each.name not in differing)
-    rest = _probe(replace(model, outputs=others), timeout_s, seats)
-    return replace(
-        rest,
-        repeatable=False,
-        differing=found.differing if rest.repeatable else (),
-        purity_problem=found.purity_problem,
-    )
-
-
-def _probe(model: Model, timeout_s: float, seats: int | None) -> Probe:
     lives = 4 if model.can_serialize else 2
     with _trials(model, model.default_step_s, timeout_s, min(lives, seats or lives) - 1) as trials:
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []

@@ -20,7 +20,7 @@ class Died(ConvoyError):
     """A runner has ended: its model crashed or exited, or it was killed."""
 
     def __init__(self, exit_code: int) -> None:
-        super().__init__(f"the runner ended with {exit_code}")
+        super().__init__(f"its process ended with status {exit_code}")
         self.exit_code = exit_code  # a signal's number is negative
 
 

@@ -121,6 +121,10 @@ class Library:
         """For a unit of a spec that `refusal` has just let through."""
         prepared = self._prepared[name, sha256]
         model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
+        offer = self._offers.get((name, sha256))
+        if prepared.differing and offer and offer.interface.repeatable:  # so it runs as it was probed
+            unread = set(prepared.differing)
+            model = structs.replace(model, outputs=tuple(v for v in model.outputs if v.name not in unread))
         rules = self._rules(name, [sha256], customer)
         texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
         return structs.replace(model, guarded_text=texts, access=self._access(name))

@@ -76,6 +76,11 @@ def prepare(order: Order) -> Answer:
 def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
     model = replace(model, access=order.access)
     found = probe(model, order.hang_timeout_s, order.seats)
+    if (differing := set(found.differing)) and not found.missed_server:  # its owner may hide those
+        others = tuple(each for each in model.outputs if each.name not in differing)
+        rest = probe(replace(model, outputs=others), order.hang_timeout_s, order.seats)
+        names = found.differing if rest.repeatable else ()
+        found = replace(rest, repeatable=False, differing=names, purity_problem=found.purity_problem)
     if found.missed_server:
         # It may go on with other results, as in a mode for demonstrations.
         raise Refused(confinement.missed_server_advice(model.name, found.missed_server))
