@@ -79,7 +79,18 @@ def test_so_it_is_if_the_memory_differs(start):
     assert finish(world, log) == ONCE + STEPS
 
 
-def test_a_new_master_does_not_take_a_sample_for_a_second_computation(start, monkeypatch):
+def test_so_it_is_if_only_the_memory_after_initialisation_differs(start):
+    world, log = start()
+    world.flaw = lambda what, step: what == "memory" and step == 0 and log.status().saved_step == STEPS
+    assert finish(world, log) == ONCE + STEPS
+
+
+def test_unlike_hosts_try_no_sample(start, monkeypatch):
+    monkeypatch.setattr(Host, "likeness", property(lambda host: 1 + int(host.name[-1])))
+    assert finish(*start()) == TWICE
+
+
+def test_a_new_master_knows_the_class_but_takes_the_whole_sample_again(start, monkeypatch):
     world, log = start()
     world.until(lambda: seconds(world))
     world.slice_steps = 1
@@ -88,7 +99,7 @@ def test_a_new_master_does_not_take_a_sample_for_a_second_computation(start, mon
     assert log.status().state == "running"
     world.fail_over()
     world.slice_steps = STEPS
-    assert finish(world, log) >= TWICE
+    assert ONCE < finish(world, log) <= ONCE + STEPS // samples.SHARE
 
 
 def test_a_model_whose_sample_gives_other_rows_fails_its_run_if_it_does_not_repeat_itself(start):

@@ -154,6 +154,7 @@ class Host:
 
     worker_type = Worker
     has_images = is_pure = False
+    likeness = 1
     successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
     goodbye_s = 0.0  # that a worker's models take to end
     slice_s = 0.002  # the time that a worker takes between two slices of a block
@@ -270,6 +271,7 @@ class Host:
                 shared_seats=shared,
                 start="plain",
                 limits=Limits(self.config.defaults.seats, self.config.defaults.instances, self.seats),
+                likeness=self.is_pure * self.likeness,
             )
         ]
 

@@ -53,6 +53,6 @@ def noted_addresses() -> bytes:
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""
 
-def describe_cpu() -> bytes: ...
+def cpuid(leaf: int, part: int, /) -> tuple[int, int, int, int]: ...
 def maths_features() -> str:
     """The CPU features in effect that change the maths library's results, with spaces between."""

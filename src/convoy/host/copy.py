@@ -141,7 +141,8 @@ class Tenant:
             create.sample_path = str(self.sample.file)
         if self.sample and start.stretch and start.is_sample:
             self._held, create.restores = [], True
-            self.sample.fetch(start.stretch[0], partial(self._restore, create))
+            self._worker.send(create)
+            self.sample.fetch(start.stretch[0], start.replay_s, partial(self._restore, None))
         elif self._restoring:
             if self.has_images and not start.needs_origin:
                 self.snapshotting.wants_origin = False

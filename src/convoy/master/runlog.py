@@ -116,6 +116,7 @@ class PlacesRecord(Struct):
     repeated_groups: list[int] = []  # that have given all the run's rows twice
     second_lines: dict[int, int] = {}  # by group: see `Repeating.line`
     imaged_steps: dict[int, int] = {}  # by group: the first step that a copy from an image gave
+    pure: dict[int, tuple[int, str, int]] = {}  # by group that lacks only its sample: see `samples.Purity`
     # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
     unconfirmed: dict[int, int] = {}
 

@@ -1,15 +1,16 @@
 """A group is pure only while nothing but its inputs has reached it. No model is given a false answer."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 from support.fmi import pack, take
 
-from convoy.fmi.package.model import Access
 from convoy.fmi.probe.qualify import probe
 from convoy.fmi.runner import ready
 from convoy.fmi.runner.guard import Uncontained
 
-TOP = "#include <sys/random.h>\nstruct stat s; struct timeval at; int fd;"
+TOP = "#include <sys/random.h>\nstruct stat s; struct timeval at; int fd, table; void *big;"
 TABLE = {"resources/table": b"7"}
 
 
@@ -42,10 +43,17 @@ def watched(model, contained):
         'creat("x", 0600) > 0',  # it has a time
         '!stat(".", &s)',
         'getdents64(fd = open(".", 0), &s, 99) > 0 && !close(fd)',  # in its file system's order
+        "(lseek(1, 0, SEEK_END), 1)",
+        "lseek(table, 0, SEEK_HOLE) == 1",
+        "(big = malloc(300 << 20))",  # another host might refuse it
+        "syscall(218, &fd) > 1",  # set_tid_address
+        "mmap(0, 1, PROT_READ | PROT_EXEC, 0x22, -1, 0) != MAP_FAILED",
+        "!mprotect(mmap(0, 1, 3, 0x22, -1, 0), 1, PROT_EXEC)",
     ],
 )
 def test_the_class_falls_for_good_and_the_answer_is_true(watched, tmp_path, truth, restores):
-    group, image = watched(f"y = u && {truth};"), tmp_path / "image"
+    opening = 'table = open(resource("table"), 0);'
+    group, image = watched(f"y = u && {truth};", start=opening), tmp_path / "image"
     if restores:
         group.save(image), group.restore(image)
     assert take(group, [0]) == [0] and group.purity_problem is None
@@ -58,22 +66,68 @@ def test_the_class_falls_for_good_and_the_answer_is_true(watched, tmp_path, trut
     assert group.purity_problem
 
 
+TRAPPED = [
+    '__asm__ volatile("rdtsc" ::: "eax", "edx");',
+    '__asm__ volatile("cpuid" ::: "eax", "ebx", "ecx", "edx");',
+]
+
+
+@pytest.mark.parametrize("deed", TRAPPED)
+@pytest.mark.parametrize("start", ["", "signal(SIGSEGV, _exit);"])
+def test_a_trapped_instruction_costs_only_the_class(watched, deed, start):
+    group = watched(f"if (u) {{ {deed} }} y = signal(SIGSEGV, _exit) == _exit;", start=start)
+    assert take(group, [0]) == [bool(start)] and group.purity_problem is None
+    assert take(group, [1, 1]) == [1, 1] and "rdtsc or cpuid" in group.purity_problem
+
+
+@pytest.mark.parametrize("deed", TRAPPED)
+def test_after_a_restore_it_is_not_carried_out(watched, tmp_path, deed):
+    group = watched(deed, start="signal(SIGSEGV, _exit);")
+    group.save(tmp_path / "image"), group.restore(tmp_path / "image")
+    with pytest.raises(Uncontained):
+        take(group, [1])
+
+
 @pytest.mark.parametrize(
     "deed",
     [
-        '__asm__ volatile("rdtsc" ::: "eax", "edx");',
-        '__asm__ volatile("cpuid" ::: "eax", "ebx", "ecx", "edx");',
-        "mmap(0, 1, PROT_READ | PROT_EXEC, 0x22, -1, 0);",
-        "mprotect(mmap(0, 1, 3, 0x22, -1, 0), 1, PROT_EXEC);",
+        'dlopen("libresolv.so.2", RTLD_NOW);',  # it could ask for a variable that the runner lacks
+        "clockid_t id; pthread_getcpuclockid(pthread_self(), &id), clock_gettime(id, (void *)&at);",
     ],
 )
-@pytest.mark.parametrize("restores", [False, True])
-def test_what_cannot_be_watched_is_not_carried_out(watched, tmp_path, deed, restores):
-    group = watched(f"if (u) {{ {deed} }}")
-    if restores:
-        group.save(tmp_path / "image"), group.restore(tmp_path / "image")
+def test_nor_is_what_has_no_true_answer_there_even_once_the_class_has_fallen(watched, deed):
     with pytest.raises(Uncontained):
-        take(group, [1])
+        take(watched(f"time(0); {deed}"), [1])
+
+
+@pytest.mark.parametrize(
+    ("variable", "value", "is_alike"),
+    [("INVOCATION_ID", "7" * 99, True), ("LC_ALL", "POSIX", False), ("MALLOC_PERTURB_", "7", False)],
+)
+def test_memory_at_step_0_differs_just_where_hosts_could_be_told_apart(
+    model, contained, monkeypatch, variable, value, is_alike
+):
+    built, cores = replace(model(start='printf("%p", malloc(9));'), is_pure=True), os.sched_getaffinity(0)
+    monkeypatch.setattr(ready, "_newest", {})
+    try:
+        os.sched_setaffinity(0, {min(cores)})
+        first = contained(built)
+        monkeypatch.setenv(variable, value)
+        os.sched_setaffinity(0, {max(cores)})
+        second = contained(built)
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert first.purity_problem is second.purity_problem is None
+    assert (first.memory_sum() == second.memory_sum()) == is_alike
+
+
+def test_so_it_does_on_another_cpu_where_an_image_is_pure_no_more(watched, tmp_path, monkeypatch):
+    (group := watched("")).save(tmp_path / "image")
+    before = group.memory_sum()
+    monkeypatch.setattr("convoy.fmi.runner.continuity.this_cpu", int)
+    assert group.memory_sum() != before
+    group.restore(tmp_path / "image")
+    assert group.purity_problem
 
 
 def test_it_falls_on_a_host_that_cannot_trap_cpuid(watched, tmp_path, monkeypatch):
@@ -107,10 +161,10 @@ def test_a_stretch_ends_in_the_same_memory_whatever_else_its_copy_did(watched, t
             'if (t > 1e9) __asm__ volatile("rdrand %%eax" ::: "eax");',
             "its code may ask the CPU for random numbers",
         ),
-        ('__asm__ volatile("rdtsc" ::: "eax", "edx");', "it uses rdtsc or cpuid, or crashes"),
+        (f"if (!t) {TRAPPED[0]}", "it uses rdtsc or cpuid, or crashes"),
     ],
 )
 def test_a_probe_says_why_a_contained_model_is_not_pure(model, step, problem):
-    found = probe(replace(model(step=step), access=Access(compute_once=True)))
+    found = probe(model(step=step))
     assert found.purity_problem == problem
-    assert found.images_problem is None or "rdtsc" in step  # a restored runner has no counter either
+    assert found.images_problem is None

@@ -13,7 +13,7 @@ from convoy.fmi.runner import process, ready
 @pytest.fixture
 def fresh_starts(monkeypatch):
     starts, start = [], process.start
-    monkeypatch.setattr(ready, "_newest", None)
+    monkeypatch.setattr(ready, "_newest", {})
     monkeypatch.setattr(process, "start", lambda *given: starts.append(given) or start(*given))
     return starts
 

@@ -53,9 +53,7 @@ def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bu
 def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
     step = "R[2] += h; for (volatile int i = 0; i < 100000; i++) {} if (R[3] > 1 && t > 30) R[2] = clock();"
     lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
-    lab.up(hosts=2, more="defaults.compute_once = true")
-    if "fixed addresses" in lab.convoy("host", "check", "--config", lab.dir / "nodes/s-1/host.toml").stdout:
-        pytest.skip("no runner is pure here")
+    lab.up(hosts=2)
     assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
     entries = [json.loads(line) for file in lab.dir.rglob("*-s-?.jsonl") for line in file.open()]
     sample_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")

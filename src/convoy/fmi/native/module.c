@@ -67,7 +67,7 @@ static PyMethodDef FUNCTIONS[] = {
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("watch_addresses", watch_addresses, METH_NOARGS), METHOD("noted_addresses", noted_addresses, METH_NOARGS),
-    METHOD("describe_cpu", describe_cpu, METH_NOARGS),
+    METHOD("cpuid", cpuid, METH_VARARGS),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,

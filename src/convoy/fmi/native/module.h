@@ -9,7 +9,7 @@
 
 #define METHOD(name, function, flags) {name, (PyCFunction)function, flags, NULL}
 
-PyObject *describe_cpu(PyObject *, PyObject *);
+PyObject *cpuid(PyObject *, PyObject *);
 PyObject *maths_features(PyObject *, PyObject *);
 PyObject *count_loads(PyObject *, PyObject *);
 PyObject *watch_addresses(PyObject *, PyObject *);

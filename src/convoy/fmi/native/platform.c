@@ -24,24 +24,16 @@ PyObject *maths_features(PyObject *module, PyObject *unused) {
 }
 
 /* What `cpuid` says, but for the numbers of the core that answers. */
-PyObject *describe_cpu(PyObject *module, PyObject *unused) {
-    enum { RANGES = 3, LEAVES = 48, PARTS = 8 };
-    unsigned answers[RANGES * LEAVES * PARTS][4], count = 0;
+PyObject *cpuid(PyObject *module, PyObject *arguments) {
+    unsigned leaf, part, a = 0, b = 0, c = 0, d = 0;
+    if (!PyArg_ParseTuple(arguments, "II", &leaf, &part)) return NULL;
 #if defined(__x86_64__)
-    for (unsigned range = 0; range < RANGES; range++) { /* basic, the hypervisor's and extended */
-        unsigned first = range << 30, last = __get_cpuid_max(first, NULL);
-        for (unsigned leaf = first; leaf <= last && leaf < first + LEAVES; leaf++)
-            for (unsigned part = 0; part < PARTS; part++) {
-                unsigned *answer = answers[count++];
-                __cpuid_count(leaf, part, answer[0], answer[1], answer[2], answer[3]);
-                if (leaf == 1) answer[1] &= 0xffffff;
-                if (leaf == 0xb || leaf == 0x1f || leaf == 0x80000026) answer[3] = 0;
-                if (leaf == 0x8000001e) answer[0] = 0, answer[1] &= ~0xff, answer[2] &= ~0xff;
-                if (part && !memcmp(answer, answers[count - 2], sizeof *answers)) break; /* it has no more */
-            }
-    }
+    __cpuid_count(leaf, part, a, b, c, d);
+    if (leaf == 1) b &= 0xffffff;
+    if (leaf == 0xb || leaf == 0x1f || leaf == 0x80000026) d = 0;
+    if (leaf == 0x8000001e) a = 0, b &= ~0xff, c &= ~0xff;
 #endif
-    return PyBytes_FromStringAndSize((char *)answers, count * sizeof *answers);
+    return Py_BuildValue("IIII", a, b, c, d);
 }
 
 static int note_loads(struct dl_phdr_info *info, size_t size, void *count) {

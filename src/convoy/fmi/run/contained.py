@@ -15,8 +15,18 @@ from convoy.fmi.run.loop import DONE
 from convoy.fmi.runner import image
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.image import Contents, NoImage
+from convoy.fmi.runner.own_folder import Checksums
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care
+
+
+class _Note(msgspec.Struct, array_like=True):
+    """What an image keeps for its group."""
+
+    identity: bytes
+    step: int
+    input_sum: int
+    memory_note: int | None
 
 
 class _Bare(InRunner):
@@ -63,26 +73,25 @@ class ContainedGroup(Group):
 
     def memory_sum(self) -> int | None:
         with suppress(NoImage, OSError):
-            return image.memory_sum(self._home.runner)
+            return image.memory_sum(self._home.runner, Checksums())
         return None
 
     def save(self, path: Path) -> int:
         try:
-            self._home.write_image(
-                msgspec.msgpack.encode((state.identity(self._spec), self.step, self.input_sum)), path
-            )
+            note = _Note(state.identity(self._spec), self.step, self.input_sum, self.memory_note)
+            self._home.write_image(msgspec.msgpack.encode(note), path)
         except NoImage as error:
             raise state.Unsaved(f"no image was taken at step {self.step}: {error}") from None
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
         contents = self._home.read_image(path)
-        identity, step, input_sum = msgspec.msgpack.decode(contents.note, type=tuple[bytes, int, int])
-        if identity != state.identity(self._spec):
+        note = msgspec.msgpack.decode(contents.note, type=_Note)
+        if note.identity != state.identity(self._spec):
             raise Refused(f"{path}: this is not an image of this group")
         self._scouts.drop()
         self._home.restore(path, contents)
-        self._loop.step, self.input_sum = step, input_sum
+        self._loop.step, self.input_sum, self.memory_note = note.step, note.input_sum, note.memory_note
         self._loop.share_progress(self._progress_fd)
 
     def close(self) -> None:

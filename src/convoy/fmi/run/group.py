@@ -51,6 +51,7 @@ class Group:
 
     has_images = False  # so what `restore` gives may be wrong
     input_sum = 0  # its caller's note of the inputs so far, which an image keeps
+    memory_note: int | None = None  # likewise, of what `memory_sum` has given
 
     def __init__(
         self,

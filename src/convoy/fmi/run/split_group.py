@@ -76,6 +76,7 @@ class Ensemble:
     scouts_off = "its models need a process each, and a scout is a copy of one"
     awaited_scout = untroubled_scout = None
     purity_problem = "its models need a process each"
+    memory_note: int | None = None
 
     def __init__(
         self,

@@ -59,6 +59,12 @@ def when(test: Test, *rules: bytes) -> bytes:
     return _branch(test, b"".join(rules), if_holds=True)
 
 
+def from_size(argument: int, size: int) -> bytes:
+    """Notifies if that argument, in both its halves, is at least so large."""
+    tests = at_least(LOW_HALVES[argument], size), at_least(TOP_HALVES[argument], 1)
+    return b"".join(when(test, give(NOTIFY)) for test in tests)
+
+
 def on(calls: Iterable[str], *rules: bytes) -> bytes:
     numbers, body = [NUMBERS[name] for name in calls], b"".join(rules)
     jumps = (

@@ -1,5 +1,7 @@
 """The numbers of Linux's system calls on x86-64, as far as a runner's scripts and its guard name them."""
 
+from convoy.errors import ConvoyError
+
 _TABLE = """
     read=0 write=1 open=2 close=3 stat=4 fstat=5 lstat=6 lseek=8 mmap=9 mprotect=10 munmap=11 brk=12
     rt_sigaction=13 rt_sigprocmask=14 rt_sigreturn=15 ioctl=16 pread64=17 pwrite64=18 readv=19 writev=20
@@ -20,6 +22,10 @@ NUMBERS = {name: int(number) for name, number in (entry.split("=") for entry in 
 _NAMES = {number: name for name, number in NUMBERS.items()}
 
 OWN_CALL_MARK = 0x5C0A0000  # in a call's sixth argument; see native/process.h
+
+
+class Uncontained(ConvoyError):
+    """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
 
 
 def name_of(number: int) -> str:

@@ -15,7 +15,7 @@ import xxhash
 from msgspec import Struct
 
 from convoy.errors import Refused
-from convoy.fmi._native import describe_cpu
+from convoy.fmi._native import cpuid
 from convoy.fmi.runner import bpf, faults
 from convoy.fmi.runner.own_folder import Checksums
 
@@ -27,8 +27,10 @@ _OF_THE_HOST = ("getrusage", "times", "sysinfo", "sched_getaffinity", "getcpu", 
 _TIMER_ABSTIME, _FUTEX_WAIT_BITSET, _FUTEX_COMMAND = 1, 9, 0x17F  # with FUTEX_CLOCK_REALTIME it is another
 _EVER_CHANGING = ("/proc/", "/sys/")
 # From this size, some kernels and file systems move a mapping to where a huge page would begin.
-_ALIGNED_BYTES = (2 << 20) - mmap.PAGESIZE
+ALIGNED_BYTES = (2 << 20) - mmap.PAGESIZE
 _MAP_FIXED = 0x10
+_FIRST_LEAVES = 0, 1 << 30, 2 << 30  # of `cpuid`: basic, the hypervisor's and extended
+_MOST_LEAVES, _MOST_PARTS = 48, 6
 _MOST_FILES = 10_000
 _TIME = struct.Struct("qq")
 
@@ -49,16 +51,15 @@ class Readings(Struct, array_like=True):
 _NOTIFY, _LOW = bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
 
 
-def _if_large(argument: int) -> bytes:
-    tests = bpf.at_least(_LOW[argument], _ALIGNED_BYTES), bpf.at_least(bpf.TOP_HALVES[argument], 1)
-    return b"".join(bpf.when(test, _NOTIFY) for test in tests)
+def _lying_alike(readings: Readings) -> int:
+    """A large mapping with one of these flags lies here as it would have there."""
+    return _MAP_FIXED | mmap.MAP_ANONYMOUS * (readings.kernel == os.uname().release)
 
 
 def filter_for(readings: Readings) -> bytes:
     """Goes before the guard's filter, which gets each call that this one does not send to the guard."""
     wall, coarse = (bpf.equals(_LOW[0], clock) for clock in _WALL_CLOCKS)
-    is_same_kernel = readings.kernel == os.uname().release
-    lies_alike = bpf.has_bits(_LOW[3], _MAP_FIXED | mmap.MAP_ANONYMOUS * is_same_kernel)
+    alike = _lying_alike(readings)
     return bpf.unless(
         bpf.IS_OURS,
         bpf.on(_OF_THE_HOST, _NOTIFY),
@@ -66,14 +67,17 @@ def filter_for(readings: Readings) -> bytes:
         bpf.on(["futex"], bpf.when(bpf.equals(_LOW[1], _FUTEX_WAIT_BITSET, _FUTEX_COMMAND), _NOTIFY)),
         bpf.on(["clock_gettime"], bpf.unless(wall, bpf.unless(coarse, _NOTIFY))),
         faults.FILTER,
-        bpf.on(["mmap"], bpf.unless(lies_alike, _if_large(1))),
-        b"" if is_same_kernel else bpf.on(["mremap"], _if_large(2)),
+        bpf.on(["mmap"], bpf.unless(bpf.has_bits(_LOW[3], alike), bpf.from_size(1, ALIGNED_BYTES))),
+        b"" if alike & mmap.MAP_ANONYMOUS else bpf.on(["mremap"], bpf.from_size(2, ALIGNED_BYTES)),
     )
 
 
 @cache
 def this_cpu() -> int:
-    return xxhash.xxh3_64_intdigest(describe_cpu())
+    """A digest of what `cpuid` says."""
+    ranges = (range(first, cpuid(first, 0)[0] + 1)[:_MOST_LEAVES] for first in _FIRST_LEAVES)
+    answers = [cpuid(leaf, part) for leaves in ranges for leaf in leaves for part in range(_MOST_PARTS)]
+    return xxhash.xxh3_64_intdigest(str(answers).encode())
 
 
 @cache
@@ -127,9 +131,9 @@ class Continuity:
             return Readings(clocks_ns, files, self._before.cpu, self._before.kernel)
         return Readings(clocks_ns, files, this_cpu(), os.uname().release)
 
-    def note_mapping(self, size_bytes: int) -> None:
+    def note_mapping(self, size_bytes: int, flags: int) -> None:
         """Before the runner makes one that a filter has sent here. Raises Broken."""
-        if self._before and size_bytes >= _ALIGNED_BYTES:
+        if self._before and size_bytes >= ALIGNED_BYTES and not flags & _lying_alike(self._before):
             raise Broken("makes a large mapping, which could lie elsewhere on this host")
 
     def note_file(self, path: str) -> None:

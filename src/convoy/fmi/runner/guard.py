@@ -19,8 +19,8 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
-from convoy.errors import ConvoyError
 from convoy.fmi.runner import bpf, faults, purity, script
+from convoy.fmi.runner.calls import Uncontained as Uncontained
 from convoy.fmi.runner.calls import name_of
 from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
@@ -33,9 +33,10 @@ _ALLOWED = """
     gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
     getrandom sysinfo sched_getaffinity getcpu umask sendfile copy_file_range fadvise64
 """
+_MAPPING_KINDS = 0x4014F  # shared or private, of huge pages, growing, or at a low address
 # So with these, if an argument has one of some values under a mask.
 _ALLOWED_IF = {
-    "mmap": (3, 0x4014F, [2]),  # private, of ordinary pages, not growing, and not at a low address
+    "mmap": (3, _MAPPING_KINDS, [mmap.MAP_PRIVATE]),
     "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
     "fcntl": (1, 0xFFFFFFFF, [fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL]),
     "ioctl": (1, 0xFFFFFFFF, [0x5401, 0x802C542A]),  # "is this a terminal?"
@@ -70,10 +71,6 @@ _NO_FOLLOW = 0x100
 _CHANGES = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 
 
-class Uncontained(ConvoyError):
-    """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
-
-
 class _Hidden(Exception):
     """A call names what a confined instance would not find, whatever the host has there."""
 
@@ -87,13 +84,15 @@ class Identity(Struct, array_like=True):
     uname: bytes
     file_numbers: SavedNumbers
     readings: Readings | None = None  # only in an image
-    is_pure: bool = False  # likewise
-    fault_action: bytes = bytes(script.ACTION_BYTES)  # what its models have set for SIGSEGV
+    pure_on: int | None = None  # likewise, if it is pure: `purity.this_host`
+    was_watched: bool = False
+    fault_action: bytes | None = None  # its models' for SIGSEGV, if the kernel has ours. See faults.py
 
 
-def identity_here(pid: int) -> Identity:
+def identity_here(pid: int, is_watched: bool) -> Identity:
     uname = _UNAME.pack(*map(os.fsencode, os.uname()), b"(none)")
-    return Identity(pid, os.getuid(), os.getgid(), uname, SavedNumbers())
+    identity = Identity(pid, os.getuid(), os.getgid(), uname, SavedNumbers())
+    return replace(identity, was_watched=True, fault_action=faults.NO_ACTION) if is_watched else identity
 
 
 def _filter() -> bytes:
@@ -120,10 +119,11 @@ class Guard:
 
     def __init__(self, listener: int, pid: int, folder: Path, identity: Identity) -> None:
         self.listener = listener
-        self._identity, self._planned_action = identity, identity.fault_action
+        self._identity = identity
+        self._is_blank = identity.pid == purity.THREAD_ID  # it only gives watched ones their start
         self.numbers = FileNumbers(pid)
         self._continuity = Continuity(pid, identity.readings)
-        self.purity = purity.Purity()
+        self.purity = purity.Purity(identity.was_watched and not self._is_blank)
         self.is_hidden: Callable[[str], bool] = lambda path: False  # from a confined instance
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
@@ -137,9 +137,8 @@ class Guard:
     def identity(self) -> Identity:
         """For an image. Legal between two commands."""
         numbers, readings = self.numbers.save(), self._continuity.readings()
-        return replace(
-            self._identity, file_numbers=numbers, readings=readings, is_pure=not self.purity.problem
-        )
+        pure_on = None if self.purity.problem else purity.this_host()
+        return replace(self._identity, file_numbers=numbers, readings=readings, pure_on=pure_on)
 
     def answer(self) -> None:
         """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
@@ -148,9 +147,8 @@ class Guard:
             self._key, self._caller, number, address, *arguments = _NOTE.unpack(note)
             name, result = name_of(number), None
             self.numbers.settle()
-            self.purity.note_call(
-                name, address, is_models=self._caller == self._pid and not self.shares_memory
-            )
+            is_models = self._caller == self._pid and not self.shares_memory
+            self.purity.note_call(name, arguments[0], address, is_models)
             if self._caller != self._pid and name == "tuxcall":  # Linux has no such call; see scout_folder.c
                 result = self._tell_numbers(*arguments[:2])
             elif self._caller == self._pid or name in (
@@ -173,7 +171,7 @@ class Guard:
         fd = a % (1 << 32)
         self._base = f"fd/{fd}" if name in _FROM_A_FOLDER and fd != _WORKING_FOLDER else "cwd"
         if name in ("mmap", "mremap") and not self.shares_memory:
-            self._continuity.note_mapping(b if name == "mmap" else c)
+            self._continuity.note_mapping(*((b, d) if name == "mmap" else (c, mmap.MAP_ANONYMOUS)))
         if now := self._continuity.tell_time(name, a):
             return 0 if self._write(b, now) else -errno.EFAULT
         match name:
@@ -213,6 +211,12 @@ class Guard:
                 self._require_own(b)
             case "rt_sigaction":
                 return self._swap_fault_action(b, c)
+            case "tuxcall" if self._identity.fault_action:
+                return self._settle_fault(a, self._identity.fault_action)
+            case "getrandom" if self._is_blank:  # for a key by which malloc knows what it has freed
+                return b if self._write(a, b"\x5a" * b) else None
+            case "set_tid_address" if self._is_blank:
+                return purity.THREAD_ID
             case "getcwd":
                 return self._tell_working_folder(a, b)
             case "getpid" | "gettid":
@@ -226,11 +230,11 @@ class Guard:
             case "tgkill" if (a, b, c) == (self._identity.pid, self._identity.pid, signal.SIGABRT):
                 os.kill(self._pid, signal.SIGABRT)
                 return 0
-            case _ if name in purity.CALLS:
+            case _ if name in _ALLOWED.split():  # it came only to be noted
                 pass
             case "prlimit64" if a == c == 0:  # it only asks
                 pass
-            case "mmap" if self.shares_memory:
+            case "mmap" if self.shares_memory or d & _MAPPING_KINDS == mmap.MAP_PRIVATE:
                 pass
             case "mmap" if d % (1 << 32) == mmap.MAP_SHARED and self._is_read_only(e % (1 << 32)):
                 pass  # that is as good as private. glibc maps its table of character sets so
@@ -240,13 +244,26 @@ class Guard:
                 raise Uncontained(f"it calls {name}")
         return None
 
-    def _swap_fault_action(self, new_address: int, old_address: int) -> int:
-        old = self._identity.fault_action
+    def _swap_fault_action(self, new_address: int, old_address: int) -> int | None:
+        if not (old := self._identity.fault_action):
+            return None
         if new_address:
-            action = self._read(new_address, len(old))
-            self._identity = replace(self._identity, fault_action=action)
-            self._write(faults.NEXT_HANDLER_AT, faults.next_handler(self._planned_action, action))
+            self._identity = replace(self._identity, fault_action=self._read(new_address, len(old)))
+            self._write(faults.ANSWER_AT, bytes(8))
         return 0 if not old_address or self._write(old_address, old) else -errno.EFAULT
+
+    def _settle_fault(self, context_at: int, action: bytes) -> int:
+        fault = faults.Fault(self._read(context_at, faults.CONTEXT_BYTES))
+        if self._is_blank and fault.emulate(self._read(fault.instruction_at, 3)):
+            self._write(context_at, bytes(fault.context))
+            return 0
+        if self._identity.readings:
+            answer, lines = fault.pass_on(action)
+        else:
+            answer, lines = faults.lift_traps(action)
+            self._identity = replace(self._identity, fault_action=None)
+        self._write(faults.ANSWER_AT, answer)
+        return lines
 
     def _is_read_only(self, fd: int) -> bool:
         """The link's mode tells how it was opened; see proc(5)."""
@@ -342,6 +359,8 @@ class Guard:
                 raise Uncontained(f"it writes {path}")
             return
         path = self._readable(address)
+        if not (self.purity.problem or flags & os.O_PATH) and os.path.isdir(path):
+            self.purity.fall("it opens a folder")  # whose end depends on the file system
         if path and not path.startswith(self._folder) and path not in (script.PROGRAM, *_DEVICES):
             self.opened_files += 1
             if os.path.exists(path) and not (os.path.isfile(path) or os.path.isdir(path)):
@@ -360,12 +379,12 @@ class Guard:
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
         if not self.purity.problem and path in (f"/proc/{self._pid}/fd/1", f"/proc/{self._pid}/fd/2"):
             return 0 if self._write(address, _OUTPUT) else None
-        self.purity.note_described(name, found)
+        modified_ns = 0 if self._is_blank else self.purity.told_time_ns(name, found.st_mtime_ns)
         if f"{name}/".startswith(self._folder):
             inode = self.numbers.of(found.st_ino)
         else:
             inode = xxhash.xxh3_64_intdigest(os.fsencode(name))
-        owner, times = (found.st_uid, found.st_gid), divmod(found.st_mtime_ns, 10**9) * 3
+        owner, times = (found.st_uid, found.st_gid), divmod(modified_ns, 10**9) * 3
         if found.st_uid == os.geteuid():
             owner = self._identity.user, self._identity.group
         sizes = found.st_size, script.PAGE_BYTES, -(-found.st_size // 512)

@@ -23,7 +23,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script
 from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
-from convoy.fmi.runner.script import ACTION_BYTES, FIRST_FREE_FD, PAGE_BYTES, Script
+from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
 
 _MAGIC = b"convoy-image-4\0\0"
 _TRAILER = struct.Struct("<QQ")
@@ -108,18 +108,13 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         deleted: dict[int, Entry] = {}  # by inode
         descriptors = list(_descriptors(runner, process, numbers, deleted, out))
         files = {each.file for each in regions} | {each.file for each in descriptors}
-        hosts = (name for name in files if name and not name.startswith(script.FOLDER))
         identity = runner.identity
-        if not runner.has_traps:
+        if identity.fault_action is None:
             identity = replace(identity, fault_action=_action(kernel, signal.SIGSEGV))
         contents = Contents(
             note,
             _instructions(),
-            {
-                name: checksums.of(_on_this_host(name))
-                for name in sorted(hosts)
-                if not name.startswith("/dev/")
-            },
+            _hosts_checksums(files, checksums),
             runner.entry,
             identity,
             kernel,
@@ -138,9 +133,14 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         file.write(out.checksum.intdigest().to_bytes(8, "little"))
 
 
-def memory_sum(runner: Runner) -> int:
-    """Of the pages that an image would hold. Those of zeros count as absent. Raises NoImage and OSError."""
-    checksum, zeros = xxhash.xxh3_64(), bytes(PAGE_BYTES)
+def _hosts_checksums(files: set[str | None], checksums: Checksums) -> dict[str, int]:
+    hosts = (name for name in files if name and not name.startswith((script.FOLDER, "/dev/")))
+    return {name: checksums.of(_on_this_host(name)) for name in sorted(hosts)}
+
+
+def memory_sum(runner: Runner, checksums: Checksums) -> int:
+    """Of all that a pure runner can read. Pages of zeros count as absent. Raises NoImage and OSError."""
+    checksum, zeros = xxhash.xxh3_64(seed=purity.this_host()), bytes(PAGE_BYTES)
 
     def add(address: int, data: bytes) -> Span:
         for at in range(0, len(data), PAGE_BYTES):
@@ -148,7 +148,8 @@ def memory_sum(runner: Runner) -> int:
                 checksum.update((address + at).to_bytes(8) + page)
         return 0, len(data)
 
-    list(_regions(runner, Path(f"/proc/{runner.pid}"), add))
+    files = {each.file for each in _regions(runner, Path(f"/proc/{runner.pid}"), add)}
+    checksum.update(msgspec.msgpack.encode(_hosts_checksums(files, checksums)))
     return checksum.intdigest()
 
 
@@ -257,16 +258,15 @@ def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums
     identity, entries = contents.identity, contents.folder + contents.deleted
     readings = identity.readings
     assert readings
-    is_watched = identity.is_pure and continuity.can_trap_cpuid()
+    is_watched = identity.pure_on == purity.this_host() and continuity.can_trap_cpuid()
     plan = Script(continuity.filter_for(readings) + purity.FILTER * is_watched + guard.FILTER)
     with path.open("rb") as file:
         own_folder.unpack_folder(entries, file, pristine, checksums, folder)
     plan_memory(plan, contents.regions, path.resolve())
     plan_kernel(plan, contents.kernel)
-    faults.plan_handler(plan, identity.fault_action)
     plan.call("chdir", contents.working_folder)
     plan.call("umask", contents.umask)
-    plan.set_traps(has_cpuid=not is_watched and readings.cpu == continuity.this_cpu())
+    faults.set_traps(plan, has_cpuid=not is_watched and readings.cpu == continuity.this_cpu())
     # Each is opened as the first free one, and then moved. So that one comes last.
     for each in sorted(contents.descriptors, key=lambda each: each.number == FIRST_FREE_FD):
         _plan_descriptor(plan, each)
@@ -294,8 +294,8 @@ def plan_memory(plan: Script, regions: list[Region], path: Path) -> None:
 
 
 def _action(kernel: bytes, signal_number: int) -> bytes:
-    at = _KERNEL.size + (signal_number - 1) * ACTION_BYTES
-    return kernel[at : at + ACTION_BYTES]
+    size = len(faults.NO_ACTION)
+    return kernel[_KERNEL.size + (signal_number - 1) * size :][:size]
 
 
 def plan_kernel(plan: Script, kernel: bytes) -> None:

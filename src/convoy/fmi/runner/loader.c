@@ -15,19 +15,27 @@ __asm__(".text\n"
         ".lcomm stack,4096\n" /* the kernel's is about to be unmapped */
         ".globl _start\n"
         "_start: lea stack+4096,%rsp; and $-16,%rsp; call run\n"
-        /* SIGSEGV comes here first, and goes on to the models' handler with every register as it was. See faults.py. */
+        /* SIGSEGV comes here first. It goes on, with every register as it was, to the models' handler if it may. */
         ".org _start+32\n"
-        "      cmpq $13,200(%rdx); je 1f\n" /* the context's trap number: general protection */
-        "      cmpq $1,0x3ff000; jbe 1f; jmp *0x3ff000\n"
-        "1:    push $-1; mov %rsp,%rsi; xor %edi,%edi; xor %edx,%edx; mov $8,%r10d; mov $14,%eax; syscall\n"
-        "      hlt"); /* with all signals blocked, that is fatal */
+        "      cmpq $13,200(%rdx); je ask_guard\n" /* the context's trap number: general protection */
+        "      cmpq $0,0x3ff000; je ask_guard; jmp *0x3ff000\n"
+        ".org _start+96\n"
+        "      mov $15,%eax; syscall"); /* rt_sigreturn */
+
+static long follow(long *line) { return call(line[0], line[1], line[2], line[3], line[4], line[5], line[6]); }
+
+/* The guard answers with some lines of a script. The instruction is then tried again. See faults.py. */
+void ask_guard(int signal, void *unused, long context) {
+    long *line = (long *)0x3ff040;
+    for (long count = call(SYS_tuxcall, context, 0, 0, 0, 0, 0); count > 0; count--, line += 7) follow(line);
+}
 
 /* Each line of the script is a call's number and six arguments. The last has -1, a stack pointer and an address. */
 void run(void) {
     long size = call(SYS_lseek, SCRIPT_FD, 0, SEEK_END, 0, 0, 0);
     long *line = (long *)call(SYS_mmap, SCRIPT_AT, size, PROT_READ, MAP_PRIVATE | MAP_FIXED, SCRIPT_FD, 0);
     for (line = (long *)(SCRIPT_AT + *line); line[0] >= 0; line += 7) {
-        long result = call(line[0], line[1], line[2], line[3], line[4], line[5], line[6]);
+        long result = follow(line);
         if (result < 0 || (line[0] == SYS_pread64 && result != line[3])) {
             long report[] = {-1, line[0], result}; /* in place of a reply's size */
             call(SYS_write, CONTROL_FD, (long)report, sizeof report, 0, 0, 0);

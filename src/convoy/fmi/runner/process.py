@@ -9,7 +9,7 @@ from collections.abc import Callable
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
-from convoy.fmi.runner import guard, owner, script
+from convoy.fmi.runner import faults, guard, owner, purity, script
 from convoy.fmi.runner.channel import WORD, Channel
 from convoy.fmi.sandbox import python_models
 from convoy.fmi.sandbox.isolate import OWN_FOLDERS
@@ -29,16 +29,22 @@ def memory_file(name: bytes) -> int:
     return fd
 
 
-def start(folder: Path) -> "Runner":
-    """A new runner. Its environment gets into its images, so the vault's keys are left out."""
+def start(folder: Path, is_for_watching: bool = False) -> "Runner":
+    """A new runner. Its environment gets into its images, so the vault's keys are left out.
+
+    One that `is_for_watching` must load no model. Its memory is the same on all like hosts.
+    """
     environment = {
         name: value
         for name, value in os.environ.items()
         if not name.startswith("AWS_") and name not in OWN_FOLDERS
     }
-    return Runner(
-        folder, script.to_start(guard.FILTER, [*map(os.fsdecode, python_models.EXCEPTED_NAMES)], environment)
-    )
+    plan, identity = script.Script(purity.BLANKS_FILTER * is_for_watching + guard.FILTER), None
+    if is_for_watching:
+        faults.set_traps(plan, has_cpuid=False)
+        environment, identity = purity.environment(), guard.identity_here(purity.THREAD_ID, is_watched=True)
+    arguments = [*map(os.fsdecode, python_models.EXCEPTED_NAMES)]
+    return Runner(folder, script.to_start(plan, arguments, environment), identity)
 
 
 class Runner(Channel):
@@ -51,7 +57,6 @@ class Runner(Channel):
         super().__init__()
         self.folder = folder.resolve()
         self._is_watched = is_watched  # see purity.py
-        self.has_traps = is_watched or identity is not None  # see faults.py
         self._owner = owner.CURRENT.get()
         self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
         self._guard: guard.Guard | None = None
@@ -59,7 +64,7 @@ class Runner(Channel):
             with self._theirs:
                 self._spawn(planned, self._theirs)
             self._owner.add(self)
-            identity = identity or guard.identity_here(self.pid)
+            identity = identity or guard.identity_here(self.pid, is_watched)
             first, listeners, _, _ = socket.recv_fds(self._socket, 1, 1)
             for listener in listeners:
                 os.set_inheritable(listener, False)

@@ -1,56 +1,117 @@
 """Tells whether anything but its inputs has reached a runner's models. If nothing has, they are pure.
 
-A watched runner sends its guard the calls that would bring anything else. They get their true answers, and
-it is pure no more. It cannot go on from `rdtsc`, `cpuid` or new code, so those end it. See journal/pure.md.
+A watched runner sends its guard the calls and instructions that would bring anything else. They get their
+true answers, and it is pure no more. All else that it can learn is in `image.memory_sum`, which must be the
+same on two hosts. See journal/pure.md.
 """
 
 import os
 import re
+import resource
+from contextlib import suppress
+from functools import cache
 from pathlib import Path
+
+import xxhash
 
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model
 from convoy.fmi.runner import bpf, continuity, faults, script
+from convoy.fmi.runner.calls import Uncontained
+from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
+
+THREAD_ID = 1 << 22  # as libc has it in every watched runner. No true one is so high
+_THREADS_CLOCK = (~THREAD_ID << 3 | 6) % (1 << 32)
 
 # The guard's own filter lets these pass.
-CALLS = (
-    "clock_gettime", "gettimeofday", "time", "clock_getres", "getrusage", "times",
-    "getrandom", "sysinfo", "sched_getaffinity", "getcpu", "umask",
+_TELLING = (
+    "clock_gettime", "gettimeofday", "time", "clock_getres", "getrusage", "times", "getrandom", "sysinfo",
+    "sched_getaffinity", "getcpu", "umask", "set_tid_address", "sendfile", "copy_file_range",
 )  # fmt: skip
 # These bring nothing as long as they only read the FMU's own files, which the guard tells apart.
 _HARMLESS = re.compile(
-    r"open(at)?|(l|f|newf)?stat(at)?|f?access(at2?)?|readlink(at)?|getcwd|chdir|close|mmap"
+    r"open(at)?|(l|f|newf)?stat(at)?|f?access(at2?)?|readlink(at)?|getcwd|chdir|close|rt_sigaction"
 )
 _FOR_THE_LOADER = re.compile(r"ld\.so\.cache|lib(c|m|mvec|dl|rt|pthread)\.so\.\d+")
-# No system call shows these: the environment is the host's, and a handler would catch the traps.
-_UNSEEN_NAMES = re.compile(rb"(secure_)?getenv|_*environ|getauxval|_*(sysv_|bsd_)?signal|sig(action|set)")
+# A watched runner has only the variables that libc reads, so it may have no other code that reads any.
+_OF_LIBC = re.compile(
+    r"(LC|LD|MALLOC|GLIBC|GCONV|RES|RESOLV)_.*|LANG(UAGE)?|(LOC|NLS)PATH|TZ(DIR)?|DATEMSK|OUTPUT_CHARSET"
+    r"|POSIXLY_CORRECT|HOSTALIASES|LOCALDOMAIN"
+)
+_READS_VARIABLES = re.compile(rb"\w*getenv|_*environ|wordexp|dlv?sym")
 _UNSEEN_CODE = re.compile(rb"\x0f\xc7[\xf0-\xff]")  # rdrand, rdseed and rdpid, which cannot be trapped
+_LIBRARY = re.compile(rb"\x7fELF\x02.{11}\x03\x00\x3e\x00", re.DOTALL)  # shared, and for x86-64
+_SURE_BYTES = 256 << 20  # whether more is granted at once depends on the host's memory
+_FUTEX_WAKE, _FUTEX_COMMAND, _MAP_ANONYMOUS = 1, 0x7F, 0x20
 
 
 def _filter() -> bytes:
     """Goes before the guard's filter. What ld.so and our own code call is not watched."""
-    notify = bpf.give(bpf.NOTIFY)
-    new_code = bpf.on(["mmap", "mprotect"], bpf.when(bpf.has_bits(bpf.LOW_HALVES[2], script.EXECUTE), notify))
-    rules = bpf.unless(bpf.IS_OURS, bpf.on(CALLS, notify), new_code, faults.FILTER)
+    notify, low = bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
+    of_a_file = bpf.unless(bpf.has_bits(low[3], _MAP_ANONYMOUS), bpf.from_size(1, continuity.ALIGNED_BYTES))
+    rules = bpf.unless(
+        bpf.IS_OURS,
+        bpf.on(_TELLING, notify),
+        bpf.on(["mmap", "mprotect"], bpf.when(bpf.has_bits(low[2], script.EXECUTE), notify)),
+        bpf.on(["mmap"], bpf.from_size(1, _SURE_BYTES), of_a_file),
+        bpf.on(["mremap"], bpf.from_size(2, _SURE_BYTES)),
+        bpf.on(["futex"], bpf.unless(bpf.equals(low[1], _FUTEX_WAKE, _FUTEX_COMMAND), notify)),
+        bpf.on(["lseek"], bpf.unless(bpf.at_least(low[0], script.FIRST_FREE_FD), notify)),
+        bpf.on(["lseek"], bpf.when(bpf.at_least(low[2], os.SEEK_DATA), notify)),
+        faults.FILTER,
+    )
     for top_half in 0, script.INTERPRETER_AT >> 32:  # in loader.c or ld.so
         rules = bpf.unless(bpf.equals(bpf.CALLERS_TOP_HALF, top_half), rules)
     return rules
 
 
 FILTER = _filter()
+BLANKS_FILTER = bpf.on(["getrandom", "set_tid_address"], bpf.give(bpf.NOTIFY))
+
+
+def environment() -> dict[str, str]:
+    return {name: os.environ[name] for name in sorted(filter(_OF_LIBC.fullmatch, os.environ))}
+
+
+def this_host() -> int:
+    """A digest of what a pure runner could learn here, but is not in its memory."""
+    kinds = resource.RLIMIT_STACK, resource.RLIMIT_DATA, resource.RLIMIT_NOFILE, resource.RLIMIT_FSIZE
+    umask = re.findall(r"Umask:.*", Path("/proc/self/status").read_text())
+    facts = continuity.this_cpu(), os.uname().release, os.getuid(), os.getgid(), umask
+    return xxhash.xxh3_64_intdigest(str([*facts, *map(resource.getrlimit, kinds)]).encode())
+
+
+@cache
+def likeness() -> int:
+    """Hosts that agree in this are likely to agree in a pure runner's memory. Never 0."""
+    libraries = Path("/etc/ld.so.cache")  # ld.so maps it
+    facts = this_host(), environment(), libraries.is_file() and libraries.stat().st_size
+    return xxhash.xxh32_intdigest(ascii(facts).encode()) | 1
+
+
+def hosts_obstacle() -> str | None:
+    if not continuity.can_trap_cpuid():
+        return "this host's CPU cannot trap `cpuid`"
+    if os.environ.get("LD_PRELOAD") or os.environ.get(HOME_TEMPLATE):
+        return f"this host sets LD_PRELOAD or {HOME_TEMPLATE}"
+    return None
 
 
 def obstacle(model: Model) -> str | None:
     """Why no watch could show it to be pure."""
-    if not continuity.can_trap_cpuid():
-        return "this host's CPU cannot trap `cpuid`"
+    if problem := hosts_obstacle():
+        return problem
     for file in model.stock.files:
         with Path(model.folder, file.path).open("rb") as opened:
-            content = opened.read() if opened.peek(4).startswith(b"\x7fELF") else b""
-        if not elf.definitions(content):
-            continue
-        for symbol in elf.symbols(content):
-            if not symbol.is_defined and _UNSEEN_NAMES.fullmatch(symbol.name):
+            if not _LIBRARY.match(opened.peek(20)):
+                continue
+            content, symbols = opened.read(), []
+        with suppress(ValueError):
+            symbols = list(elf.symbols(content))
+        if not symbols:
+            return f"the symbols of {file.path} cannot be read"
+        for symbol in symbols:
+            if not symbol.is_defined and _READS_VARIABLES.fullmatch(symbol.name):
                 return f"it uses {symbol.name.decode()}"
         if elf.code_has(content, _UNSEEN_CODE):
             return "its code may ask the CPU for random numbers"
@@ -60,29 +121,35 @@ def obstacle(model: Model) -> str | None:
 class Purity:
     """The class of one runner. It only falls."""
 
-    def __init__(self) -> None:
+    def __init__(self, was_watched: bool) -> None:
         self.problem: str | None = "it is not watched"
-        self._is_loader = False
+        self._was_watched = was_watched  # at its birth
+        self._is_loader = self._is_models = False
 
     def begin(self) -> None:
         """Once a watched runner has started, and before it loads a model."""
         self.problem = None
 
-    def note_call(self, name: str, callers_address: int, is_models: bool) -> None:
+    def note_call(self, name: str, first_argument: int, callers_address: int, is_models: bool) -> None:
         """The methods below are about this call. No model makes those that fork a scout."""
+        self._is_models = is_models
         self._is_loader = not is_models or callers_address >> 32 == script.INTERPRETER_AT >> 32
+        if is_models and name in _TELLING and first_argument % (1 << 32) in (THREAD_ID, _THREADS_CLOCK):
+            raise Uncontained("it names its thread by libc's number for it")
         if is_models and not self.problem and not _HARMLESS.fullmatch(name):
-            self.fall(f"it calls {name}")
+            self.fall("it uses rdtsc or cpuid, or crashes" if name == "tuxcall" else f"it calls {name}")
 
     def note_hosts_file(self, path: str) -> None:
-        if self.problem or not self._is_loader:
+        if not self._is_loader:
             self.fall(f"it looks at {path}")
-        elif os.path.isfile(path) and not _FOR_THE_LOADER.fullmatch(os.path.basename(path)):
-            self.fall(f"it loads {path}")
+        elif self._was_watched and os.path.isfile(path) and not _FOR_THE_LOADER.fullmatch(Path(path).name):
+            raise Uncontained(f"it loads {path}")  # which may read variables
 
-    def note_described(self, path: str, found: os.stat_result) -> None:
-        if not self._is_loader and found.st_mtime_ns != checksums.MODIFIED_NS:
+    def told_time_ns(self, path: str, modified_ns: int) -> int:
+        """ld.so has no use for a file's time, and would leave it in memory."""
+        if not self._is_loader and modified_ns != checksums.MODIFIED_NS:
             self.fall(f"it learns when {path} was changed")
+        return 0 if self._is_loader and self._is_models else modified_ns
 
     def fall(self, problem: str) -> None:
         self.problem = self.problem or problem

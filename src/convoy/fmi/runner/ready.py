@@ -2,11 +2,11 @@
 
 import os
 import resource
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
-from convoy.errors import Refused
-from convoy.fmi.runner import channel, guard, image, process, purity, script
+from convoy.errors import ConvoyError, Refused
+from convoy.fmi.runner import channel, faults, guard, image, process, purity, script
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.runner.process import Runner
 
@@ -19,7 +19,7 @@ def _setting() -> object:
 class _Blank:
     """Such an image. Unlike a restored runner, one that is made from it has an identity of its own."""
 
-    def __init__(self, runner: Runner) -> None:
+    def __init__(self, runner: Runner, is_watched: bool) -> None:
         """Raises NoImage and OSError."""
         self._setting = _setting()
         self._file = os.fdopen(process.memory_file(b"convoy-blank"), "rb")
@@ -30,8 +30,8 @@ class _Blank:
         self._states = self._present_states()
         if b" (deleted)\n" in Path(f"/proc/{runner.pid}/maps").read_bytes():
             raise image.NoImage("a library has just been replaced")
-        self._thread_id_at = image.thread_id_address(runner, contents)
-        self._planned = [self._plan(contents, path, is_watched) for is_watched in (False, True)]
+        self._thread_id_at = None if is_watched else image.thread_id_address(runner, contents)
+        self._is_watched, self._planned = is_watched, self._plan(contents, path, is_watched)
 
     @staticmethod
     def _plan(contents: image.Contents, path: Path, is_watched: bool) -> bytes:
@@ -40,38 +40,41 @@ class _Blank:
         image.plan_kernel(plan, contents.kernel)
         plan.call("chdir", script.FOLDER)
         if is_watched:
-            plan.set_traps(has_cpuid=False)
+            faults.set_traps(plan, has_cpuid=False)
         return plan.finish(contents.entry)
 
     def _present_states(self) -> list[tuple[int, int]]:
         return [(each.st_ino, each.st_ctime_ns) for each in map(os.stat, self._libraries)]
 
-    def start(self, folder: Path, is_watched: bool) -> Runner | None:
+    def start(self, folder: Path) -> Runner | None:
         """None if a runner that began afresh would now be another, as after an update of libc."""
         with suppress(OSError, channel.Died):
             if self._setting == _setting() and self._states == self._present_states():
-                runner = Runner(folder, self._planned[is_watched], is_watched=is_watched)
-                with runner.ending_on_error(), open(f"/proc/{runner.pid}/mem", "r+b", 0) as memory:
-                    os.pwrite(memory.fileno(), runner.pid.to_bytes(4, "little"), self._thread_id_at)
+                runner = Runner(folder, self._planned, is_watched=self._is_watched)
+                with runner.ending_on_error():
+                    if self._thread_id_at:
+                        with open(f"/proc/{runner.pid}/mem", "r+b", 0) as memory:
+                            os.pwrite(memory.fileno(), runner.pid.to_bytes(4, "little"), self._thread_id_at)
                     if self._states == self._present_states():
                         return runner
                 runner.close()
         return None
 
 
-_newest: _Blank | None = None
+_newest: dict[bool, _Blank] = {}  # by whether it is for watched runners
 
 
 def start(folder: Path, is_watched: bool = False) -> Runner:
     """As `process.start` does. Any thread may call it."""
-    global _newest
-    blank = _newest  # which keeps its file open, should another thread replace it
-    if blank and (runner := blank.start(folder, is_watched)):
+    is_watched = is_watched and not purity.hosts_obstacle()
+    blank = _newest.get(is_watched)  # which keeps its file open, should another thread replace it
+    if blank and (runner := blank.start(folder)):
         return runner
+    if is_watched:
+        with suppress(ConvoyError, OSError), closing(process.start(folder, is_watched)) as first:
+            blank = _newest[is_watched] = _Blank(first, is_watched)
+        return (blank and blank.start(folder)) or start(folder)
     runner = process.start(folder)
     with runner.ending_on_error(), suppress(image.NoImage, Refused, OSError):
-        _newest = _Blank(runner)
-        if is_watched and (watched := _newest.start(folder, is_watched)):
-            runner.close()
-            return watched
+        _newest[is_watched] = _Blank(runner, is_watched)
     return runner

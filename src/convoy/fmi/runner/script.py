@@ -19,7 +19,6 @@ FIRST_FREE_FD = 3
 FOLDER = f"/proc/self/fd/{FOLDER_FD}"
 PROGRAM = f"/proc/self/fd/{PROGRAM_FD}"
 READ, WRITE, EXECUTE = 1, 2, 4
-ACTION_BYTES = 32  # of what the kernel keeps for a signal
 
 # Addresses, all far from where the kernel puts mappings. No image holds what lies in the first two ranges.
 _LOADER = range(0x200000, 0x400000)
@@ -35,7 +34,6 @@ _STACK_BYTES = range(8 << 20, 1 << 30)
 _PRIVATE_AND_FIXED, _ANONYMOUS_AND_UNRESERVED = 0x12, 0x4020
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_NO_NEW_PRIVS = 1, 15, 35, 14, 38
 _SET_MODE_FILTER, _NEW_LISTENER, _KEEP_SPECULATION = 1, 8, 4
-_PR_SET_TSC, _PR_TSC_SIGSEGV, _ARCH_SET_CPUID = 26, 2, 0x1012
 _LOADABLE = 1
 
 Argument = int | str | bytes | Path
@@ -48,6 +46,10 @@ def is_models(address: int) -> bool:
 
 def _words(*values: int) -> bytes:
     return struct.pack(f"{len(values)}q", *values)
+
+
+def line(name: str, *arguments: int) -> bytes:
+    return _words(NUMBERS[name], *arguments, *(0, 0, 0, 0, 0, OWN_CALL_MARK)[len(arguments) :])
 
 
 class Script:
@@ -68,8 +70,7 @@ class Script:
 
     def call(self, name: str, *arguments: Argument) -> None:
         """Texts and bytes are passed by their addresses."""
-        unused = (0, 0, 0, 0, 0, OWN_CALL_MARK)[len(arguments) :]
-        self._lines += _words(NUMBERS[name], *map(self._put, arguments), *unused)
+        self._lines += line(name, *map(self._put, arguments))
 
     def _put(self, value: Argument) -> int:
         if isinstance(value, int):
@@ -93,12 +94,6 @@ class Script:
             self.call("open", file, os.O_RDONLY)
             self.call("mmap", start, end - start, protection, _PRIVATE_AND_FIXED, FIRST_FREE_FD, offset)
             self.call("close", FIRST_FREE_FD)
-
-    def set_traps(self, has_cpuid: bool) -> None:
-        """Makes `rdtsc` fault, and perhaps `cpuid`. Only for a start from an image, as ld.so needs both."""
-        self.call("prctl", _PR_SET_TSC, _PR_TSC_SIGSEGV)
-        if not has_cpuid:
-            self.call("arch_prctl", _ARCH_SET_CPUID, 0)
 
     def end_heap_at(self, end: int) -> None:
         """Or `brk` would move the loader's heap. This form of the call needs no privilege."""
@@ -126,9 +121,8 @@ class Script:
         self.call("close", FIRST_FREE_FD)
 
 
-def to_start(seccomp_filter: bytes, arguments: list[str], environment: Mapping[str, str]) -> bytes:
+def to_start(script: Script, arguments: list[str], environment: Mapping[str, str]) -> bytes:
     """Does what `execve` does, but maps no vdso: that is the kernel's code, and could not leave its host."""
-    script = Script(seccomp_filter)
     with open(_INTERPRETER, "rb") as file:
         head = file.read(PAGE_BYTES)
     entry, table, count = struct.unpack_from("24xQQ16xH", head)

@@ -149,7 +149,7 @@ async def vault(config: HostConfig) -> list[Finding]:
     share_mbit_s = config.link_mbit_s * config.upload_share
     text = f"{config.vault} works; all hosts' uploads together keep within {share_mbit_s:g} Mbit/s"
     found = [Finding("ok", "vault", text)]
-    if Path(config.vault).is_relative_to(config.data):
+    if not config.shares_vault:
         text = (
             "it is not shared, so if this host dies, its units replay from step 0. Use a shared folder or S3"
         )
@@ -275,8 +275,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     )
     if prepared.model.access.images and prepared.images_problem:
         yield Finding("note", name, f"it has no images: {prepared.images_problem}")
-    if model.access.compute_once and prepared.purity_problem:
-        yield Finding("note", name, f"it is computed twice all the same: {prepared.purity_problem}")
+    if model.access.compute_once and model.is_contained and prepared.purity_problem:
+        yield Finding("note", name, f"it is computed twice in full: {prepared.purity_problem}")
     if chosen(config.exact_state, name) and not prepared.restores:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     if chosen(config.scouts, name) and prepared.scouts_problem:

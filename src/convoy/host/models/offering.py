@@ -2,6 +2,7 @@
 
 from msgspec import structs
 
+from convoy.fmi.runner import purity
 from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
 from convoy.scenario.model.interface import PROBED_STEPS, Interface
@@ -41,4 +42,5 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
     costs = prepared.step_cost_s, prepared.memory_bytes
     stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
     limits = Limits(rules.seats, rules.instances, rules.host_seats)
-    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits)
+    likeness = purity.likeness() if model.is_pure and config.shares_vault else 0
+    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits, likeness)

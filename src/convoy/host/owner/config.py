@@ -62,9 +62,7 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
-    # A pure model is then computed once, but for a sample. Off, as a host's locale, cache sizes and heap
-    # layout still reach it. Turn it on where CPU is short and hosts are alike. See journal/pure.md for gains.
-    compute_once: bool | None = None
+    compute_once: bool | None = None  # false has a pure model computed twice in full; see journal/pure.md
 
     def access(self) -> Access:
         if len(self.forward or ()) > _MOST_FORWARDED:
@@ -76,7 +74,7 @@ class Policy(Struct, frozen=True):
             self.network,
             bool(self.unconfined),
             self.images is not False,
-            bool(self.compute_once),
+            self.compute_once is not False,
         )
 
     def __post_init__(self) -> None:
@@ -200,6 +198,10 @@ class HostConfig(Struct, kw_only=True, dict=True):
                 raise ValueError(f'mask_cpu_features: {quoted(feature)} is not a name such as "FMA"')
         self.vault = self.vault or str(self.data.absolute() / "vault")
         self.s3.check("vault", self.vault)
+
+    @property
+    def shares_vault(self) -> bool:
+        return not Path(self.vault).is_relative_to(self.data.absolute())
 
     @property
     def vault_is_s3(self) -> bool:

@@ -30,9 +30,9 @@ class Sample:
             self._is_storing = True
             self._shell.store(self._series, self._group, sampled.step, self.file, None, lambda *_: None)
 
-    def fetch(self, step: int, done: Callable[[Path | None], None]) -> None:
+    def fetch(self, step: int, replay_s: float, done: Callable[[Path | None], None]) -> None:
         """Call `tick` until it is done. After a short run, the image may still be on its way to the vault."""
-        deadline_s = self._shell.now_s() + _PATIENCE_S
+        deadline_s = self._shell.now_s() + min(replay_s, _PATIENCE_S)
 
         def fetched(size_bytes: int | None, _: bool = False) -> None:
             if size_bytes is None and self._shell.now_s() < deadline_s:

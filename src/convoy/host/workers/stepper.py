@@ -44,6 +44,7 @@ from convoy.wire.messages.stepping import (
 _SLICE_S = 0.02  # rows are sent, and new messages read, at least this often between steps
 _RESEND_BYTES = 256 << 10
 _RESEND_GROWTH = 3
+_LEAST_STRETCH_S = 0.005  # below this, a sample costs about as much as a whole second computation
 
 
 class Stepper:
@@ -70,7 +71,7 @@ class Stepper:
         self._input_sum, self._logs_sum = 0, create.start.input_sum
         self._tells_sum = self._is_held = False
         self._stretch, self._sample_path = create.start.stretch or (), create.sample_path
-        self._memory_sum: int | None = None
+        self._is_sample = create.start.is_sample
         self._broke: Broke | None = None
         self._step_cost_s = 0.0
         self.close: Callable[[], None] = lambda: None
@@ -121,6 +122,8 @@ class Stepper:
 
     def _start(self) -> Reading:
         row = self.group.start()
+        if self._stretch and not self.group.purity_problem:
+            self.group.memory_note = self.group.memory_sum()
         self._send(Initialised(self._cpu_s() - self._created_s))
         return Reading(self._copy, row, False, warned=self._send_warning_texts())
 
@@ -138,7 +141,10 @@ class Stepper:
         with self._loading():
             if path:
                 self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
+                own_note = self.group.memory_note
                 self.group.restore(Path(path))
+                if self._is_sample:  # so its sum also shows whether the two began alike
+                    self.group.memory_note = own_note
                 self._restored_step, self._has_images = self.group.step, self.group.has_images
                 self._keep_from(self.group.step + 1)
                 if self._has_images:
@@ -227,20 +233,27 @@ class Stepper:
 
     def _send_rows(self, outputs: Outputs) -> None:
         if not self.group.purity_problem:
-            outputs.is_pure, outputs.memory_sum = True, self._memory_sum
+            outputs.is_pure = True
+            if self._stretch and self.group.step >= self._stretch[1]:
+                outputs.memory_sum = self.group.memory_note
         self._send(outputs)
 
     def _steps_to_stretch(self) -> list[int]:
         """A pure group stops at both its ends."""
-        ends = () if self.group.purity_problem else self._stretch
+        ends = () if self.group.memory_note is None else self._stretch
         return [step - self.group.step for step in ends if step > self.group.step]
 
     def _keep_sample(self) -> None:
         group = self.group
-        if group.step not in self._stretch or group.purity_problem or group.failure or group.has_ended:
+        if group.step not in self._stretch or (at_step_0 := group.memory_note) is None:
             return
-        if group.step == max(self._stretch):
-            self._memory_sum = group.memory_sum()
+        first, last = min(self._stretch), max(self._stretch)
+        is_cheap = group.step == first and self._step_cost_s * (last - first) < _LEAST_STRETCH_S
+        if is_cheap or group.purity_problem or group.failure or group.has_ended:
+            group.memory_note = None
+        elif group.step == last:
+            now = group.memory_sum()
+            group.memory_note = None if now is None else (at_step_0 + now) % (1 << 64)
         elif self._sample_path:
             with suppress(Unsaved, OSError):
                 self._send(Sampled(group.step, group.save(Path(self._sample_path))))

@@ -14,6 +14,7 @@ from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
 from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
+from convoy.master.copies.samples import Purity
 from convoy.master.copies.table import Role
 from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
@@ -104,6 +105,8 @@ class Crew:
                 roster.adopt_place(slot, audit, Role.AUDIT)
             if second := record.seconds.get(slot.marks.index):
                 roster.adopt_place(slot, second, Role.SECOND)
+            if pure := record.pure.get(slot.marks.index):
+                slot.purity = Purity(pure[0], self._hosts.get(pure[1], slot.marks.group.supplier), pure[2])
             if slot.marks.index in record.repeated_groups:
                 exact.note_repeated(slot.marks, exact.saved_step)
             if restored.intersection(slot.marks.units):  # what it fed to its loop may be unsaved still
@@ -119,14 +122,21 @@ class Crew:
         repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]
         imaged = {slot.marks.index: slot.imaged_step for slot in slots if slot.imaged_step}
         lines = {slot.marks.index: slot.repeating.line for slot in slots if slot.repeating.line}
+        pure = {
+            slot.marks.index: (each.step, each.host.name, each.memory_sum)
+            for slot in slots
+            if (each := slot.purity).memory_sum is not None
+            and each.host
+            and each.is_known(self._exact.end_step)
+        }
         now = seconds, repeated, imaged, lines
         same = now == (record.seconds, record.repeated_groups, record.imaged_steps, record.second_lines)
-        same = same and unconfirmed.keys() == record.unconfirmed.keys()
+        same = same and pure == record.pure and unconfirmed.keys() == record.unconfirmed.keys()
         if same and not (self._changed or self._differences.changed):
             return None
         record.seconds, record.repeated_groups, record.imaged_steps, record.second_lines = now
         self._changed = self._differences.changed = False
-        record.unconfirmed = unconfirmed
+        record.unconfirmed, record.pure = unconfirmed, pure
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
         audits = (slot.successor for slot in slots if slot.successor and slot.successor.role is Role.AUDIT)
         record.audits = {copy.slot.marks.index: _place(copy) for copy in audits}

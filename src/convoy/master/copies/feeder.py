@@ -108,7 +108,7 @@ class Feeder:
         if copy.is_sample:
             copy.memory_sum = outputs.memory_sum
         elif copy is slot.working:
-            slot.purity.note(outputs, copy.host.name)
+            slot.purity.note(outputs, copy.host)
         self._note_repeated(copy)
 
     def _aged_limit(self, copy: Copy, limit: int) -> int:

@@ -158,7 +158,7 @@ class Repeats:
             return False
         replay_s = max(slot.step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
         group = slot.marks.group
-        if replay_s < _EARLY_FROM_S or (slot.purity.holds and len(self._hosts.candidates(group)) > 1):
+        if replay_s < _EARLY_FROM_S or slot.purity.takers(self._hosts.candidates(group), group):
             return False
         if copy.host.rations(group):  # with images, it loses little if it must give its seats up again
             has_images = self.may_restore(slot) and self._roster.image_step(slot) > 0
@@ -185,7 +185,9 @@ class Repeats:
             elif self._clock.now_s < slot.repeating.retry_s or slot.successor or self._differences.open(slot):
                 continue
             elif self.is_owed(slot):
-                self._reserve(slot, self._candidates(slot))
+                candidates = self._candidates(slot)
+                untried = [host for host in candidates if not slot.repeating.lost_on[host]]
+                self._reserve(slot, self._sample_takers(slot, untried) or candidates)
                 if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
                     self._make_room(slot)  # for the probe that puts its model on offer again
                 if not slot.second:
@@ -274,21 +276,20 @@ class Repeats:
             snapshots = self.may_restore(slot)
             start = Start(copy.name, copy.stream.turn, snapshots, beginning, moving=not copy.is_awaited)
             start.held_step = slot.marks.real * copy.is_awaited
-            if snapshots and not copy.moved and self._may_sample(copy):
-                copy.is_sample = copy.may_restore = slot.purity.has_fallen = True
-                copy.repeats = False
+            if snapshots and not copy.moved and self._sample_takers(slot, [copy.host]):
+                copy.is_sample = copy.may_restore = slot.purity.is_tried = True
+                copy.repeats, start.replay_s = False, slot.step_cost_s * self._exact.end_step
             elif snapshots and not copy.moved:
                 start.line, start.image_step = slot.repeating.line, self._roster.image_step(slot)
                 copy.may_restore = start.image_step > 0
             self._roster.send(copy, start)
 
-    def _may_sample(self, copy: Copy) -> bool:
-        stretch, exact = self._roster.stretch(copy.slot), self._exact
-        return bool(
-            stretch
-            and exact.is_complete
-            and copy.slot.purity.allows_sample(copy.host.name, stretch[1], exact.end_step)
-        )
+    def _sample_takers(self, slot: Slot, candidates: list[Host]) -> list[Host]:
+        exact, purity = self._exact, slot.purity
+        stretch = purity.is_known(exact.end_step) and not purity.is_tried and self._roster.stretch(slot)
+        if stretch and exact.is_complete and stretch[1] <= exact.end_step:
+            return purity.takers(candidates, slot.marks.group)
+        return []
 
     def _follow_sample(self, copy: Copy) -> None:
         slot, stretch = copy.slot, self._roster.stretch(copy.slot)
@@ -300,6 +301,7 @@ class Repeats:
         elif copy.restored_step == stretch[0] and copy.memory_sum == slot.purity.memory_sum:
             self._exact.note_repeated(slot.marks, self._exact.end_step)
         else:
+            slot.purity.has_fallen = True
             self._roster.release(copy)
             self._reserve(slot, self._candidates(slot))
 

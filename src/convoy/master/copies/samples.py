@@ -1,13 +1,15 @@
 """Decides when a sample of a group's steps may stand for its second computation. See journal/pure.md.
 
-Nothing but its inputs has reached a pure group, so it cannot but repeat itself. To check that, another host
-takes one stretch again from an image, and must come to the same rows and memory. Anything less, or a new
-master that has not heard all this, leaves the group to be computed twice.
+Nothing but its inputs has reached a pure group, so from the same memory it cannot but repeat itself. Another
+host initialises it, and must come to the same memory. It then takes one stretch again from an image, and must
+come to the same rows and memory. Anything less leaves the group to be computed twice.
 """
 
 from dataclasses import dataclass
 
+from convoy.master.placement.host import Host
 from convoy.master.placement.moves import lot
+from convoy.scenario.model.plan import Group
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import Outputs
 
@@ -28,20 +30,24 @@ class Purity:
     """What a group's blocks have told this master. A copy's class covers all its steps from step 0."""
 
     step: int = 0  # a pure copy has given the rows up to here...
-    host: str = ""  # ...on this host
-    memory_sum: int | None = None  # at the end of the stretch
-    has_fallen: bool = False  # or its one sample has been tried
+    host: Host | None = None  # ...on this host
+    memory_sum: int | None = None  # at step 0 and at the end of the stretch
+    has_fallen: bool = False  # or its sample has not passed
+    is_tried: bool = False  # by this master
 
-    def note(self, outputs: Outputs, host: str) -> None:
+    def note(self, outputs: Outputs, host: Host) -> None:
         self.has_fallen |= not outputs.is_pure
-        self.step = outputs.first_step + outputs.count - 1
-        if outputs.memory_sum is not None:
-            self.memory_sum, self.host = outputs.memory_sum, host
+        self.step, self.host = outputs.first_step + outputs.count - 1, host
+        self.memory_sum = outputs.memory_sum
 
     @property
     def holds(self) -> bool:
         return self.step > 0 and not self.has_fallen
 
-    def allows_sample(self, host: str, stretch_end: int, end_step: int) -> bool:
-        is_known = self.memory_sum is not None and stretch_end <= end_step <= self.step
-        return self.holds and is_known and host != self.host
+    def takers(self, candidates: list[Host], group: Group) -> list[Host]:
+        """Those that could take its sample."""
+        return [each for each in candidates if self.holds and self.host and each.is_like(self.host, group)]
+
+    def is_known(self, end_step: int) -> bool:
+        """Whether only its sample is lacking."""
+        return self.holds and self.memory_sum is not None and end_step <= self.step

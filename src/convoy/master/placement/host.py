@@ -120,6 +120,11 @@ class Host:
         """Whether the group's models use no files, sockets or programs."""
         return all(each and not each.interface.own_process for each in map(self.offered, group.spec.units))
 
+    def is_like(self, other: "Host", group: Group) -> bool:
+        """Whether it is another host, on which a sample of the group is likely to pass."""
+        pairs = ((self.offered(unit), other.offered(unit)) for unit in group.spec.units)
+        return self is not other and all(a and b and a.likeness == b.likeness != 0 for a, b in pairs)
+
     def step_cost_s(self, group: Group) -> float:
         """By its probes, for those of the models that it offers."""
         return sum(

@@ -48,6 +48,7 @@ class Offered(Struct):
     start: ProbedStart = ""
     probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
     limits: Limits = Limits()  # from which `seats` and `shared_seats` follow
+    likeness: Count = 0  # of a pure model: a host with the same number can take this one's samples
 
 
 class OfferPart(Message):
