@@ -81,7 +81,10 @@ def _start_removing() -> None:
 def _remove_discarded() -> None:
     while _discarded:
         with contextlib.suppress(Exception):  # such as folders that are nested too deep
-            remove(_discarded.popleft())
+            path = _discarded.popleft()
+            with contextlib.suppress(OSError):  # so that nobody moves a half-emptied part out of it
+                path = path.rename(f"{path}.gone")
+            remove(path)
     _removing.release()
     _start_removing()
 

@@ -11,11 +11,9 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import state
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.homes import InRunner
-from convoy.fmi.run.loop import DONE
 from convoy.fmi.runner import image
 from convoy.fmi.runner.guard import Uncontained
-from convoy.fmi.runner.image import Contents, NoImage
-from convoy.fmi.runner.own_folder import Checksums
+from convoy.fmi.runner.image import NoImage
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care
 
@@ -27,19 +25,6 @@ class _Note(msgspec.Struct, array_like=True):
     step: int
     input_sum: int
     memory_note: int | None
-
-
-class _Bare(InRunner):
-    """Obeys no command until it is restored. An image has all that those would have made."""
-
-    _is_restored = False
-
-    def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes:
-        return super().ask(command, takes_long, *fds) if self._is_restored else DONE
-
-    def restore(self, path: Path, contents: Contents) -> None:
-        super().restore(path, contents)
-        self._is_restored = True
 
 
 class ContainedGroup(Group):
@@ -60,20 +45,20 @@ class ContainedGroup(Group):
         """A bare one has its files laid out, but loads no model. It can only `restore`."""
         self._progress_fd = -1 if progress_fd is None else progress_fd
         is_watched = all(model.is_pure for model in models)
-        self._home = (_Bare if is_bare else InRunner)(work_dir, self._progress_fd, is_watched)
+        self._home = InRunner(work_dir, self._progress_fd, is_watched, is_bare)
         try:
             super().__init__(spec, models, self._home, progress_fd, care, first_index)
         except BaseException:
-            self._home.runner.close()
+            self._home.close()
             raise
 
     @property
     def purity_problem(self) -> str | None:
-        return self._home.runner.purity.problem
+        return self._home.runner.purity.problem if self._home.runner else "it has not been restored"
 
     def memory_sum(self) -> int | None:
         with suppress(NoImage, OSError):
-            return image.memory_sum(self._home.runner, Checksums())
+            return self._home.memory_sum()
         return None
 
     def save(self, path: Path) -> int:
@@ -85,7 +70,7 @@ class ContainedGroup(Group):
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
-        contents = self._home.read_image(path)
+        contents = image.read(path)
         note = msgspec.msgpack.decode(contents.note, type=_Note)
         if note.identity != state.identity(self._spec):
             raise Refused(f"{path}: this is not an image of this group")
@@ -99,4 +84,4 @@ class ContainedGroup(Group):
         with suppress(Uncontained):  # no row can depend on that any more
             if self.pid:
                 self._loop.close()
-        self._home.runner.close()
+        self._home.close()

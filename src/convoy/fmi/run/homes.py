@@ -11,11 +11,11 @@ from convoy.fmi import _native
 from convoy.fmi.package import checksums
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
-from convoy.fmi.run.loop import Process
+from convoy.fmi.run.loop import DONE, Process
 from convoy.fmi.runner import image, ready, script
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.own_folder import Checksums
-from convoy.fmi.sandbox import confinement, isolate, namespaces, python_models
+from convoy.fmi.sandbox import confinement, instance_files, isolate, namespaces, python_models
 from convoy.fmi.sandbox.isolate import Quarters
 from convoy.fmi.wine.process import WineRunner
 
@@ -91,36 +91,43 @@ class InRunner:
 
     progress_address = script.PROGRESS_AT
 
-    def __init__(self, work_dir: Path, progress_fd: int, is_watched: bool = False) -> None:
+    def __init__(self, work_dir: Path, progress_fd: int, is_watched: bool, is_bare: bool) -> None:
+        """A bare one has no runner until it is restored. An image has all that commands would have made."""
         self._work_dir = work_dir
         self._progress_fd = progress_fd
         self._checksums = Checksums()
         self._models: list[Model] = []
-        self.runner = ready.start(self._new_folder(), is_watched)
+        self._folder = self._new_folder()
+        self.runner = None if is_bare else ready.start(self._folder, is_watched)
 
     @property
     def pid(self) -> int:
-        return self.runner.pid
+        return self.runner.pid if self.runner else 0
 
     def _new_folder(self) -> Path:
         return Path(tempfile.mkdtemp(prefix="runner-", dir=self._work_dir))
 
     def ask(self, command: bytes, takes_long: bool, /, *fds: int) -> bytes:
+        if not self.runner:
+            return DONE
         if self._progress_fd >= 0:  # the agent watches the runner that was asked last, and its worker
             progress.sign(self._progress_fd, self.runner.pid)
         return self.runner.ask(command, *fds)
 
     def quarters(self, model: Model) -> Quarters:
         self._models.append(model)
-        self.runner.hide(self._is_hidden)
-        runner, name = self.runner, Path(f"unit-{len(self._models)}")
-        own = isolate.furnish(model, runner.folder / name, has_company=len(self._models) > 1)
+        if self.runner:
+            self.runner.hide(self._is_hidden)
+        name = f"unit-{len(self._models)}"
+        own = isolate.furnish(model, self._folder / name, has_company=len(self._models) > 1)
         for file in model.stock.files:
-            path, known = name / "fmu" / file.path, (file.size_bytes, file.checksum)
-            if not checksums.is_stamped(found := (runner.folder / path).stat(), file):  # an edited library
-                known = found.st_size, checksums.checksum(runner.folder / path)
+            path, known = f"{name}/fmu/{file.path}", (file.size_bytes, file.checksum)
+            found = os.stat(f"{self._folder}/{path}")
+            if not checksums.is_stamped(found, file):  # an edited library
+                known = found.st_size, checksums.checksum(self._folder / path)
             self._checksums.pristine[path] = known
-        folder, resources, library = map(runner.shown, (own.folder, own.resources, own.library))
+        shown = (script.shown(self._folder, each) for each in (own.folder, own.resources, own.library))
+        folder, resources, library = map(Path, shown)
         return own._replace(folder=folder, resources=resources, library=library)
 
     def _is_hidden(self, path: str) -> bool:
@@ -131,18 +138,30 @@ class InRunner:
         return confinement.is_private(path, self._models[0])
 
     def count_loads(self) -> int:
-        return self.runner.opened_files
+        return self.runner.opened_files if self.runner else 0
+
+    def memory_sum(self) -> int:
+        assert self.runner
+        return image.memory_sum(self.runner)
 
     def write_image(self, note: bytes, path: Path) -> None:
+        assert self.runner
         image.write(self.runner, self._checksums, note, path)
-
-    def read_image(self, path: Path) -> image.Contents:
-        return image.read(path, self._checksums)
 
     def restore(self, path: Path, contents: image.Contents) -> None:
         """Another runner takes this one's place."""
-        old = self.runner
-        self.runner = image.restore(path, contents, old.folder, self._checksums, self._new_folder())
+        old, folder = self.runner, self._new_folder() if self.runner else self._folder
+        self.runner = image.restore(path, contents, self._folder, self._checksums, folder)
+        self._folder = folder
         self.runner.hide(self._is_hidden)
-        old.close()
-        shutil.rmtree(old.folder, ignore_errors=True)
+        if old:
+            old.close()
+            shutil.rmtree(old.folder, ignore_errors=True)
+
+    def close(self) -> None:
+        if not self.runner:
+            return
+        is_untouched = self.pid and not self.runner.purity.problem
+        self.runner.close()
+        for number, model in enumerate(self._models if is_untouched else (), 1):
+            instance_files.leave(model, self._folder / f"unit-{number}")

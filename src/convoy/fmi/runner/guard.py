@@ -128,6 +128,7 @@ class Guard:
         self.opened_files = 0  # of the host's
         self.shares_memory = False  # with its worker, in a command that runs no model
         self._pid = self._caller = pid
+        self._memory_fd = self._memory_of = 0
         self._key = 0  # of the call that is being judged
         self._base = "cwd"  # in /proc, of the relative paths in the call that is being judged
         self._folder = f"{folder}/"
@@ -269,9 +270,24 @@ class Guard:
         """The link's mode tells how it was opened; see proc(5)."""
         return not os.lstat(f"/proc/{self._caller}/fd/{fd}").st_mode & stat.S_IWUSR
 
+    def _memory(self) -> int:
+        """The caller's. It stays open, as calls come in a row."""
+        if self._memory_of != self._caller:
+            self._close_memory()
+            self._memory_fd, self._memory_of = os.open(f"/proc/{self._caller}/mem", os.O_RDWR), self._caller
+        return self._memory_fd
+
+    def _close_memory(self) -> None:
+        if self._memory_of:
+            self._memory_of = 0
+            os.close(self._memory_fd)
+
+    def close(self) -> None:
+        self._close_memory()
+        os.close(self.listener)
+
     def _read(self, address: int, size: int) -> bytes:
-        with open(f"/proc/{self._caller}/mem", "rb", buffering=0) as memory:
-            return os.pread(memory.fileno(), size, address)
+        return os.pread(self._memory(), size, address)
 
     def _text(self, address: int) -> str:
         try:
@@ -282,8 +298,9 @@ class Guard:
             raise
 
     def _write(self, address: int, data: bytes) -> bool:
-        with open(f"/proc/{self._caller}/mem", "r+b", buffering=0) as memory, suppress(OSError):
-            return os.pwrite(memory.fileno(), data, address) == len(data)
+        memory = self._memory()
+        with suppress(OSError):
+            return os.pwrite(memory, data, address) == len(data)
         return False
 
     def _find(self, address: int) -> tuple[str, bool]:

@@ -31,6 +31,7 @@ _KERNEL = struct.Struct("qq2q8s24s")  # then each signal's action; see tell_kern
 _THREAD_HEAD_BYTES = 1024  # of glibc's `struct pthread`, whose `tid` lies at 720
 _MOST_RUN_PAGES = 4096
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
+_OF_THE_HOST = Checksums()  # one for all runners, as each has libc
 _DELETED = " (deleted)"
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_PATH
 # By the top byte of a page's entry in `pagemap`: it is present or swapped, and is not its file's own page.
@@ -114,7 +115,7 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         contents = Contents(
             note,
             _instructions(),
-            _hosts_checksums(files, checksums),
+            _hosts_checksums(files),
             runner.entry,
             identity,
             kernel,
@@ -133,12 +134,12 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         file.write(out.checksum.intdigest().to_bytes(8, "little"))
 
 
-def _hosts_checksums(files: set[str | None], checksums: Checksums) -> dict[str, int]:
+def _hosts_checksums(files: set[str | None]) -> dict[str, int]:
     hosts = (name for name in files if name and not name.startswith((script.FOLDER, "/dev/")))
-    return {name: checksums.of(_on_this_host(name)) for name in sorted(hosts)}
+    return {name: _OF_THE_HOST.of(_on_this_host(name)) for name in sorted(hosts)}
 
 
-def memory_sum(runner: Runner, checksums: Checksums) -> int:
+def memory_sum(runner: Runner) -> int:
     """Of all that a pure runner can read. Pages of zeros count as absent. Raises NoImage and OSError."""
     checksum, zeros = xxhash.xxh3_64(seed=purity.this_host()), bytes(PAGE_BYTES)
 
@@ -149,7 +150,7 @@ def memory_sum(runner: Runner, checksums: Checksums) -> int:
         return 0, len(data)
 
     files = {each.file for each in _regions(runner, Path(f"/proc/{runner.pid}"), add)}
-    checksum.update(msgspec.msgpack.encode(_hosts_checksums(files, checksums)))
+    checksum.update(msgspec.msgpack.encode(_hosts_checksums(files)))
     return checksum.intdigest()
 
 
@@ -166,8 +167,8 @@ def thread_id_address(runner: Runner, contents: Contents) -> int:
 def _name(runner: Runner, path: str) -> str:
     if path.endswith(_DELETED) or not path.isprintable() or "\\" in path:  # /proc escapes some characters
         raise NoImage(f"it uses {path!a}")
-    if Path(path).is_relative_to(runner.folder):
-        return str(runner.shown(Path(path)))
+    if f"{path}/".startswith(f"{runner.folder}/"):
+        return script.shown(runner.folder, path)
     return script.PROGRAM if path == _real_program() else path
 
 
@@ -231,7 +232,7 @@ def _descriptors(
         yield Descriptor(number, _name(runner, str(path)), int(flags, 8), int(position))
 
 
-def read(path: Path, checksums: Checksums) -> Contents:
+def read(path: Path) -> Contents:
     """Raises Refused if the image is damaged, or cannot run on this host."""
     with path.open("rb") as file:
         left, checksum = os.fstat(file.fileno()).st_size - 8, xxhash.xxh3_64()
@@ -248,13 +249,13 @@ def read(path: Path, checksums: Checksums) -> Contents:
     if contents.identity.readings:
         continuity.check(contents.identity.readings)
     for name, expected in contents.checksums.items():
-        if not os.path.isfile(here := _on_this_host(name)) or checksums.of(here) != expected:
+        if not os.path.isfile(here := _on_this_host(name)) or _OF_THE_HOST.of(here) != expected:
             raise Refused(f"the image is from a host with another {here}")
     return contents
 
 
 def restore(path: Path, contents: Contents, pristine: Path, checksums: Checksums, folder: Path) -> Runner:
-    """In an empty `folder`, which gets its unchanged files from `pristine`. Raises Refused and OSError."""
+    """`pristine` has its unchanged files. `folder` is that, or empty. Raises Refused and OSError."""
     identity, entries = contents.identity, contents.folder + contents.deleted
     readings = identity.readings
     assert readings

@@ -58,14 +58,14 @@ class Checksums:
     """Of files, each read again only once it has changed."""
 
     def __init__(self) -> None:
-        self.pristine: dict[Path, tuple[int, int]] = {}  # size and checksum, by path in a runner's folder
+        self.pristine: dict[str, tuple[int, int]] = {}  # size and checksum, by path in a runner's folder
         self._known: dict[tuple[int, ...], int] = {}
 
     def of(self, path: Path | str) -> int:
         found = os.stat(path)
-        if time.time_ns() - found.st_mtime_ns < _SETTLED_NS:
+        if time.time_ns() - found.st_ctime_ns < _SETTLED_NS:
             return checksum(path)
-        key = found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns
+        key = found.st_dev, found.st_ino, found.st_size, found.st_ctime_ns
         if key not in self._known:
             self._known[key] = checksum(path)
         return self._known[key]
@@ -84,7 +84,7 @@ def pack_folder(folder: Path, checksums: Checksums, out: Writer) -> list[Entry]:
         found, name = path.stat(), path.relative_to(folder)
         content: Span | int | None = None
         if stat.S_ISREG(found.st_mode):
-            size, expected = checksums.pristine.get(name, (-1, 0))
+            size, expected = checksums.pristine.get(str(name), (-1, 0))
             is_unchanged = found.st_size == size and checksums.of(path) == expected
             content = expected if is_unchanged else out.add_file(path)
         entries.append(Entry(bytes(name), found.st_mode, found.st_mtime_ns, content))
@@ -94,8 +94,15 @@ def pack_folder(folder: Path, checksums: Checksums, out: Writer) -> list[Entry]:
 def unpack_folder(
     entries: Collection[Entry], image: BinaryIO, pristine: Path, checksums: Checksums, folder: Path
 ) -> None:
-    for entry in entries:
-        name = os.fsdecode(entry.path)
+    lacking = {os.fsdecode(entry.path): entry for entry in entries}
+    for path in reversed(list(_walk(folder))):  # as it has just been laid out and verified
+        name = str(path)[len(str(folder)) + 1 :]
+        _, content = checksums.pristine.get(name, (0, None))
+        if name in lacking and lacking[name].content == content and (content is not None or path.is_dir()):
+            del lacking[name]
+        else:
+            (path.rmdir if path.is_dir() else path.unlink)()
+    for name, entry in lacking.items():
         if entry.content is None:
             (folder / name).mkdir()
         elif isinstance(entry.content, int):

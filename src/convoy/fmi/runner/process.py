@@ -29,6 +29,15 @@ def memory_file(name: bytes) -> int:
     return fd
 
 
+def _real(folder: Path) -> Path:
+    """As `resolve`, which takes a call for each part."""
+    fd = os.open(folder, os.O_PATH)
+    try:
+        return Path(os.readlink(f"/proc/self/fd/{fd}"))
+    finally:
+        os.close(fd)
+
+
 def start(folder: Path, is_for_watching: bool = False) -> "Runner":
     """A new runner. Its environment gets into its images, so the vault's keys are left out.
 
@@ -55,7 +64,7 @@ class Runner(Channel):
     ) -> None:
         """`planned` is a finished script. Raises OSError if the kernel refuses a line of it."""
         super().__init__()
-        self.folder = folder.resolve()
+        self.folder = _real(folder)
         self._is_watched = is_watched  # see purity.py
         self._owner = owner.CURRENT.get()
         self.inherited = dict(enumerate(map(os.fstat, self._owner.output_fds), 1))
@@ -78,7 +87,7 @@ class Runner(Channel):
                 self.purity.begin()
 
     def _spawn(self, planned: bytes, control: socket.socket) -> None:
-        with open(memory_file(b"convoy-script"), "wb") as file:
+        with open(memory_file(b"convoy-script"), "wb", len(planned)) as file:
             file.write(planned)
             file.flush()
             files = [
@@ -115,10 +124,6 @@ class Runner(Channel):
         assert self._guard, "it has ended"
         self._guard.is_hidden = is_hidden
 
-    def shown(self, path: Path) -> Path:
-        """The name by which the runner knows something in its folder."""
-        return Path(script.FOLDER + str(path).removeprefix(str(self.folder)))
-
     def ask(self, command: bytes, *fds: int) -> bytes:
         assert self._guard, "it has ended"
         self._guard.shares_memory = bool(fds)
@@ -140,5 +145,5 @@ class Runner(Channel):
         self._owner.remove(self)
         super().close()
         if self._guard:
-            os.close(self._guard.listener)
+            self._guard.close()
         self._guard = None

@@ -13,7 +13,7 @@ from convoy.fmi.runner.process import Runner
 
 def _setting() -> object:
     """What a start depends on, besides files."""
-    return os.getpid(), resource.getrlimit(resource.RLIMIT_STACK), os.environb.copy()
+    return os.getpid(), resource.getrlimit(resource.RLIMIT_STACK), os.environ._data.copy()  # type: ignore[attr-defined]
 
 
 class _Blank:
@@ -25,7 +25,7 @@ class _Blank:
         self._file = os.fdopen(process.memory_file(b"convoy-blank"), "rb")
         path, checksums = Path(f"/proc/{os.getpid()}/fd/{self._file.fileno()}"), Checksums()
         image.write(runner, checksums, b"", path)
-        contents = image.read(path, checksums)
+        contents = image.read(path)
         self._libraries = [process.PROGRAM if each == script.PROGRAM else each for each in contents.checksums]
         self._states = self._present_states()
         if b" (deleted)\n" in Path(f"/proc/{runner.pid}/maps").read_bytes():

@@ -44,6 +44,11 @@ def is_models(address: int) -> bool:
     return address < _CEILING and address not in _LOADER and address not in _OWN
 
 
+def shown(folder: Path, path: Path | str) -> str:
+    """The name by which a runner knows something in its folder."""
+    return FOLDER + str(path).removeprefix(str(folder))
+
+
 def _words(*values: int) -> bytes:
     return struct.pack(f"{len(values)}q", *values)
 

@@ -3,12 +3,33 @@
 import fcntl
 import os
 import shutil
+from collections import deque
+from contextlib import suppress
 from pathlib import Path
 
 from convoy.fmi.package import checksums
 from convoy.fmi.package.model import File, Model
 
 _FICLONE = 0x40049409
+_left: deque[tuple[str, Path]] = deque(maxlen=64)  # with their models' folders
+
+
+def leave(model: Model, folder: Path) -> None:
+    """An ended instance has neither changed nor looked at that folder, which holds `fmu/`."""
+    _left.appendleft((model.folder, folder))
+
+
+def take_over(model: Model, folder: Path) -> bool:
+    """Moves such a one there, unless all are gone. That is far cheaper than making one and removing one."""
+    for each in [each for each in _left.copy() if each[0] == model.folder]:
+        with suppress(ValueError, FileNotFoundError):  # another thread was first, or the agent
+            _left.remove(each)
+            os.rename(each[1], folder)
+            if all(checksums.is_pristine(f"{folder}/fmu/{file.path}", file) for file in model.stock.files):
+                return True
+            shutil.rmtree(folder)
+            break
+    return False
 
 
 def lay_out(model: Model, folder: Path) -> None:

@@ -72,12 +72,13 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
 
 def furnish(model: Model, folder: Path, has_company: bool) -> Quarters:
     """Makes that folder. A unit `has_company` if its process has loaded another already."""
-    for each in (folder, folder / "work", folder / "home", folder / "tmp"):
-        each.mkdir(0o700)
-    if template := os.environ.get(HOME_TEMPLATE):
-        shutil.copytree(template, folder / "home", dirs_exist_ok=True)
     root = folder / "fmu"
-    instance_files.lay_out(model, root)
+    if not instance_files.take_over(model, folder):
+        for each in (folder, folder / "work", folder / "home", folder / "tmp"):
+            each.mkdir(0o700)
+        if template := os.environ.get(HOME_TEMPLATE):
+            shutil.copytree(template, folder / "home", dirs_exist_ok=True)
+        instance_files.lay_out(model, root)
     for path in model.binary.allocators:
         library_copies.drop_allocator(root / path)
     if model.binary.has_unique_symbols and has_company:

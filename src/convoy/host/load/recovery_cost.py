@@ -18,7 +18,7 @@ class RecoveryCost:
         row_bytes = CELL_BYTES * (spec.input_cells + spec.output_cells)
         self._overhead_s = _BROKER_S + row_bytes / (config.link_mbit_s * 125_000)
         self._transfer_s = transfer_s
-        self._vault_is_shared = not config.vault.startswith(f"{config.data.absolute()}/")
+        self._vault_is_shared = config.shares_vault
         self.vault_failed = False  # at the last try
         self.step = self.saved_step = 0
         self._steps, self.stepped_s = 0, 0.0  # since the copy began, and what replaying them would take

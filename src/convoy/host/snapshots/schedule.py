@@ -72,6 +72,7 @@ class Snapshotting:
         self._written = _Written()
         self._on_written: Callable[[Saved], None] = lambda saved: None
         self._has_warned = False
+        self._held_step = held_step
         self._role_step = 0  # no earlier state is stored
         self.wants_origin = allowed and place.memory_bytes >= _ORIGIN_FROM_BYTES
         self._origin: Path | None = None
@@ -101,6 +102,13 @@ class Snapshotting:
         """Deletes a second copy's own."""
         if self.is_second and self._series:
             self._shell.forget(self._series, self._place.group)
+
+    @property
+    def may_have_any(self) -> bool:
+        """False if the group's steps so far were too cheap for any copy to have stored a snapshot."""
+        cost = self.cost
+        is_level = cost.step >= max(cost.saved_step, self._held_step, 1)
+        return self.allowed and not (is_level and cost.from_step_0_s < _LEAST_REPLAY_S / 2)
 
     @property
     def is_large(self) -> bool:

@@ -31,6 +31,7 @@ _TAIL_BYTES = 8000
 _READ_BYTES = 256 << 10
 _MOST_DYING = 64  # a killed worker keeps its memory for as long as it waits for the disk
 _DYING_POLL_S = 0.1
+_LEFT_S = 0.5  # at most so long, another copy may take over the files of an ended one
 _SHORTAGE_POLL_S = 0.2
 _SHORTAGE_S = 3.0  # a worker waits this long for files to open; then another host may try
 
@@ -157,6 +158,7 @@ class Nursery:
         self._numbers = count(1)
         self.processes: dict[int, Process] = {}
         self._dying: set[int] = set()
+        self._left: list[Path] = []
         self._orders: deque[tuple[bytes, socket.socket | None, int]] = deque()
         self._tasks = Background()
         self._is_open = False
@@ -217,11 +219,20 @@ class Nursery:
         self._dying.discard(number)
         if process := self.processes.pop(number, None):
             process.ended(exit_code)
-            self._tasks.start(self._remove(process.folder))
+            self._tasks.start(self._remove(process.folder, process.order.is_contained and exit_code == 0))
 
-    async def _remove(self, folder: Path) -> None:
+    async def _remove(self, folder: Path, may_serve_again: bool) -> None:
         await self._cleared()  # the audit log may want its output
-        discard(folder)
+        if not may_serve_again:
+            discard(folder)
+            return
+        if not self._left:
+            self._loop.call_later(_LEFT_S, self._discard_left)
+        self._left.append(folder)
+
+    def _discard_left(self) -> None:
+        while self._left:
+            discard(self._left.pop())
 
     def kill(self, number: int) -> None:
         if number in self.processes and self._is_open:
