@@ -388,7 +388,7 @@ class Agent:
         tenant = self.tenants.get(message.copy)
         if tenant and isinstance(message, Release) and message.epoch >= tenant.epoch:
             self.evict(tenant, bequeaths=message.rows_saved)
-            if (message.run_over or message.rows_saved) and tenant.has_snapshots:
+            if (message.run_over or message.rows_saved) and tenant.snapshotting.may_have_any:
                 self.shell.forget(tenant.place.run, tenant.place.group)
                 tenant.snapshotting.forget()
                 if tenant.sample and (message.run_over or tenant.place.second):

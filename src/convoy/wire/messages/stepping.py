@@ -110,6 +110,7 @@ class Start(ForCopy):
     needs_origin: bool = True  # as in the group's last Outlook
     stretch: tuple[int, int] | None = None  # a pure copy takes an image at one step, and sums up at the other
     is_sample: bool = False  # a second copy that is to begin at that image
+    replay_s: Amount = 0.0  # what all its steps would take such a one, which waits no longer for that image
 
 
 class StartPart(ForCopy):
@@ -264,7 +265,7 @@ class Outputs(ForCopy):
     warned: Warned | None = None
     input_sum: int | None = None  # at its last step, from a copy that has taken or restored an image
     is_pure: bool = False  # nothing but its inputs has reached it, since step 0
-    memory_sum: int | None = None  # of a pure copy that has been at its stretch's end: its memory there
+    memory_sum: int | None = None  # of a pure copy past its stretch's end: its memory there and at step 0
 
 
 class Scouted(ForCopy):
