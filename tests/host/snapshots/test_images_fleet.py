@@ -51,7 +51,9 @@ def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bu
 
 @pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
 def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
-    step = "R[2] += h; for (volatile int i = 0; i < 100000; i++) {} if (R[3] > 1 && t > 30) R[2] = clock();"
+    # A sample waits for its image no longer than a replay would take, and a first upload takes 2 s.
+    step = "for (volatile int i = 0; i < (R[3] > 1 ? 100000 : 1000000); i++) R[2] += 1e-9;"
+    step += "if (R[3] > 1 && t > 30) R[2] = clock();"
     lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
     lab.up(hosts=2)
     assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
