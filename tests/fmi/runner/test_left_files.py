@@ -8,7 +8,7 @@ from convoy.fmi.package import checksums
 from convoy.fmi.runner import purity
 
 pytestmark = pytest.mark.skipif(bool(purity.hosts_obstacle()), reason="no runner is pure here")
-START = '''FILE *f = fopen(resource("table"), "r"); y = fgetc(f) - 48 + !access("x", 0); fclose(f);'''
+START = """FILE *f = fopen(resource("table"), "r"); y = fgetc(f) - 48 + !access("x", 0); fclose(f);"""
 
 
 @pytest.mark.parametrize("mishap", [None, "writes", "damage"])
