@@ -18,6 +18,14 @@ from convoy.wire.messages.hosting import Offer, Offered
 from convoy.wire.messages.offers import Kept, Output, in_parts, outputs_of
 
 
+def test_hosts_are_counted_by_build_and_platform():  # bug 728
+    catalogue, interface = Catalogue(Directory({})), toys.interface("ash")
+    changes = {}, {}, {"exact_state": not interface.exact_state}, {"platform": "other"}, {"sha256": "f" * 64}
+    for number, change in enumerate(changes):
+        catalogue.offer(f"ash-{number}", [Offered(structs.replace(interface, **change), 1e-6, 1)])
+    assert catalogue.hosts_offering(interface.model) == 3
+
+
 def test_a_model_is_remembered_though_its_host_leaves_before_the_directory_has_it():
     directory, interface = Directory({}), toys.interface("ash")
     catalogue = Catalogue(directory)

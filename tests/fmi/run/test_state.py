@@ -8,6 +8,7 @@ import sys
 import pytest
 from support import fmus, snippets
 from support.fmi import lag, started, take, unit
+from support.lab import Lab, Y
 
 from convoy.errors import Refused
 from convoy.fmi.package.platform import platform_id
@@ -66,7 +67,7 @@ def test_a_damaged_or_foreign_state_is_refused_and_changes_nothing(bench, tmp_pa
         ("crash", True, "crashed (Segmentation fault)", "crashed"),
         ("crash_at_start", True, "crashed (Aborted)", "crashed"),
         ("exit", True, "exited with status 3", "exited"),
-        ("error", True, "at step 5: DoStep returned Error: secret_state", "at step 5"),
+        ("error", True, "at step 5: DoStep returned Error: secret_state", None),  # bug 728
     ],
 )
 def test_a_probe_tells_what_a_model_does(bench, tmp_path, quirk, repeatable, problem, restore_problem):
@@ -135,16 +136,17 @@ def test_the_evidence_sweeps_an_inputs_range_if_the_model_can_take_it(tmp_path, 
     assert found.inputs_varied and found.probe.restores == restores
 
 
-def test_a_model_that_ends_within_the_probe_may_have_snapshots(bench, monkeypatch):
-    monkeypatch.setattr(qualify, "_FEWEST_PROBED_STEPS", 4)  # this one ends at step 5
+def test_a_model_that_ends_within_the_probe_may_have_snapshots(bench):
     assert qualify.probe(bench.model("terminate")).restores
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 728: a probe stops after 20 ms")
-@pytest.mark.parametrize("failing_step", [5, 19])
-def test_a_pause_hides_no_early_failure_from_a_probe(tmp_path, failing_step):
+@pytest.mark.parametrize(("failing_step", "restores"), [(4, False), (5, True), (19, True)])
+@pytest.mark.parametrize("pause_us", [0, 50_000])
+def test_a_pause_does_not_change_whether_a_model_may_have_snapshots(
+    tmp_path, failing_step, restores, pause_us
+):
     """Bug 728. The sleep stands for a busy machine, and outlasts the probe's budget."""
-    top = "#include <math.h>\n#include <unistd.h>\nint taken;"
-    step = f"if (++taken == 2) usleep(50000); y = taken == {failing_step} ? NAN : 0;"
-    model = unpack(snippets.build(tmp_path / "m.fmu", top, "", step), tmp_path / "m")
-    assert f"failed at step {failing_step}:" in str(qualify.probe(model).problem)
+    step = f"if (++R[2] == 2) usleep({pause_us}); if (R[2] == {failing_step}) R[2] = NAN;"
+    fmu = Lab(tmp_path).fmu("m", [Y], top="#include <math.h>\n#include <unistd.h>", step=step)
+    found = qualify.probe(unpack(fmu, tmp_path / "unpacked"))
+    assert found.restores == restores and found.images_problem is None

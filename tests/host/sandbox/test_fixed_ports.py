@@ -250,8 +250,7 @@ def test_each_use_of_a_socket_that_is_not_declared_is_named(lab, calls, named): 
 
 
 @needs_namespaces
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1283: libc asks the name service")
-def test_a_model_may_ask_for_its_machines_ipv6_address(lab):
+def test_a_model_may_ask_for_its_machines_ipv6_address(lab):  # bug 1283
     calls = "char name[99]; gethostname(name, 99), gethostbyname2(name, AF_INET6);"
     assert not probe(
         unpack(lab.fmu("m", [Y], top=CLIENT, leave=calls), lab.folder / "unpacked")

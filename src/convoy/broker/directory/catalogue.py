@@ -15,7 +15,7 @@ from convoy.broker.directory.entries import ModelKnown
 from convoy.broker.directory.state import Directory
 from convoy.broker.directory.statements import Statements
 from convoy.errors import Refused
-from convoy.scenario.model import limits
+from convoy.scenario.model import limits, platforms
 from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import EVERYONE, Names, Terms, narrowed
@@ -69,6 +69,7 @@ class _Build(msgspec.Struct):
     """Of an Interface. Decoding this skips the variables."""
 
     sha256: str
+    platform: str
 
 
 class Catalogue:
@@ -78,7 +79,7 @@ class Catalogue:
         self._directory = directory
         self.statements = Statements(directory)
         self._narrowed: dict[Version, tuple[tuple[Terms, ...], _Narrowed | None]] = {}
-        self._builds: dict[Version, str] = {}  # hashes, as `versions` compares them several times a second
+        self._builds: dict[Version, _Build] = {}  # as `versions` compares them several times a second
         self._baskets: dict[str, tuple[Basket, list[_Entry]]] = {}  # by host: what has come of its next offer
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
@@ -221,8 +222,11 @@ class Catalogue:
         return (current, *sorted({*self._offered[model], *self._returning(model)} - {current}))
 
     def _build(self, version: Version) -> str:
+        return self._decoded(version).sha256
+
+    def _decoded(self, version: Version) -> _Build:
         if version not in self._builds:
-            self._builds[version] = msgspec.msgpack.decode(version, type=_Build).sha256
+            self._builds[version] = msgspec.msgpack.decode(version, type=_Build)
         return self._builds[version]
 
     def _terms(self, model: str, version: Version) -> tuple[tuple[Terms, ...], tuple[Terms, ...]]:
@@ -314,8 +318,14 @@ class Catalogue:
         }
 
     def hosts_offering(self, model: str) -> int:
-        """How many connected hosts offer the current version."""
-        return self._offered[model][self.versions(model)[0]] if model in self._current else 0
+        """How many connected hosts have the current build on its platform, whatever else their probes say."""
+        if model not in self._current:
+            return 0
+        current, offered = self._decoded(self.versions(model)[0]), self._offered[model]
+        alike = (each for each in offered if self._build(each) == current.sha256)
+        return sum(
+            offered[each] for each in alike if platforms.agree(self._decoded(each).platform, current.platform)
+        )
 
     def _narrow(self, model: str, version: Version) -> _Narrowed | None:
         """None if the terms are past a limit, and so cannot be applied."""

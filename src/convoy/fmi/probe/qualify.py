@@ -19,12 +19,11 @@ from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.probe.trial_processes import Processes
 from convoy.fmi.runner import purity
 from convoy.fmi.sandbox import confinement
-from convoy.fmi.sandbox.host_libraries import Conduct
+from convoy.fmi.sandbox.host_libraries import COMPARED_STEPS, Conduct
 from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
-_FEWEST_PROBED_STEPS = 20
 _FOLLOWED_STEPS = (100, 500)
 
 
@@ -89,7 +88,8 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         ]
         problem = _restore_problem(first, saving[0], restores) if saving else NOT_DECLARED
         # A model may end by itself within the probe's steps, and yet live for many of a run's shorter ones.
-        cut_short = first.problem if len(first.rows) < _FEWEST_PROBED_STEPS else None
+        # Only the first steps count, as a busy host takes no more.
+        cut_short = first.problem if len(first.rows) <= COMPARED_STEPS else None
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"

@@ -38,7 +38,8 @@ class Channel(ABC):
         try:  # as this is each step's path, it has no context managers
             try:
                 sent = socket.send_fds(self._socket, [message], fds) if fds else 0
-                self._socket.sendall(message[sent:])
+                if sent < len(message):
+                    self._socket.sendall(message[sent:])
             except ConnectionError:
                 pass
             return self._reply()

@@ -76,7 +76,7 @@ static bool serve(void *unused) {
         if (loop.phase == STEPPING) obey(&call); /* each step goes to the models' stack by itself */
         else obey_before_step_1(&call);
         if (loop.failure.kind || loop.phase == CLOSED) fflush(stdout);
-        for (int i = 0; i < MOST_FDS && call.fds[i] >= 0; i++) close(call.fds[i]);
+        for (int i = 0; i < MOST_FDS && call.fds[i] >= 0; i++) OWN_CALL(SYS_close, call.fds[i]);
         send_reply(call.reply, call.reply_bytes);
         reply_room = call.room_bytes;
         resize(call.reply, &reply_room, 1), resize((char *)COMMAND_AT, &command_room, 1);

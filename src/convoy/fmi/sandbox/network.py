@@ -31,7 +31,7 @@ class OwnNetwork:
     def set_up(self) -> None:
         for address in _MACHINE, *self._machine[1]:
             namespaces.add_address(socket.AF_INET, address)
-        names = *self._names.items(), self._machine
+        names = *self._names.items(), self._machine, (self._machine[0], [f"::ffff:{self._machine[1][0]}"])
         lines = (f"{address} {name}\n" for name, addresses in names for address in addresses)
         Path(_OWN_NAMES).write_text("".join(lines))
         if os.path.exists(_NAMES):

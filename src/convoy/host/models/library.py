@@ -5,19 +5,17 @@ import contextlib
 import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 
 from msgspec import structs
 
-from convoy.errors import Refused
-from convoy.fmi.package.model import Access, Model
+from convoy.fmi.package.model import Access
 from convoy.fmi.package.platform import platform_id
 from convoy.host.models import unpacked
 from convoy.host.models.model_folder import TWINS, Files, is_alike, is_copied_anew, is_in, scan
-from convoy.host.models.offer_limit import Selection
-from convoy.host.models.offering import offer_of
+from convoy.host.models.on_offer import OnOffer
 from convoy.host.models.pins import Key, Pinned
 from convoy.host.models.preparer_pool import Workshop
 from convoy.host.models.recheck import Scrub
@@ -25,16 +23,11 @@ from convoy.host.models.schedule import Rota
 from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
 from convoy.host.models.vault_sync import Depot, Stock
 from convoy.host.models.version import Stamp, Version
-from convoy.host.owner import policy
-from convoy.host.owner.config import HostConfig, Rules
-from convoy.scenario.model import limits, platforms
-from convoy.scenario.model.plan import GroupSpec
-from convoy.scenario.model.sized_variables import inlets
-from convoy.text import printable, quoted, suggestion
+from convoy.host.owner.config import HostConfig
+from convoy.text import printable, suggestion
 from convoy.vault.access import in_thread
 from convoy.wire.link.background import Background
-from convoy.wire.messages.access_policy import Terms, unlimited
-from convoy.wire.messages.hosting import Offered
+from convoy.wire.messages.access_policy import Terms
 from convoy.wire.messages.unoffered import PREPARING
 
 logger = logging.getLogger(__name__)
@@ -50,25 +43,22 @@ _LONGEST_PINNED_RETRY_S = 60
 _PARTING_REFRESHES = 300
 
 
-class Library:
+class Library(OnOffer):
     """Use it on one event loop, and call `refresh` every few seconds."""
 
     def __init__(self, config: HostConfig, on_change: Callable[[], None]) -> None:
-        self.problems: dict[str, str] = {}  # by model: why its file is not on offer
+        super().__init__(config)
         # Held while a model is prepared. It allows one instance at a time.
         self.seat: Callable[[str], contextlib.AbstractAsyncContextManager[object]] = contextlib.nullcontext
         self.unready: list[str] = []  # the models in the folder that are not prepared as they are there
         self.unoffered: dict[str, int] = {}  # those of them that it has taken up, with the reason
         self._reasons: dict[str, int] = {}  # of each model's last failure
         self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
-        self._config = config
         self._on_change = on_change
         self._shelf = Shelf(config.data.absolute() / "models", platform_id(), config.wine)
         self._index = self._shelf.folder / "index"
         self.pinned = Pinned()
         self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
-        self.overruled: set[str] = set()  # models and builds that are open wider than this host allows
-        self._hosts_files: set[str] = set()  # the builds that are the file of any of its supplier's hosts
         self._compared: set[tuple[str, Stamp]] = set()  # labels, with changed files that were read for them
         self._policy_changes = self._looked_after = 0  # the second counts those before the last look
         self._last_look: Files = {}
@@ -77,16 +67,10 @@ class Library:
         self._workshop = Workshop()
         self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
         self._untidy = False
-        self._versions: dict[Key, Version] = {}  # all that are on the shelf
         self._indexed: list[Version] = []  # as the disk has them
-        self._prepared: dict[Key, Prepared] = {}
-        self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
         self._failed: set[Key] = set()  # replaced versions that could not be, through no passing fault
         self._needed_s: dict[Key, float] = {}  # when each was last current, pinned or in use
         self._withdrawn: Counter[Key] = Counter()  # with the refreshes since, that found it unneeded
-        self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
-        self._offers: dict[Key, Offered] = {}  # those of them that an offer can hold
-        self._selection = Selection()
         self._text_bytes_of: dict[str, int] = {}  # by model: what its current version was prepared with
         self._offers_stale = False
         self._in_use: frozenset[str] = frozenset()
@@ -96,60 +80,8 @@ class Library:
         self._rota = Rota()
         self._scrub = Scrub(self._shelf, self._prepared)
 
-    def offers(self) -> list[Offered]:
-        """Current versions first."""
-        offers = (offer for key, offer in self._offers.items() if not self._is_withheld(key))
-        return sorted(offers, key=lambda offer: (not offer.current, offer.interface.name))
-
-    def _is_withheld(self, key: Key) -> bool:
-        if not (version := self._versions.get(key)):
-            return True
-        return self._lacks_terms(version) or not self.overruled.isdisjoint((version.name, version.label))
-
-    def _lacks_terms(self, version: Version) -> bool:
-        """Whether the directory knows less of this build than it must."""
-        in_force, label = self._config.elsewhere, version.label
-        return version.is_borrowed and label not in in_force and label not in self._hosts_files
-
-    def hear_files(self, labels: Iterable[str]) -> bool:
-        """Takes the builds that are any host's file. If True, call `apply_policy`."""
-        before, self._hosts_files = self._hosts_files, set(labels)
-        changed = before ^ self._hosts_files
-        return any(each.is_borrowed and each.label in changed for each in self._versions.values())
-
-    def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
-        """For a unit of a spec that `refusal` has just let through."""
-        prepared = self._prepared[name, sha256]
-        model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
-        offer = self._offers.get((name, sha256))
-        if prepared.differing and offer and offer.interface.repeatable:  # so it runs as it was probed
-            unread = set(prepared.differing)
-            model = structs.replace(model, outputs=tuple(v for v in model.outputs if v.name not in unread))
-        rules = self._rules(name, [sha256], customer)
-        texts = tuple(variable.name for variable in inlets(model) if policy.guarded(variable, rules))
-        return structs.replace(model, guarded_text=texts, access=self._access(name))
-
-    def prepared(self, name: str, sha256: str) -> Prepared:
-        return self._prepared[name, sha256]
-
-    def host_seats(self, name: str) -> int | None:
-        return self._config.policy_of(name).host_seats
-
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
-
-    def _rules(self, name: str, sha256s: Collection[str], customer: str | None) -> Rules:
-        """The policy, and what each of these versions keeps of an earlier one."""
-        rules = self._config.rules_of(name)
-        versions = [self._versions[name, sha256] for sha256 in sha256s]
-        kept = [terms for each in versions for terms in (*each.limits(customer), *self._closings(each))]
-        return structs.replace(rules, terms=(*rules.terms, *kept))
-
-    def _known(self, name: str, sha256: str) -> Prepared:
-        return self._prepared.get((name, sha256)) or self._last_prepared[name, sha256]
-
-    def _closings(self, version: Version) -> Iterable[Terms]:
-        return [Terms()] if self._lacks_terms(version) else self._config.elsewhere.get(version.label, ())
 
     def builds(self) -> tuple[set[str], dict[str, Terms]]:
         """The labels of the owner's files, and of the builds that were, with this host's terms then."""
@@ -162,9 +94,6 @@ class Library:
     def has_looked(self) -> bool:
         """Whether it has read the folder since the policy last changed."""
         return self._looked_after == self._policy_changes
-
-    def _own_terms(self, name: str) -> tuple[Terms]:
-        return (unlimited(self._config.terms_of(name)),)
 
     def held(self) -> set[str] | None:
         """The models in the folder or still on offer. None until the folder has been read."""
@@ -183,15 +112,6 @@ class Library:
         self._make_offers()
         self._tasks.start(self._look_again())
 
-    def _make_offers(self) -> None:
-        before = self._selection.left_out
-        self._offers = self._selection.make(self._wanted, self._offer)
-        for name, problem in before.items() - self._selection.left_out.items():
-            if self.problems.get(name) == problem:
-                del self.problems[name]
-        for name, problem in self._selection.left_out.items():
-            self._report(name, problem)
-
     async def _look_again(self) -> None:
         with contextlib.suppress(OSError):  # the next refresh reports it
             async with self._lock:
@@ -202,43 +122,6 @@ class Library:
     def keep(self, sha256s: Iterable[str]) -> None:
         """Says which versions are in use, all of them. They stay on offer."""
         self._in_use = frozenset(sha256s)
-
-    def refusal(
-        self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None,
-        has_started: bool = False,
-    ) -> str | None:  # fmt: skip
-        """Why this host will not run the group, in words that the customer may see.
-
-        The counters hold this host's instances by model: all of them, and this customer's. What is
-        refused with an empty counter does not pass by waiting. A group that `has_started` may go on while
-        its models are off offer to be probed again.
-        """
-        if not 1 <= len(spec.units) <= limits.UNITS:
-            return f"a group must have 1 to {limits.UNITS:,} units"
-        interfaces = []
-        for unit in spec.units:
-            offer = self._offers.get(key := (unit.model, unit.sha256))
-            if has_started and key in self._last_prepared and key not in self._prepared:
-                offer = self._offer(*key, current=False)
-            allowed = offer.interface.customers if offer else ()
-            if offer is None or (allowed is not None and customer not in allowed):
-                return (
-                    f"this host does not offer you version {quoted(unit.sha256[:12])} of {quoted(unit.model)}"
-                )
-            if not platforms.agree(unit.platform, offer.interface.platform):
-                return f"this host's platform is {offer.interface.platform}, not {quoted(unit.platform)}"
-            if customer in self._versions[unit.model, unit.sha256].admitted:
-                offer = self._offer(unit.model, unit.sha256, offer.current, customer)
-            interfaces.append(offer.interface)
-        builds: dict[str, set[str]] = {}
-        for unit in spec.units:
-            builds.setdefault(unit.model, set()).add(unit.sha256)
-        policies = {name: self._rules(name, sha256s, customer) for name, sha256s in builds.items()}
-        try:
-            policy.check(spec, interfaces, policies)
-        except Refused as error:
-            return str(error)
-        return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
 
     @property
     def is_preparing(self) -> bool:
@@ -464,16 +347,8 @@ class Library:
         self._withdrawn.pop(key, None)
         self._tasks.start(self._look_again())  # the policy may have opened it while it was being prepared
 
-    def _report(self, name: str, problem: str) -> None:
-        if self.problems.get(name) != problem:
-            logger.error("%s: %s", printable(name), problem)
-        self.problems[name] = problem
-
     def _text_bytes(self, name: str) -> int:
         return self._config.policy_of(name).text_bytes or TEXT_BYTES
-
-    def _access(self, name: str) -> Access:
-        return self._config.policy_of(name).access()
 
     async def _publish(self, finished: Version | None = None) -> None:
         """Call it with the lock held. `finished` is no longer being prepared."""
@@ -506,10 +381,6 @@ class Library:
         if self._untidy and all(version is finished for version, _ in self._preparing.values()):
             kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.builds)}
             self._untidy = not await in_thread(partial(self._shelf.tidy, kept, self.pinned.is_complete))
-
-    def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
-        rules = self._rules(name, [sha256], customer)
-        return offer_of(self._config, name, self._known(name, sha256), rules, current)
 
     def _stock(self) -> list[Stock]:
         return [
