@@ -38,7 +38,7 @@ _OF_LIBC = re.compile(
     r"(LC|LD|MALLOC|GLIBC|GCONV|RES|RESOLV)_.*|LANG(UAGE)?|(LOC|NLS)PATH|TZ(DIR)?|DATEMSK|OUTPUT_CHARSET"
     r"|POSIXLY_CORRECT|HOSTALIASES|LOCALDOMAIN"
 )
-_READS_VARIABLES = re.compile(rb"\w*getenv|_*environ|wordexp|dlv?sym")
+_READS_VARIABLES = re.compile(rb"\w*getenv|_*environ|wordexp|dlv?sym|dlm?open")
 _UNSEEN_CODE = re.compile(rb"\x0f\xc7[\xf0-\xff]")  # rdrand, rdseed and rdpid, which cannot be trapped
 _LIBRARY = re.compile(rb"\x7fELF\x02.{11}\x03\x00\x3e\x00", re.DOTALL)  # shared, and for x86-64
 _SURE_BYTES = 256 << 20  # whether more is granted at once depends on the host's memory
@@ -55,6 +55,7 @@ def _filter() -> bytes:
         bpf.on(["mmap", "mprotect"], bpf.when(bpf.has_bits(low[2], script.EXECUTE), notify)),
         bpf.on(["mmap"], bpf.from_size(1, _SURE_BYTES), of_a_file),
         bpf.on(["mremap"], bpf.from_size(2, _SURE_BYTES)),
+        bpf.on(["brk"], bpf.when(bpf.at_least(bpf.TOP_HALVES[0], (script.HEAP_AT >> 32) + 1), notify)),
         bpf.on(["futex"], bpf.unless(bpf.equals(low[1], _FUTEX_WAKE, _FUTEX_COMMAND), notify)),
         bpf.on(["lseek"], bpf.unless(bpf.at_least(low[0], script.FIRST_FREE_FD), notify)),
         bpf.on(["lseek"], bpf.when(bpf.at_least(low[2], os.SEEK_DATA), notify)),

@@ -24,7 +24,7 @@ READ, WRITE, EXECUTE = 1, 2, 4
 _LOADER = range(0x200000, 0x400000)
 _OWN = range(1 << 36, 7 << 36)  # see layout.h
 PROGRESS_AT = 6 << 36
-_STACK_TOP, INTERPRETER_AT, _HEAP_AT, _CEILING = 2 << 38, 3 << 38, 4 << 38, (1 << 47) - PAGE_BYTES
+_STACK_TOP, INTERPRETER_AT, HEAP_AT, _CEILING = 2 << 38, 3 << 38, 4 << 38, (1 << 47) - PAGE_BYTES
 # The kernel fills the highest gap below a base that it draws by lot. All from here up is kept full, and that
 # base always lies above this, so mappings have the same addresses on every host.
 MAPPINGS_TOP = 4 << 40
@@ -102,7 +102,7 @@ class Script:
 
     def end_heap_at(self, end: int) -> None:
         """Or `brk` would move the loader's heap. This form of the call needs no privilege."""
-        code, data, heap = (INTERPRETER_AT, INTERPRETER_AT + 1), (_HEAP_AT, _HEAP_AT), (_HEAP_AT, end)
+        code, data, heap = (INTERPRETER_AT, INTERPRETER_AT + 1), (HEAP_AT, HEAP_AT), (HEAP_AT, end)
         layout = _words(*code, *data, *heap, *[_STACK_TOP - 8] * 5, 0) + struct.pack("Ii", 0, -1)
         self.call("prctl", _PR_SET_MM, _PR_SET_MM_MAP, layout, len(layout))
 
@@ -152,7 +152,7 @@ def to_start(script: Script, arguments: list[str], environment: Mapping[str, str
     limit = resource.getrlimit(resource.RLIMIT_STACK)[0] % (1 << 64) & -PAGE_BYTES
     script.map(_STACK_TOP - min(max(limit, _STACK_BYTES.start), _STACK_BYTES.stop), _STACK_TOP, READ | WRITE)
     script.write(_STACK_TOP - len(stack), stack)
-    script.end_heap_at(_HEAP_AT)
+    script.end_heap_at(HEAP_AT)
     script.call("chdir", FOLDER)
     return script.finish(INTERPRETER_AT + entry, _STACK_TOP - len(stack))
 
