@@ -31,7 +31,7 @@ _STUDIES = {
 }
 # The full campaign's hosts, of 4 cores each. Every run needs the first four, and voltcell most.
 _HOSTS = {
-    "voltcell": 24, "pilotlab": 1, "rotorwerk": 5, "driveline": 6, "cellguard": 4, "roadform": 1,
+    "voltcell": 23, "pilotlab": 4, "rotorwerk": 5, "driveline": 6, "cellguard": 4, "roadform": 1,
     "thermaplate": 2, "coldloop": 2, "finwerk": 1, "ampwise": 1, "aquaflux": 1,
 }  # fmt: skip
 _DRAWS: dict[str, dict[str, Any]] = {
@@ -77,4 +77,4 @@ def campaign(runs: int, seed: int) -> Example:
         name: replace(night.SUPPLIERS[name], hosts=math.ceil(hosts * share), cores=4 if share > 0.1 else 1)
         for name, hosts in _HOSTS.items()
     }
-    return Example("campaign", suppliers, scenarios, _STEPS, brokers=max(3, round(64 * share)))
+    return Example("campaign", suppliers, scenarios, _STEPS, brokers=max(3, round(56 * share)))

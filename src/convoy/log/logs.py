@@ -117,7 +117,7 @@ class Logs(Engine):
         return self._held(log) is not None
 
     def names(self) -> list[str]:
-        return [log for log in self._state.replicas if self.holds(log)]
+        return [log for log, replica in self._state.replicas.items() if replica.head.successors is None]
 
     def leads(self, log: str) -> bool:
         replica = self._held(log)

@@ -27,7 +27,7 @@ from convoy.wire.messages.status import State
 PERIOD_S = 0.1
 QUEUE_RUNS = 32  # for each broker: those of a batch that may be admitted, and have yet to get their places
 _ANSWER_S = 1.0
-_GLANCED_RUNS = 2000  # of a batch, in one round
+_GLANCED_RUNS = 300  # in one round, by turns. Masters tell of ends unasked, so this finds only what was lost
 _ENDS_S = 2.0  # ends alone are worth an entry only so often
 _ASKING_S = 30.0  # a run that has waited longer may lack something that others do not need
 _LOOKS_A_SLICE = 250
@@ -61,14 +61,18 @@ class _End(Struct):
 
 
 async def answer(cluster: Cluster, held: Held, question: Glance) -> Sight:
-    logs, sight, tasks = cluster.logs, Sight(), cluster.tasks
+    logs, sight, tasks, directory = cluster.logs, Sight(), cluster.tasks, cluster.directory
     sight.saved = [run for run in question.unopened if logs.ended(run) or logs.last_index(run, Kind.JOB)]
 
     def look(run: str) -> None:
         if logs.ended(run) and (end := logs.read(run, Kind.END, -1, 1)):
             sight.ended[run] = msgspec.msgpack.decode(end[0].data, type=_End).stage
 
-    await tasks.sliced([run for run in question.opened if logs.ended(run)], _LOOKS_A_SLICE, look)
+    own = [r for r in held.ended_lately if split(r)[0] in directory.backlogs and not directory.is_table(r)]
+    held.ended_lately.clear()
+    await tasks.sliced(
+        list(dict.fromkeys([*own, *filter(logs.ended, question.opened)])), _LOOKS_A_SLICE, look
+    )
     for run in held.room.waiting:
         sight.tallies.setdefault(run.rpartition("-")[0], Tally()).led += 1
     for run, since_s in held.led.items():
@@ -91,6 +95,7 @@ class Admitter:
         self._shares = Shares()
         self._reviewed_s = self._proposed_s = cluster.tasks.now_s
         self._ended: dict[str, Stage] = {}  # that the directory has yet to hear of
+        self._unasked: list[str] = []  # open runs whose turn in a `Glance` is yet to come
         self._overrides = 0
 
     async def review(self) -> None:
@@ -124,15 +129,14 @@ class Admitter:
         return self._directory.stage(run) is Stage.OPEN
 
     async def _glance(self, batches: list[str]) -> list[Sight]:
-        cluster, question = self._cluster, Glance([], [])
+        cluster, question, is_through = self._cluster, Glance([], []), not self._unasked
         for batch in batches:
             backlog = self._directory.backlogs[batch]
             question.unopened += (run_id(batch, index) for index in backlog.at(Stage.ADMITTED))
-            runs = (run_id(batch, index) for index in backlog.live if backlog.stages[index] == Stage.OPEN)
-            unended = (run for run in runs if run not in self._ended)
-            question.opened += islice(
-                unended, _GLANCED_RUNS + sum(b.masters for b in cluster.peers.beats.values())
-            )
+            if is_through:
+                self._unasked += (run_id(batch, index) for index in backlog.live)
+        asked_now, self._unasked[-_GLANCED_RUNS:] = self._unasked[-_GLANCED_RUNS:], []
+        question.opened = [run for run in asked_now if self._is_open(run) and run not in self._ended]
         asked = [
             cluster.tasks.spawn(cluster.peers.ask(peer, question, Sight, _ANSWER_S))
             for peer in sorted(cluster.peers.beats)

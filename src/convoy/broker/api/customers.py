@@ -9,7 +9,7 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Iterable
-from itertools import chain, groupby, islice
+from itertools import chain, islice
 from typing import Any, cast
 
 import msgspec
@@ -135,15 +135,19 @@ class CustomerRequests:
         directory, logs, kept, unlisted = self._directory, self._cluster.logs, list[str](), []
         if logs.losses or directory.settled_overrides < logs.overrides:  # its ends may have been undone
             return runs, []
-        for batch_id, group in groupby(runs, lambda run: run.rpartition("-")[0]):
-            own, batch, backlog = list(group), directory.batches[batch_id], directory.backlogs.get(batch_id)
-            if backlog is None or len(own) < directory.count_runs(batch):
-                kept += own
+        first = 0
+        while first < len(runs):
+            batch = directory.batches[batch_id := runs[first].rpartition("-")[0]]
+            backlog, last = directory.backlogs.get(batch_id), first + directory.count_runs(batch) - 1
+            if backlog is None or last >= len(runs) or not runs[last].startswith(batch_id):
+                kept.append(runs[first])
+                first += 1
                 continue
+            first = last + 1
             troubled = chain(
                 *(islice(backlog.at(end), _LISTED_TROUBLES) for end in (Stage.FAILED, Stage.WARNED))
             )
-            shown = sorted([*backlog.live, *troubled]) or [batches.split(own[-1])[1] or 0]
+            shown = sorted([*backlog.live, *troubled]) or [batches.split(runs[last])[1] or 0]
             kept += (batches.run_id(batch_id, index) for index in shown)
             stages = Counter({stage: backlog.stages.count(stage) for stage in STATES})
             stages -= Counter(Stage(backlog.stages[index]) for index in shown)
@@ -176,12 +180,12 @@ class CustomerRequests:
                     f'there is no batch yet of {who.name} for "last" to stand for; `convoy batches` lists all'
                 )
             return newest, older_runs
+        if len(targets) == 1:
+            return find(customer_of(who), targets[0]), 0
         runs: dict[str, None] = {}
         for target in dict.fromkeys(targets):
             runs.update(dict.fromkeys(find(customer_of(who), target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
-        if len(targets) == 1:
-            return list(runs), 0
         order = {batch: number for number, batch in enumerate(self._directory.batches)}
 
         def submitted(run: str) -> tuple[int, int | None]:

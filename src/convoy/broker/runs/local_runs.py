@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import cache, partial
 
@@ -35,6 +36,7 @@ _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover mus
 _LEAD_BYTES_A_SLICE = 48 << 20  # the time to build a run grows with its memory
 _CANCELS_A_SLICE = 50
 _DISCARDS_A_SLICE = 1000
+_MOST_ENDS = 2000
 _PAUSED = Rest(frozenset(), is_paused=True)
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
@@ -48,6 +50,7 @@ class Held:
         self.released = 0  # how many have left `led`
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
+        self.ended_lately: deque[str] = deque(maxlen=_MOST_ENDS)  # under this master, until they are told
         self.room = Room()
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
@@ -163,6 +166,7 @@ class Held:
             self._stock.promise(run, 0)
             if run in self.epochs:
                 log.info("run ended", extra={"run": run})
+                self.ended_lately.append(run)
                 self.deposed(run)
 
     def committed(self, batch: str) -> None:

@@ -15,7 +15,6 @@ from convoy.wire.messages.hosting import Message, Pin, Pins
 PERIOD_S = 1.0
 _LOOKUPS_A_SLICE = 2000
 _READS_A_SLICE = 32
-_LONGEST_REST_S = 30.0
 
 SupplierPins = frozenset[tuple[str, Pin]]  # each after its supplier
 
@@ -81,7 +80,7 @@ class Pinning:
 
     async def survey(self) -> None:
         logs, directory, tasks = self._cluster.logs, self._cluster.directory, self._cluster.tasks
-        names, unread = logs.names(), []
+        names, unread = logs.unended(), []
         found: dict[str, SupplierPins] = {}
         shared = {pins: pins for pins in self._of_run.values()}  # a night's runs nearly all pin the same
         complete = logs.caught_up() and not logs.losses
@@ -120,8 +119,6 @@ class Pinning:
         self._told = {host: told for host, told in self._told.items() if host in self._hosts}
         for host in sorted(self._hosts):
             self._tell(host)
-        if rest_s := len(names) // _LOOKUPS_A_SLICE * PERIOD_S:  # ended logs cost a look-up each
-            await tasks.sleep(min(rest_s, _LONGEST_REST_S))
 
     def _pins_backlog(self, batch: str) -> bool:
         """Whether all its builds stay pinned. So a run needs no look at its log, which may be empty yet."""
