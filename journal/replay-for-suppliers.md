@@ -20,6 +20,12 @@ The host checks the group against its audit entry, and its parameters against `p
 A group's input row is not what a model is given: conversions, events and connections inside the group come between. So each unit gets a second block loop, with its feeds and no model,
 and a line is written from that before each step. It survives a crash, and no conversion is written twice.
 
+## Measured
+
+Once each, on two busy cores. A Windows model that crashed at step 3,000 did so again after 3.0 s, of which up to 2 s pass before the agent sees the question.
+At step 150,000 it took 19 s, and 24.5 s with `--csv`, as each step passes through Python. `usage` took 0.2 s, and 6.3 s for a million entries.
+Given the CSV file, FMPy ended an OpenModelica integrator's 200 steps within 1e-15 of the saved value, but not on the same bits.
+
 ## What is left
 
 - A run that failed before row 0 has saved no inputs. Nor has a failed step whose inputs come from another group in the same step.
