@@ -5,7 +5,6 @@ from random import Random
 
 import msgspec
 import pytest
-from cryptography import x509
 from msgspec.structs import replace
 from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, ring
@@ -28,7 +27,7 @@ from convoy.wire.messages import requests as rq
 from convoy.wire.messages.access_policy import Statement, Terms
 from convoy.wire.messages.hosting import Offered
 from convoy.wire.trust.authority import Authority
-from convoy.wire.trust.identity import Identity, new_key
+from convoy.wire.trust.identity import Certificate, Identity, new_key
 from convoy.wire.trust.revocation import Holder, Revocation
 
 A, B, C = (letter * 64 for letter in "abc")
@@ -305,5 +304,5 @@ def test_a_newcomers_certificate_is_valid_by_the_clusters_time(days_ahead, tmp_p
     unix_s = time.time() + days_ahead * 86_400
     holder = Holder("customer", "acme", "ann", "key", unix_s, A)
     der = Authority.create(tmp_path).certify_enrolled(holder, new_key().public_key())
-    made = x509.load_der_x509_certificate(der)
+    made = Certificate(der, Authority.load(tmp_path).ca).x509
     assert made.not_valid_before_utc.timestamp() < unix_s < made.not_valid_after_utc.timestamp()

@@ -57,7 +57,7 @@ async def rewriting(keys, address, rewrite, pongs, reply=lambda head: head):
         far_reader, far_writer = await asyncio.open_connection(*split_address(address), ssl=dialling)
         await asyncio.gather(pump(near_reader, far_writer, True), pump(far_reader, near_writer, False))
 
-    own, serving = keys.issue("broker", "proxy").folder, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    own, serving = keys.folder / "broker-1", ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     serving.load_cert_chain(own / CERTIFICATE_FILE, own / KEY_FILE)
     dialling = ssl.create_default_context(cafile=own / "ca.pem")
     with contextlib.closing(await asyncio.start_server(serve, "127.0.0.1", 0, ssl=serving)) as server:

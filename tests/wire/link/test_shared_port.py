@@ -61,4 +61,6 @@ async def test_a_host_name_serves_too_though_the_hello_comes_in_pieces(tmp_path)
                         await asyncio.sleep(0.005)
                     incoming.write(await reader.read(1 << 16))
             writer.close()
-            assert tls.getpeercert(True) == servers[name][0].credentials.certificate.der
+            assert (own := servers[name][0].credentials.certificate).der == tls.getpeercert(
+                True
+            ) + own.intermediate

@@ -11,6 +11,7 @@ from support.net import Keys, Note, Recorder, on_uvloop, until
 from convoy.errors import Unavailable
 from convoy.wire.link import server as server_module
 from convoy.wire.link.dialer import dial
+from convoy.wire.link.enrolment import Invitation, join
 from convoy.wire.link.route import Route
 from convoy.wire.trust import authority, identity
 from convoy.wire.trust.authority import INTERMEDIATE_FILE, ROOT_KEY_FILE, Authority
@@ -96,6 +97,22 @@ async def test_a_broker_of_a_void_intermediate_is_believed_by_nobody_who_has_hea
                 await connect(listener, dialler)
         with pytest.raises(Unavailable, match="was replaced"):
             server.hear(WriteOff("b", stale.certificate.der, stale.sign(WriteOff("b").statement)))
+
+
+@on_uvloop
+async def test_a_void_intermediate_serves_no_tls_for_another_broker_and_gets_no_token(keys):
+    stale = keys.issue("broker", "stale")
+    keys.authority = keys.authority.rotate()
+    async with serving(keys.issue("broker", "b"), keys.authority) as server, serving(stale) as other:
+        await connect(server, stale)
+        server._tls = other._tls  # as a relay between the two would look
+        with pytest.raises(Denied, match="not the one that the broker serves"):
+            await connect(server, keys.issue("host", "h"))
+        ca_der, brokers = keys.authority.ca.public_bytes(Encoding.DER), {"stale": other.address}
+        invitation = Invitation("host", "a", "token", 1e18, brokers, ca_der, oldest=keys.authority.number)
+        with pytest.raises(Unavailable, match="was replaced"):
+            await join(invitation, "new", keys.folder / "new", Route())
+        assert stale.certificate.number == 0, "no peer renews it"
 
 
 @on_uvloop

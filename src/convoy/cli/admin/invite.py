@@ -60,7 +60,6 @@ def invite(
     check_name(company, "company")
     if not 0 < hours <= _MAX_HOURS:
         raise Refused(f"--hours must be more than 0 and at most {_MAX_HOURS}")
-    ca_der = Credentials.load(profiles.load(profile).credentials).ca.public_bytes(Encoding.DER)
     token, expires_unix_s = enrolment.new_token(), time.time() + hours * 3600
     with Client(profile) as client:
         listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
@@ -70,7 +69,11 @@ def invite(
     # An address at which nothing has answered may be a service in the supplier's network.
     answering = [broker for broker in staying if broker.state != "down"] if role == "host" else []
     brokers = {broker.name: broker.address for broker in answering or staying}
-    text = enrolment.Invitation(role, company, token, expires_unix_s, brokers, ca_der, bool(lapse)).text()
+    own = Credentials.load(profiles.load(profile).credentials)
+    cluster = brokers, own.ca.public_bytes(Encoding.DER)
+    text = enrolment.Invitation(
+        role, company, token, expires_unix_s, *cluster, bool(lapse), own.oldest
+    ).text()
     id = requests.invitation_id(token_sha256(token))
     if as_json:
         print_json({"invitation": text, "id": id, "expires_unix_s": expires_unix_s, "uses": uses})

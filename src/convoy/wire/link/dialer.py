@@ -62,7 +62,10 @@ class Greeter:
         answer: Callable[[bytes], Proof | Enrol],
         conclude: Callable[[Link, Identity, Welcome | Enrolled], None],
         credentials: Credentials | None = None,
+        oldest: int = 0,
     ) -> None:
+        """A party that has no credentials yet gives their `oldest` from its invitation."""
+        self._oldest = credentials.oldest if credentials else oldest
         self.ca = ca
         self.is_broker = bool(credentials and credentials.identity.role == "broker")
         self.public_tls = False  # neither the cluster's authority nor ca_file vouches for this connection
@@ -104,6 +107,12 @@ class Greeter:
         if not self.outcome.done():
             self.outcome.set_result(Unavailable(link.close_reason))
 
+    def _is_issued_here(self, der: bytes) -> bool:
+        """And not by a proxy's authority. TLS takes no note of a name's case or of spare spaces."""
+        names = x509.load_der_x509_certificate(der).issuer, self.ca.subject
+        issuer, own = ([word for part in name for word in str(part.value).lower().split()] for name in names)
+        return issuer == own
+
     def _check(self, link: Link, challenge: Challenge) -> Identity:
         certificate = Certificate(challenge.certificate, self.ca)
         peer = certificate.identity
@@ -111,14 +120,16 @@ class Greeter:
         certificate.check_proof(challenge.signature, statement + challenge.public_tls)
         if peer.role != "broker" or self.name not in (None, peer.name):
             raise Denied(f"{peer} answers at that address")
-        # Or any authority that this machine trusts could let someone sit in the middle.
-        if self.public_tls and hashlib.sha256(link.tls_certificate()).digest() not in challenge.public_tls:
+        # Or a void intermediate, or any authority that this machine trusts, could put someone in the middle.
+        if hashlib.sha256(shown := link.tls_certificate()).digest() not in challenge.public_tls and (
+            self.public_tls or self._is_issued_here(shown)
+        ):
             raise Denied(f"its TLS certificate is not the one that the broker serves; {_NAME_THE_PROXY}")
         if credentials := self._credentials:
             credentials.write_offs.watch(link, peer.name)
-            if certificate.number < credentials.oldest:
-                raise Unavailable(certificate.why_void())
             link.on_write_offs = credentials.write_offs.add
+        if certificate.number < self._oldest:
+            raise Unavailable(certificate.why_void())
         return peer
 
 

@@ -60,6 +60,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     brokers: dict[str, str]  # name: "host:port"
     ca_der: bytes  # the whole certificate, so that even the first connection is verified
     short_lived: bool = False
+    oldest: int = 0  # as in Credentials
 
     def text(self) -> str:
         packed = zlib.compress(msgspec.msgpack.encode(self))  # zlib's checksum catches a bad paste
@@ -97,7 +98,9 @@ async def proven_brokers(invitation: Invitation, route: Route) -> dict[str, str]
             raise Unavailable("it has proven itself")
 
         with contextlib.suppress(ConvoyError):
-            await greet(broker, address, route, Greeter(broker, ca, hang_up, hang_up))
+            await greet(
+                broker, address, route, Greeter(broker, ca, hang_up, hang_up, oldest=invitation.oldest)
+            )
 
     await asyncio.gather(*(try_one(*each) for each in invitation.brokers.items()))
     return {broker: address for broker, address in invitation.brokers.items() if broker in proven}
@@ -135,8 +138,9 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
 
     problems: list[ConvoyError] = []
     for broker, address in invitation.brokers.items():
+        greeter = Greeter(broker, ca, lambda _: request, conclude, oldest=invitation.oldest)
         try:
-            await greet(broker, address, route, Greeter(broker, ca, lambda _: request, conclude))
+            await greet(broker, address, route, greeter)
         except (Unavailable, NotDialled) as error:
             problems.append(error)
         else:

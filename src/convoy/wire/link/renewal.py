@@ -77,7 +77,7 @@ class Renewer:
         if old.holder != proven.holder:
             raise Denied(f"{proven.identity} asked to renew other credentials")
         number, key = self.authority.number, old.record().sha256
-        if old.identity.role == "broker" and old.number not in (0, number):
+        if old.identity.role == "broker" and old.number != number:
             return  # it gets a new intermediate only from the operator
         if old.is_due(number) and key not in self.renewed and self.vouches_for(old):
             der = self.authority.renew(old, from_point(request.public_key))

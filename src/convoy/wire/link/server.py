@@ -257,10 +257,8 @@ class Server:
         """Into a new context, as an old one would go on serving a certificate with another kind of key."""
         tls, own = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.credentials
         tls.num_tickets = 0
-        if self._public:
-            self.public_sha256s.append(self._public.load_into(tls).fingerprint(SHA256()))
-        else:
-            tls.load_cert_chain(own.certificate_path, own.folder / KEY_FILE)
+        served = self._public or PublicTls(own.certificate_path, own.folder / KEY_FILE)
+        self.public_sha256s.append(served.load_into(tls).fingerprint(SHA256()))
         self._tls = tls
 
     def _websocket(self, visitor: Visitor) -> asyncio.BufferedProtocol:

@@ -31,7 +31,7 @@ class Challenge(_Step):
     certificate: bytes
     nonce: bytes
     signature: bytes
-    public_tls: bytes = b""  # the SHA-256s of the public TLS certificates that it serves; signed too
+    public_tls: bytes = b""  # the SHA-256s of the TLS certificates that it serves; signed too
 
 
 class Proof(_Step):
