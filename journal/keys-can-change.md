@@ -28,11 +28,13 @@ These were weighed by reasoning. Only the chosen ones were built.
   A verifier that counts it anyway will refuse the brokers of a migrated cluster. New roots have a length of 1.
 - **The root itself has the root's name,** and a random serial number. Shown as an intermediate, it would have outranked all real ones. An intermediate must have another key.
 - **A key and its certificate were two files.** A crash between the two renames, or two commands at once, would have parted them. From the first renewal on, both are in `key.pem`.
+- **TLS knows nothing of void intermediates.** Our first version checked only the proof inside it, so the holder of an old one could still have ended the TLS connection and relayed that proof.
+  A broker now signs the hash of its own TLS certificate, as it did for a public one. An invitation carries the number too.
 - **A broker could void all intermediates,** by naming a huge number. A party believes no number above that of the intermediate which it is shown.
 
 ## What it does not do
 
-Whoever has used a stolen intermediate or key before the replacement has a recorded key, and stays until that name is revoked. Open links stay open. Receipts and snapshots that were signed under an earlier intermediate still count, as they guard saved data.
+Whoever has used a stolen intermediate or key before the replacement has a recorded key, and stays until that name is revoked. Open links stay open. Browsers, the dashboard's tunnel and callers of `/v1` check only the root. Receipts and snapshots that were signed under an earlier intermediate still count, as they guard saved data.
 The root cannot be replaced, and a migrated cluster's has been on its brokers.
 
 ## On a fleet

@@ -17,4 +17,4 @@ On 2,000 rows of 200 random values it gives 510 MB/s in NumPy and 1,810 in C; wi
 
 **What was tested.** Windows's Python 3.11 from conda-forge, with the dependencies' own wheels, under Wine 8.0: `join`, `check`, `submit`, `status`, `--timeout`, `results` in all three formats, `report`, `compare`, `explain`,
 and a sign-in through `dashboard`. Two CSV files were `convoy reference`'s, byte for byte. That Wine lacks `bcryptprimitives.dll`, which `cryptography` needs, so a stand-in with its one function was put beside Python; and `results` crashed until Wine was told to use Microsoft's `ucrtbase.dll`.
-For macOS on Arm, pip found a wheel of every dependency. Nothing has run on macOS or on real Windows.
+For macOS 14, on Arm and Intel, pip found a wheel of every dependency. Nothing has run on macOS or on real Windows.
