@@ -19,8 +19,7 @@ from convoy.broker.cluster import adoption, founding
 from convoy.broker.cluster.addresses import Addresses
 from convoy.broker.cluster.clock import Clock
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.directory import batches, entries
-from convoy.broker.directory.batches import Batch
+from convoy.broker.directory import entries
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.entries import Effect, Location
@@ -37,7 +36,7 @@ from convoy.broker.runs.seats import SeatDesk
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
-from convoy.broker.upkeep import archivist, leaving_hosts, pins, sealing, slowness
+from convoy.broker.upkeep import archivist, effects, leaving_hosts, pins, sealing, slowness
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
@@ -46,7 +45,7 @@ from convoy.broker.upkeep.retention import EXPIRE_S, Retention
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.log.logs import Logs
-from convoy.log.model import DIRECTORY, Origin, family
+from convoy.log.model import DIRECTORY, Origin
 from convoy.master.masters import Masters
 from convoy.master.placement import seat_owners
 from convoy.master.placement.host import REST_S
@@ -329,40 +328,7 @@ class Broker:
             self.held.saved(log, index)
 
     def _applied(self, applied: list[Effect]) -> None:
-        directory, gone = self._directory, set[str]()
-        for entry in applied:
-            if isinstance(entry, Batch) and entry.id in directory.batches:
-                self.held.committed(entry.id)
-            elif isinstance(entry, Batch):
-                self.held.discard([*entry.run_ids(), *entry.table_ids()])
-            elif isinstance(entry, entries.Abandoned) and entry.batch not in directory.batches:
-                self.held.discard([run for run in self._logs.names() if run.startswith(entry.batch)])
-            elif isinstance(entry, entries.Admitted):
-                for batch_id, moves in entry.moves.items():
-                    live = backlog.live if (backlog := directory.backlogs.get(batch_id)) else ()
-                    # Even one that has ended since: a member that lacks the log must not found it later.
-                    own = [
-                        batches.run_id(batch_id, i) for i, each in moves.admitted.items() if self.name in each
-                    ]
-                    opened = [batches.run_id(batch_id, index) for index in moves.opened if index in live]
-                    self.held.moved_on(own + opened)
-                    for run in opened:
-                        self.verdicts.take(run)
-            elif isinstance(entry, entries.LogsFound):
-                self.held.moved_on(entry.runs)
-            elif isinstance(entry, entries.Cancelled):
-                self.held.cancel_soon(entry.batch)
-            elif isinstance(entry, entries.Deleted | entries.Archived) and entry.batch in directory.batches:
-                if directory.log_fate(entry.batch) == "gone":
-                    gone.add(entry.batch)
-                elif isinstance(entry, entries.Deleted) and entry.index is not None:
-                    self.held.discard([batches.run_id(entry.batch, entry.index)])
-            elif isinstance(entry, entries.LossesSettled):
-                self._logs.close_generation(entry.generation)
-                self.held.ends_forgotten()
-                self._balancer.rehoming.audit_soon()  # a log that was begun again has one replica
-        if gone:  # by the logs that are here, as a broker that starts goes through years of batches
-            self.held.discard([log for log in self._logs.names() if family(log) in gone])
+        effects.follow(applied, self.cluster, self.held, self.verdicts, self._balancer.rehoming)
         kinds = {type(entry) for entry in applied}
         if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:
             self.membership.discard_what_was_sent(self._hosts)

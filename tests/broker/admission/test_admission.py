@@ -9,6 +9,7 @@ from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_o
 from support.restores import back_up, cut, reboot, with_known_hosts
 
 from convoy.broker.admission.shares import Claim, Shares
+from convoy.broker.runs import memory_budget
 from convoy.log.model import DIRECTORY
 from convoy.scenario.model import limits
 from convoy.wire.formats.packed_batch import pack_scenarios
@@ -237,6 +238,21 @@ def test_companies_get_places_by_their_shares_whatever_their_priorities(share, a
     rivals = cluster.submit(cases(200, 20), who=RIVAL)
     cluster.run(40)
     assert least < states(cluster, rivals, RIVAL)["finished"] / states(cluster, own)["finished"] < most
+
+
+def test_a_brokers_memory_goes_by_shares_whatever_the_priorities():
+    room, size_bytes = memory_budget.Room(), memory_budget.BUDGET_BYTES // 8
+    room.shares, held = {"b": 3.0}, []
+    for company, priority in ("a", 1000), ("b", 0):
+        for n in range(100):
+            claim = memory_budget.Claim(
+                True, -priority, 0.0, company, n, f"{company}{n}", size_bytes, (company, "")
+            )
+            held += [claim.run] * room.ask(claim, 0.0)
+    for _ in range(40):
+        room.leave(held.pop(0))
+        held += room.review(lambda run: False, 0.0)[1]
+    assert Counter(run[0] for run in held) == {"a": 2, "b": 6}
 
 
 def test_the_least_use_goes_first_then_priority_in_a_company_then_the_person():

@@ -52,6 +52,7 @@ class Held:
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self.ended_lately: deque[str] = deque(maxlen=_MOST_ENDS)  # under this master, until they are told
         self.room = Room()
+        self.room.shares = cluster.masters.shares
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
         self._stock = stock
@@ -344,7 +345,8 @@ class Held:
     def _has_room(self, run: str) -> bool:
         batch, slot = self._directory.slot(run)
         rank = self._is_new(run), -batch.priority, batch.submitted_at, batch.id, split(run)[1] or 0
-        if not self.room.ask(Claim(*rank, run, slot.memory_bytes), self._tasks.now_s):
+        owner = batch.customer, batch.submitted_by
+        if not self.room.ask(Claim(*rank, run, slot.memory_bytes, owner), self._tasks.now_s):
             return False
         self._slice_bytes += slot.memory_bytes
         return True

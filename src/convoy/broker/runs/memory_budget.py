@@ -1,13 +1,16 @@
 """Which of the runs that a broker is the master of it has the memory for. The others stay in their logs.
 
-Runs get room by rank. One that only waits for hosts or seats gives up its room to a batch that has less,
-so no batch can keep the others out while it does nothing. One that could not use any room rests.
+Runs get room by shares, and then by rank. One that only waits for hosts or seats gives up its room to a batch
+that has less, so no batch can keep the others out while it does nothing. One that could use no room rests.
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from heapq import heappop, heappush
+from math import inf
 from typing import NamedTuple
+
+from convoy.shares import Owner, RecentUse
 
 BUDGET_BYTES = 1536 << 20
 _LARGEST_SHARE = 0.75  # a larger run counts as this much, so that it can run, and small ones beside it
@@ -26,6 +29,7 @@ class Claim(NamedTuple):
     place: int  # in its batch
     run: str
     size_bytes: int
+    owner: Owner = "", ""
 
 
 class Rest(NamedTuple):
@@ -46,6 +50,7 @@ class Room:
         self._queues: dict[str, list[Claim]] = {}  # a heap for each batch, with some that have left
         self._held: dict[str, tuple[Claim, float]] = {}  # and since when
         self._batch_bytes: Counter[str] = Counter()
+        self.shares: Mapping[str, float] = {}  # by company
         self.held_bytes = 0
         self.released_bytes = 0  # ever
 
@@ -111,7 +116,7 @@ class Room:
     def review(self, is_idle: Callable[[str], bool], now_s: float) -> tuple[list[str], list[str]]:
         """The runs that must give up their room, and those that now have some."""
         ousted, granted = list[Claim](), list[str]()
-        heads = sorted(filter(None, map(self._head, list(self._queues))))
+        heads = self._in_turn(sorted(filter(None, map(self._head, list(self._queues)))))
         idle = [claim for claim, since_s in self._held.values() if heads and now_s - since_s >= _PATIENCE_S]
         idle = sorted((claim for claim in idle if is_idle(claim.run)), reverse=True)
         vain_searches = 0
@@ -131,6 +136,17 @@ class Room:
         for claim in ousted:
             self._queue(claim)
         return [claim.run for claim in ousted], granted
+
+    def _in_turn(self, claims: list[Claim]) -> list[Claim]:
+        use = RecentUse(inf)
+        for held, _ in self._held.values() if len(claims) > 1 else ():
+            use.add(held.owner, held.size_bytes)
+
+        def turn(claim: Claim) -> tuple[float, ...]:
+            share = self.shares.get(claim.owner[0], 1.0)
+            return claim.is_new, *use.turn(claim.owner, share, -claim.negated_priority)
+
+        return sorted(claims, key=turn)
 
     def _victims(self, claim: Claim, idle: list[Claim]) -> list[Claim] | None:
         """Those that would make room for it, or None if there are too few."""
