@@ -8,8 +8,6 @@ enum { MOST_WORK = 1 << 23 };
 static const double FAINT = 1e-3; /* an echo that is weaker, against the ranges of its signal and its pin, is left out */
 static const double SLOW = 0.01;  /* as a decay in each step */
 
-#define EACH_TERM(model) for (const Term *term = (model)->terms; term < (model)->terms + (model)->term_count; term++)
-
 /* A step in one signal, and the signals that it reaches. */
 typedef struct {
     Solver *solver;
@@ -22,9 +20,8 @@ typedef struct {
 } Push;
 
 static bool begin(Push *push, Solver *solver, Size steps) {
-    Size signals = solver->signal_count, last = (solver->front + (solver->end - solver->front) / 8) / BLOCK_STEPS;
-    for (int s = 0; s < signals; s++) solver->current[s] = &solver->signals[s].oldest;
-    for (Size block = solver->front / BLOCK_STEPS; block <= last; block++) use_models_of(solver, block);
+    Size signals = solver->signal_count;
+    begin_pass(solver, (solver->front + (solver->end - solver->front) / 8) / BLOCK_STEPS);
     *push = (Push){solver, 0, PyMem_New(uint64_t, signals), PyMem_New(bool, signals), PyMem_New(int, signals),
                    PyMem_New(double, (steps + 1) * signals)};
     return push->ways && push->wanted && push->order && push->rows;
@@ -33,11 +30,7 @@ static bool begin(Push *push, Solver *solver, Size steps) {
 static void end(Push *push) { PyMem_Free(push->ways), PyMem_Free(push->wanted), PyMem_Free(push->order), PyMem_Free(push->rows); }
 
 /* A slow state, such as a speed or a temperature. Its inputs' last bits seldom reach its own, and then by chance. */
-static bool is_sticky(const Model *model) {
-    bool sticky = model->order == 1 && model->decay[0] < SLOW;
-    EACH_TERM(model) sticky &= fabs(term->weights[0]) <= 2 * fabs(term->weights[1]);
-    return sticky;
-}
+static bool is_sticky(const Model *model) { return model->order == 1 && model->decay[0] < SLOW && is_indirect(model); }
 
 static bool is_stepped(const Solver *solver, int s) { return solver->current[s]->quantum || hunts(solver, solver->signals + s); }
 

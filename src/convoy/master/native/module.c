@@ -23,7 +23,7 @@ static bool make_room(Solver *solver, Size end) {
     Size capacity = FIRST_CAPACITY, signals = solver->signal_count, pins = solver->pin_count;
     while (capacity < end - solver->front + 2 * BLOCK_STEPS) capacity *= 2;
     solver->capacity = capacity;
-    Number *place = solver->rings = PyMem_Calloc((capacity + RING_GAP) * (2 * signals + pins), sizeof(Number));
+    Number *place = solver->rings = PyMem_Calloc((capacity + RING_GAP) * (3 * signals + pins), sizeof(Number));
     solver->changes = PyMem_Calloc(Py_MIN(capacity, solver->lookback) * signals, sizeof(double));
     solver->models = PyMem_Calloc(capacity / BLOCK_STEPS * signals, sizeof(Model));
     solver->trusts = PyMem_Calloc(capacity / BLOCK_STEPS * signals, sizeof(double));
@@ -35,13 +35,15 @@ static bool make_room(Solver *solver, Size end) {
     for (Size i = 0; i < capacity / BLOCK_STEPS * signals; i++) solver->models[i].block = -1, solver->trusts[i] = 1;
     for (Size step = old.front + 1; step <= old.end; step++) {
         Size block = (step - 1) / BLOCK_STEPS;
-        if (step == old.end || step % BLOCK_STEPS == 0)
-            memcpy(models_at(solver, block), models_at(&old, block), signals * sizeof(Model));
+        if (step != old.end && step % BLOCK_STEPS) continue;
+        memcpy(models_at(solver, block), models_at(&old, block), signals * sizeof(Model));
+        memcpy(trusts_at(solver, block), trusts_at(&old, block), signals * sizeof(double));
     }
     for (const Member *member = solver->members; member < solver->members + solver->member_count; member++) {
         for (int s = member->first_signal; s < member->first_signal + member->sent_signals; s++) {
             move_ring(solver, &old, &solver->signals[s].guesses, &place);
             move_ring(solver, &old, &solver->signals[s].answers, &place);
+            move_ring(solver, &old, &solver->signals[s].remainders, &place);
         }
         for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++)
             move_ring(solver, &old, &solver->pins[p].consumed, &place);
@@ -140,6 +142,7 @@ static PyObject *solver_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     ok = ok && order_signals(solver) && make_room(solver, front);
     for (const Pin *p = solver->pins; ok && p < solver->pins + solver->pin_count; p++)
         if (p->tap && !solver->signals[p->signal].guesses) ok = refuse(NULL, "a pin reads a signal that is not sent");
+        else if (p->tap && !p->tap->conversion.resolution) solver->signals[p->signal].rounding.is_read_unrounded = true;
     if (!ok) Py_CLEAR(solver);
     return (PyObject *)solver;
 }
@@ -227,6 +230,7 @@ static PyObject *solver_take(Solver *solver, PyObject *args) {
     count = tame_rows(solver, member, given, count);
     Size from = Py_MAX(first, solver->front + 1), last = Py_MIN(first + count - 1, solver->end);
     if (member->asked_solves == solver->solves) judge_models(solver, member, first, from, Py_MIN(last, member->truly_answered), given);
+    narrow_remainders(solver, member, first, last, taken, given);
     watch_noise(solver, member, first, last, taken, given);
     const Solver fixed = *solver; /* copies like this one need not be read again after each store */
     for (int p = member->first_pin; p < member->first_pin + member->crossing_pins; p++) {

@@ -18,6 +18,11 @@ void use_models_of(Solver *solver, Size block) {
         if (models[s].block == block) solver->current[s] = models + s;
 }
 
+void begin_pass(Solver *solver, Size block) {
+    for (int s = 0; s < solver->signal_count; s++) solver->current[s] = &solver->signals[s].oldest, solver->states[s] = (State){0};
+    for (Size each = solver->front / BLOCK_STEPS; each <= Py_MIN(block, solver->end / BLOCK_STEPS); each++) use_models_of(solver, each);
+}
+
 /* A change that would go far outside the signal's range is not believed. An integer stays within it. */
 static inline Number corrected(const Signal *signal, Number answer, double change) {
     double sum = value_of(signal, answer) + change, margin = 2 * (signal->high - signal->low);
@@ -26,11 +31,9 @@ static inline Number corrected(const Signal *signal, Number answer, double chang
 }
 
 static inline double crossing_deviation(const Solver *solver, const Pin *pin, Size step, Number input) {
-    const Signal *signal = solver->signals + pin->signal;
     Number *consumed = pin->consumed + slot_of(solver, step);
     if (step > solver->members[pin->member].answered) *consumed = input;
-    double deviation = pin->is_widened ? input.value - consumed->value : value_of(signal, input) - value_of(signal, *consumed);
-    return isnan(deviation) && input.bits == consumed->bits ? 0 : deviation;
+    return difference_at(solver, pin, input, *consumed);
 }
 
 static __attribute__((noinline)) double deviation_of(const Solver *solver, const Pin *pin, Size step) {
@@ -67,13 +70,15 @@ static inline __attribute__((always_inline)) void guess_signal(const Solver *sol
     const Model *model = solver->current[s];
     double change = 0;
     Signal *signal = solver->signals + s;
+    const Member *member = solver->members + signal->member;
     if (model->term_count) change = solver->trusted[s] * respond(model, solver->states + s, solver->deviations, step);
     else if (signal->spare.model.term_count) change = change_at_limit(solver, signal, step);
+    if (change && signal->rounding.is_foretold && model->term_count && solver->trusted[s] == 1 && !is_new && step <= member->truly_answered)
+        change = rounded_change(solver, s, step, change);
     if (model->quantum) change = model->is_whole ? rint(change) : fabs(change) < model->quantum / 2 ? 0 : change;
     if (!solver->is_newton && signal->is_float && fabs(change) < COARSE * (signal->high - signal->low)) change = 0;
     changes_at(solver, step)[s] = change;
     if (!signal->guesses) return;
-    const Member *member = solver->members + signal->member;
     Size slot = slot_of(solver, step);
     Number guess, before = signal->guesses[slot], *answer = signal->answers + slot;
     if (step <= member->proven) {
@@ -177,12 +182,9 @@ static void flush(State *state) {
 }
 
 void solve(Solver *solver, Size wanted_end, Size reach, const Number *earlier, Size earlier_cells) {
-    for (int s = 0; s < solver->signal_count; s++) {
-        solver->current[s] = &solver->signals[s].oldest;
-        solver->states[s] = solver->signals[s].spare.state = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
-    }
+    begin_pass(solver, solver->front / BLOCK_STEPS);
+    for (int s = 0; s < solver->signal_count; s++) solver->signals[s].spare.state = (State){0}, solver->moved[s] = solver->offsets[s] = 0;
     memset(solver->deviations, 0, solver->pin_count * sizeof *solver->deviations);
-    use_models_of(solver, solver->front / BLOCK_STEPS);
     Size calm_end = -1;
     for (Size step = solver->front + 1; step <= solver->end; step++) {
         solve_step(solver, step, false);

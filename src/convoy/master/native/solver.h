@@ -8,7 +8,17 @@
 #include "../../wire/native/linear.h"
 #include "../../wire/native/rows.h"
 
-typedef union { Cell bits; double value; } Number;
+/* How far an answer was known to lie, before its unit rounded it, from where that would have gone down or up. In last bits, or levels. */
+typedef struct { float from_below, from_above; } Remainder;
+
+typedef union { Cell bits; double value; Remainder remainder; } Number;
+
+/* What remainders.c has learnt of a signal. */
+typedef struct {
+    double misses; /* where its remainders spoke against plain rounding, how often they were wrong */
+    double level;  /* the least change of a stepped Float64 */
+    bool is_read_unrounded, is_followed, is_foretold;
+} Rounding;
 
 /* A signal's last clean model. Its terms have their own indexes, and `pins` those of their pins. */
 typedef struct {
@@ -33,6 +43,7 @@ typedef struct {
     int member;
     Size cell;
     Number *guesses, *answers;    /* rings of steps; NULL if only its own group reads it */
+    Number *remainders;           /* the same, of its answers */
     bool is_float;                /* it has had a value that only a Float64 would have */
     double low, high;             /* over its proven rows and its last answer */
     double proven_low, proven_high;
@@ -40,6 +51,7 @@ typedef struct {
     Spare spare;
     Rest rest;
     Seen seen;
+    Rounding rounding;
     double doubt;      /* 1 less the usual trust in its models */
     Size changed_step; /* the first at which its last answer differs from the true one before */
     Size hunted_step;  /* the last at which it went straight back to its previous level, or 0 */
@@ -94,6 +106,15 @@ typedef struct {
     double *moved, *offsets, *deviations;
 } Solver;
 
+#define EACH_TERM(model) for (const Term *term = (model)->terms; term < (model)->terms + (model)->term_count; term++)
+
+/* Whether its pins reach the output only through a state. */
+static inline bool is_indirect(const Model *model) {
+    bool indirect = true;
+    EACH_TERM(model) indirect &= fabsf(term->weights[0]) <= 2 * fabsf(term->weights[1]);
+    return indirect;
+}
+
 static inline double value_of(const Signal *signal, Number number) { return value_in(number.bits, !signal->is_float); }
 
 /* Guesses keep to the side of 0 that a signal has kept to, as its readers may take a root of it. */
@@ -120,6 +141,12 @@ static inline Model *models_at(const Solver *solver, Size block) {
 
 static inline double *trusts_at(const Solver *solver, Size block) { return solver->trusts + (models_at(solver, block) - solver->models); }
 
+static inline double difference_at(const Solver *solver, const Pin *pin, Number input, Number other) {
+    const Signal *signal = solver->signals + pin->signal;
+    double difference = pin->is_widened ? input.value - other.value : value_of(signal, input) - value_of(signal, other);
+    return isnan(difference) && input.bits == other.bits ? 0 : difference;
+}
+
 static inline bool reads_a_plain_guess(const Solver *solver, const Pin *pin, Size step) {
     return pin->is_plain && step - pin->schedule.delay > solver->front;
 }
@@ -139,12 +166,17 @@ static inline __attribute__((always_inline)) Number guessed_input(const Solver *
 /* solve.c */
 void keep_as_spare(Signal *, const Model *);
 void use_models_of(Solver *, Size block);
+void begin_pass(Solver *, Size block); /* with the models that serve this block, at rest */
 void solve(Solver *, Size wanted_end, Size reach, const Number *earlier, Size earlier_cells);
 
 /* trust.c */
 /* A signal whose models have mostly been wrong gets little credit for a new one. */
 static inline double first_trust(const Signal *signal) { return signal->doubt > 0.5 ? 1 - signal->doubt : 1; }
 void judge_models(Solver *, const Member *, Size first, Size from, Size last, const Number *signals);
+
+/* remainders.c. Call the first before the answer is kept. */
+void narrow_remainders(Solver *, const Member *, Size first, Size last, const Number *inputs, const Number *signals);
+double rounded_change(const Solver *, int signal, Size step, double change);
 
 /* rest.c */
 void hold_at_rest(Solver *, Signal *);
