@@ -74,6 +74,11 @@ def test_a_failure_before_row_0_comes_again_from_the_parameters(lab):
     assert status == 1 and "never began" in said and "a failed at step 0" in said
 
 
+def test_it_says_so_if_the_failed_steps_inputs_were_never_saved(lab):
+    status, said = host(lab, "replay", reference(ended(lab, 20, [("other.y", "a.u", "delay_steps = 0")])))
+    assert status == 1 and "Step 20 was not reached: the saved inputs end at step 19" in said
+
+
 def test_a_long_run_gives_its_saved_rows_again_until_it_is_deleted(lab):
     run = ended(lab, 0.5, WIRES[:1], stop=10_000)["id"]
     entries = json.loads(host(lab, "audit", run, "--json")[1])["entries"]

@@ -28,10 +28,10 @@ _LOGGING = "CONVOY_MODEL_LOGGING"  # native/unit.c reads it
 
 def _replay(folder: Path, progress_fd: int) -> str:
     """Gives the verdict if all went as in the run."""
-    order = unpacked.read_surely(folder / ORDER, tuple[list[Model], str | None])
+    order = unpacked.read_surely(folder / ORDER, tuple[list[Model], str | None, int])
     first = unpacked.read_surely(page_file(folder, 0), SavedInputs)
     assert order and first and first.spec
-    (models, csv_folder), spec = order, first.spec
+    (models, csv_folder, named_step), spec = order, first.spec
     beginning = (
         msgspec.msgpack.decode(first.beginning, type=Beginning) if first.beginning else Beginning([], b"")
     )
@@ -55,6 +55,8 @@ def _replay(folder: Path, progress_fd: int) -> str:
     problems = [f"The rows differ from the saved ones, first at step {step}" for step in differing[:1]]
     if problems := problems + [str(group.failure)] * bool(group.failure):
         raise ConvoyError(". ".join(problems))
+    if group.step < named_step:
+        raise ConvoyError(f"Step {named_step} was not reached: the saved inputs end at step {group.step}")
     return f"No model failed in {group.step:,} steps, and no row differs from the saved ones"
 
 

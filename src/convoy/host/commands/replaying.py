@@ -51,7 +51,8 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
         policy.check(spec, interfaces, {name: config.rules_of(name) for name, _ in builds})
         if csv_folder:
             csv_folder.mkdir(parents=True, exist_ok=True)
-        unpacked.write(folder / replay_process.ORDER, (models, csv_folder and str(csv_folder.absolute())))
+        order = models, csv_folder and str(csv_folder.absolute()), entry.get("step", 0)
+        unpacked.write(folder / replay_process.ORDER, order)
         return _run(folder, entry["units"])
 
 
