@@ -224,7 +224,8 @@ def test_configuration_files_certificates_and_audit_logs_are_read(stored):
     assert host.policy_of("lag").seats == 2
     events = {entry["event"] for entry in access_log.entries(host)}
     assert events and "unreadable" not in events
-    der = ssl.PEM_cert_to_DER_cert((host.credentials / "certificate.pem").read_text())
+    chain = x509.load_pem_x509_certificates((host.credentials / "certificate.pem").read_bytes())
+    der = b"".join(each.public_bytes(Encoding.DER) for each in chain)
     ca = x509.load_pem_x509_certificate((host.credentials / "ca.pem").read_bytes())
     assert Certificate(der, ca).identity == Identity("host", "birch", "birch-1")
 
