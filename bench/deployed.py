@@ -120,7 +120,7 @@ def time_batch(client: Client, fleet: Fleet, options: argparse.Namespace) -> lis
     hosts = client.hosts()
     print(f"{len(fleet.scenarios)} runs, {sum(host.connected for host in hosts)} hosts; here {machine()}")
     began_s = time.monotonic()
-    batch = client.submit(fleet.scenarios, scouts=not options.no_scouts).batch
+    batch = client.submit(fleet.scenarios, scouts=not options.no_scouts, cold=True).batch
     accepted_s = time.monotonic() - began_s
     print(f"batch {batch} was accepted after {accepted_s:.1f} s")
     pauses = watch(client, batch, began_s, options)
