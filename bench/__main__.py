@@ -11,6 +11,7 @@ BENCHMARKS = {
     "fair": "a colleague's run behind a busy batch, and what two companies get for their shares",
     "backlog": "what a batch of 100,000 waiting runs costs the brokers, and a colleague",
     "deployed": "the same on separate machines: time, CPU, scout bytes, the slowest runs and pauses",
+    "pace": "the runs a second of a very large batch, on separate machines",
     "commands": "how long an engineer's commands and the dashboard take on a cluster",
     "morning": "how long the evening's and the morning's commands take: report, judging again, compare",
     "peers": "Convoy beside HELICS, and loops with declared delays",

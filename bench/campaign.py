@@ -26,11 +26,10 @@ from convoy.fleet.fleet import Fleet as Nodes
 _LOOK_S = 3.0
 
 
-def check(fleet: Fleet, reports: list[RunReport], checked: int) -> None:
+def check(fleet: Fleet, reports: list[RunReport], chosen: list[RunReport]) -> None:
     drawn = {each.name: each.units["pack"].parameters["soc0"] for each in load_scenarios(fleet.scenarios)}
-    if wrong := [each for each in reports if each.state != "finished"]:
-        raise SystemExit(f"{wrong[0].name} is {wrong[0].state}: {wrong[0].reason}")
-    if len(reports) != len(drawn) or {each.name: each.parameters["pack.soc0"] for each in reports} != drawn:
+    ran = {each.name: each.parameters["pack.soc0"] for each in reports if each.state == "finished"}
+    if sorted(each.name for each in reports) != sorted(drawn) or not ran.items() <= drawn.items():
         raise SystemExit("the runs are not those that were drawn")
 
     def fault(run: RunReport) -> str | None:
@@ -41,7 +40,7 @@ def check(fleet: Fleet, reports: list[RunReport], checked: int) -> None:
         return difference and f"{run.name} differs from the reference: {difference}"
 
     with ThreadPoolExecutor(cores()) as pool:
-        if faults := list(filter(None, pool.map(fault, random.sample(reports, checked)))):
+        if faults := list(filter(None, pool.map(fault, chosen))):
             raise SystemExit("\n".join(faults))
 
 
@@ -104,5 +103,7 @@ def main() -> None:
         print("CPU a run:", ", ".join(f"{role} {1000 * s / len(runs):.0f} ms" for role, s in cpu.items()))
         began_s, reports = time.monotonic(), client.report(batch).runs
         print(f"report: {time.monotonic() - began_s:.1f} s")
-        check(fleet, reports, checked := min(options.checked, len(reports)))
+        if wrong := [each for each in reports if each.state != "finished"]:
+            raise SystemExit(f"{wrong[0].name} is {wrong[0].state}: {wrong[0].reason}")
+        check(fleet, reports, random.sample(reports, checked := min(options.checked, len(reports))))
     print(f"all {len(reports):,} runs finished, and {checked} drawn by lot equal the reference")

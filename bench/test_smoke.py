@@ -60,6 +60,11 @@ def test_deployed_and_commands_on_a_fleet():
         assert "compare BATCH" in bench("commands", fleet.profile, "--once", "--before", before)
 
 
+def test_pace_on_a_fleet():
+    with running(make("campaign", runs=2, steps=50)) as fleet:
+        assert "2 of 2 results equal" in bench("pace", fleet.profile, fleet.folder)
+
+
 @pytest.mark.parametrize("name", MOMENTS)
 def test_a_moment(name):
     if name == "heir" and not WEED:
@@ -71,7 +76,7 @@ def test_a_moment(name):
 
 
 def test_every_benchmark_is_tried():
-    assert set(BENCHMARKS) == {*MOMENTS, "deployed", "commands"}
+    assert set(BENCHMARKS) == {*MOMENTS, "deployed", "commands", "pace"}
 
 
 def test_a_pause_runs_from_one_new_step_to_the_next_and_not_through_the_queue_or_past_the_end():
