@@ -55,6 +55,7 @@ class Archiving(Operations):
         self.scenarios, self.dropped = {}, set()  # by run; the runs that were seen to have left the disks
         acts = [self.suffer] * 3 + [self.delete_run, self.lose_files, self.empty_a_disk, self.forget_seals]
         self.acts = random.choices([*acts, self.go_back_past_deletions], k=3)
+        self.acts += [self.lose_brokers] * (seed % 3 == 0)
         self.note(f"{count} brokers, witness {witness}, {archives} archives, {self.limits}")
 
     def run(self):
@@ -144,6 +145,20 @@ class Archiving(Operations):
         self.check_sound()
         self.cluster[name := self.up()].kill(empty_disk=True)
         self.cluster[name].boot()
+
+    def lose_brokers(self):
+        """However many die for good, no archived run is counted as lost, or holds up their removal."""
+        self.lose(self.some(self.names, 1, len(self.names) - 1))
+        self.cluster.run(8.0)
+        if len(self.lost) == 1:
+            self.add(1)
+            self.insist(rq.RemoveBroker(self.lost[0]))
+        else:
+            statement = self.insist(rq.Override(self.lost, True)).text
+            require("and fail" not in statement, statement)
+            self.add(len(self.lost))
+        self.wait(lambda: set(self.directory(self.up()).brokers) == set(self.names), "their removal")
+        self.finish(self.work())
 
     def forget_seals(self):
         """The directory goes back to before a seal, but one broker remembers that it dropped the logs."""
