@@ -184,6 +184,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
+| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | held in part: 1520 | By its author only: `sim.archive`, `tests/broker/archive`, and [fleets](archive.md#evidence) |
+| U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | held by its author's tests | as U20 |
+| U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | held by its author's tests | `tests/broker/archive` |
 
 ## What the checks found
 

@@ -142,6 +142,22 @@ def test_a_run_that_a_restore_leaves_on_no_disk_is_found_in_the_archive():
     assert [cluster.rows(run) for run in runs] == [toys.lockstep(ring(5))] * 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1520")
+def test_a_forgotten_batch_outlasts_an_archive_that_looks_empty_for_a_while():
+    cluster = ArchivingCluster()
+    runs, backups, [store] = cluster.submit([ring(5)]), back_up(cluster), cluster.stores
+    await_archiving(cluster)
+    objects, store.objects = store.objects, {}
+    reboot(cluster, list(backups), backups)
+    cluster["b1"].logs.delete(runs[0])
+    cluster.run(15)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.run(10)
+    store.objects = objects
+    cluster.run(10)
+    assert cluster.rows(runs[0]) == toys.lockstep(ring(5))
+
+
 def batches(cluster):
     return {each.id: each for each in cluster.demand(rq.GetBatches()).batches}
 

@@ -14,6 +14,7 @@ import zstandard
 from msgspec import msgpack, to_builtins
 from support.fleets import Night
 from support.supplier import BUCKET, NO_WEED, WEED, seaweedfs
+from support.web import Visitor
 
 from convoy.broker.archive import settings
 from convoy.broker.archive.settings import Place
@@ -82,6 +83,7 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             shutil.rmtree(folder / batch)
             assert client.result(runs[1]).table()[name].to_numpy().tobytes() == cells
             night.assert_matches_reference(client.status(batch))
+            assert Visitor(fleet.profile).sign_in().get("series", id=runs[0].id, signals=json.dumps([name]))
             again = client.wait(client.rerun(batch).batch)
             assert [(run.state, run.notes) for run in again] == [(run.state, run.notes) for run in runs]
             night.convoy("compare", batch, again[0].batch, "--exit-code")
