@@ -8,7 +8,8 @@ from convoy.master.scouts.tuning import Setting, Tuning
 
 _FIRST_STEPS, _LEAST_STEPS = 1024, 8
 _MOST_SHARE = 0.75  # of a round, that may grow with the window; past that, a longer one only takes longer
-_REACH_STEPS, _SHORT_REACH, _LONG_REACH = 64, 2.5, 4.0  # the last two in rounds' worth of steps
+_REACH_STEPS = 64  # and so many rounds' worth more:
+_CROWDED_REACH, _SHORT_REACH, _LONG_REACH = 0.4, 1.3, 4.0
 # A group that rounds do not wait for must still go over each row this often, as a share of the depth.
 _PASSES = 0.5
 _COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this...
@@ -76,7 +77,8 @@ class Window:
         Beyond them a strong cycle soon runs wild. In a weak one, a longer reach buys pace with scout steps,
         which is no gain where scouts wait for cores or links.
         """
-        rounds = _LONG_REACH + (_SHORT_REACH - _LONG_REACH) * min(max(strength, self._crowding), 1.0)
+        rounds = _LONG_REACH + (_SHORT_REACH - _LONG_REACH) * strength
+        rounds += (_CROWDED_REACH - rounds) * min(self._crowding, 1.0)
         return round(_REACH_STEPS + rounds * self._pace * self.tuning.setting.depth / Setting().depth)
 
     @property
