@@ -35,7 +35,7 @@ A deletion that was only inferred removes no file, and nor does a seal that was 
 ## What we got wrong
 
 - The first version lacked the second row above. It sealed the run as lost, beside its own rows.
-- Each file was read back once, as it was written. One that vanished before the end of a long sealing went unnoticed, so the folder is now listed once more.
+- Each file was read back once, as it was written. One that vanished before the end of a long sealing went unnoticed, so the folder is now listed once more. At first that only refused, and so never rewrote a batch that one archive had lost. It now copies.
 - A read that met damage told nobody, and each sample listed its whole batch. Now any read makes a file a suspect, which that broker mends or reports.
 - Dropping a batch's logs listed all its ids, which a starting broker would have done for years of studies at once. It now goes through the logs that it holds.
 

@@ -2,7 +2,7 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 130 promises, 75 held, 30 held in part, 7 held by their authors' tests, 17 are broken in some part, and 1 is not checked yet.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 133 promises, 75 held, 31 held in part, 9 held by their authors' tests, 17 are broken in some part, and 1 is not checked yet.
 The open bugs 115 and 728 break none of them.
 
 | Evidence | Meaning |

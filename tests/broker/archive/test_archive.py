@@ -86,7 +86,7 @@ def test_a_file_that_vanishes_after_it_was_read_back_keeps_the_logs_too():
     store.put = put
     cluster.finish(runs := cluster.submit([ring(5)]))
     cluster.run(15)
-    assert "vanished" in trouble(cluster) and cluster["b1"].runs() == set(runs)
+    assert "is missing" in trouble(cluster) and cluster["b1"].runs() == set(runs)
 
 
 def test_a_damaged_copy_is_passed_over_and_mended():

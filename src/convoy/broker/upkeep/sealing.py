@@ -98,11 +98,11 @@ class _Writer:
         for part, (members, _) in self._open.items():
             await self._begin(part, members)
         await self._settle(0)
-        file, data = await self._cluster.archive.stores.offload(lambda: files.pack_index(self._index))
-        await _store(self._cluster, self._index.batch, file, data)
-        needed = self._index.files()
-        if not all(map(needed.issubset, await self._cluster.archive.stores.listings(self._index.batch))):
-            raise Unavailable("some of its files have vanished since they were read back")
+        stores, batch = self._cluster.archive.stores, self._index.batch
+        file, data = await stores.offload(lambda: files.pack_index(self._index))
+        await _store(self._cluster, batch, file, data)
+        for vanished in sorted(self._index.files() - set.intersection(*await stores.listings(batch))):
+            await _store(self._cluster, batch, vanished, await stores.get(batch, vanished))
         return file
 
 
