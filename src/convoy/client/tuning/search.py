@@ -4,6 +4,7 @@ journal/tuning.md has the measurements behind each choice.
 """
 
 from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
 from statistics import geometric_mean, harmonic_mean
 from typing import NamedTuple
 
@@ -184,11 +185,11 @@ class _Search:
 
     def _excused(self, before: Iterable[Error] = ()) -> list[tuple[float, Error]]:
         """Up to so many times each of these is no move's fault. What no tuning can keep is told at once."""
-        noise = [error for run in self._untuned.runs for error in run.noise()]
-        if len(unkeepable := too_far([*self._told, *noise], self._tolerance)) > len(self._told):
+        noise = [run.noise() for run in self._untuned.runs]
+        if len(unkeepable := too_far(chain(self._told, *noise), self._tolerance)) > len(self._told):
             self._told = unkeepable
             self._say(f"So far, {about_noise(unkeepable, self._excepted)}")
-        own = (error for run in self._choosing for error in run.noise())
+        own = chain(*noise[:_CHOOSING])
         return [*((_CHANCE, each) for each in own), *((_WORSE, each) for each in before)]
 
     def _costly(self) -> list[str]:
