@@ -103,7 +103,7 @@ def test_an_error_that_kept_growing_is_carried_on_to_the_end():
     apart = {
         "steady": 0.07,
         "drifting": RAMP / 100,
-        "late": (RAMP > 7.5) / 10,
+        "late": np.where(RAMP > 7.5, 0.1, 0.001),
         "gear": RAMP / 100,
         "text": RAMP < 0.1,
     }

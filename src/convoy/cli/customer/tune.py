@@ -171,7 +171,8 @@ def _remarks(found: Findings) -> Iterator[str]:
 
 
 def _advice(found: Findings, excepted: list[str]) -> Iterator[str]:
-    if unkeepable := too_far((each for run in found.runs for each in run.noise), found.tolerance):
+    noise = [each for run in found.runs for each in run.noise]
+    if unkeepable := too_far(noise, found.tolerance):
         yield ""
         yield f"With no tuning, {about_noise(unkeepable, excepted)}"
     outside = too_far((each for run in found.runs for each in run.errors), found.tolerance)
@@ -179,6 +180,9 @@ def _advice(found: Findings, excepted: list[str]) -> Iterator[str]:
         options = except_options(excepted, [*unkeepable, *others])
         yield ""
         yield f"Too far with this tuning: {listed(map(in_words, others), SHOWN_ERRORS)}."
+        names = {each.name for each in others}
+        if shaky := too_far((each for each in noise if each.name in names), found.tolerance / 10):
+            yield f"Of those, last bits alone move {listed(map(in_words, shaky), SHOWN_ERRORS)}."
         yield "To allow that, give a larger --tolerance" + f", or {options}" * bool(options)
 
 
