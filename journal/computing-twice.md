@@ -69,5 +69,5 @@ so a loop waits for that second only once. Any other replay is not held back, an
 A lost second copy goes on from its own image, or from step 0. One of the first's would carry over whatever that had drawn by chance.
 `repeated_step` in [status](../docs/cli.md#status) shows how far all have come.
 
-A group is **pure** while nothing but its inputs has reached it: no clock, random bytes, environment or file of the host's. If its models have `compute_once`, a second copy on another host takes only a sixteenth
+A group is **pure** while nothing but its inputs has reached it: no clock, random bytes, environment or file of the host's. A second copy on a like host initialises it, takes only a sixteenth
 of its steps, from an image, and must come to the same rows and memory. Failing that, it is computed twice. See [the journal](pure.md).

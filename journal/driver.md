@@ -69,7 +69,21 @@ The third turn of `bench exchange` was spoilt by a rebuild. Once models could be
 
 ## What is left
 
-- **25 ms is missed.** The agent has a third of what is left. By its profile, a third of its loop checks the policy, six times a copy, and its threads remove folders and list the vault.
+- **25 ms is missed.** See below.
 - **An exchange has the same four hops.** The agent could [talk to the scout](host-path.md) itself.
 - **Units that need a process each** still exchange their signals through Python, unless they have a group each, as in a loop with scouts. Each unit's step costs 41 µs more on one core and 110 on three; outside runners it is 68 and 116.
   Two thirds of the 110 are wake-ups, so C alone would not cure it. Passing commands through the guard's listener would switch on one core, as judged calls do. That was not tried.
+
+## A second try at 25 ms
+
+The small run again, on four cores of a machine whose load average was 60 to 200. Three turns of three batches each:
+
+| | All, ms | The agent's |
+| --- | --- | --- |
+| Before | 41 to 53; median 46 | 15 to 18 |
+| No listing of the vault after a group that was too cheap for a snapshot; fewer calls in the guard. Runners are now watched | 34 to 48; 44 | 11 to 14 |
+| Also, a copy takes over the files of a pure one that has just ended, and verifies them | **37 to 45; 40** | 10 to 13 |
+
+The profile is flat now. One life takes 5 ms even in a warm loop on one core, and the run has four. A fifth of all goes on waking other cores.
+**A wrong guess:** that the policy's checks mattered. They are a twentieth of the agent's samples, so they got no cache. Removing folders was a third.
+Only fewer lives would reach the aim: one group for both units, or a runner that is emptied and used again. Neither was built.

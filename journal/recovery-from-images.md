@@ -98,4 +98,9 @@ By `python -m bench images`, on three cores of a machine whose load average was 
 The crowd is bound by CPU: about 36 ms for each unit, of which the driver takes 15, the runner 11 and the agent 9. A bare restore alone takes 8 ms, some of it for a first runner that is thrown away.
 With the death at step 15,000 or 25,000 it took 5.8 and 6.7 s. A host's many starts now count towards a standby, which begins 2.8 s sooner; that was not timed by itself.
 
+A bare restore now has no first runner, lays its files out once, and shares its checksums of libc. With those, on four cores, the crowd took 5.5 and 4.4 s. They were not timed one by one.
+
+The open model took 8.0 and 7.8 s at steps 77,222 and 71,032, against 7.3 and 7.6 s by replay at 71,350 and 71,065. In the simulator, its audit also loses a round trip when it gets its new turn.
+Only the first option above makes a restore never the slower. It was left, as it costs a further replay.
+
 Two traps in measuring: a folder as the vault is behind no link, and a host that joins early is given a move, which hides the recovery.

@@ -96,4 +96,3 @@ And a runner's first step runs cold, which made scouts' first windows a third as
 
 - Open models still live in Python. What runners cost is in [the page on drivers](driver.md).
 - `logs.c` and `saver.c` can go only with Python's process.
-- [Pure groups](pure.md) are computed once only with `compute_once`.

@@ -1,4 +1,4 @@
-# 728. A busy host could end its probe after four steps, and offer a model differently from its peers (open)
+# 728. A busy host could end its probe after four steps, and offer a model differently from its peers
 
 **How it showed.** In one `make test` on two cores, the dashboard's fixture waited 600 s for a model to be counted on both of its supplier's hosts. Both listed it, and no log had an error.
 Found by a tester (a model).
@@ -11,9 +11,9 @@ The catalogue counts the hosts whose offer equals the current version, and so co
 `test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker` failed twice of twice, as its slow model got no snapshots. By reading, a probe now reached the step at which that model fails on its defaults.
 So the fix took snapshots from slow models that have them today, to mend a count. It also left a pause of over a second, and whatever a model first shows between steps 20 and 100.
 
-**Left to try.** Counting hosts by build and platform, as placement does.
+**Fix.** The other way round: only a failure in the four steps that every probe takes costs a model its snapshots. And hosts are counted by build and platform, as placement does, so no other finding of a probe can change the count.
 
-**Test.** `test_a_pause_hides_no_early_failure_from_a_probe` in `tests/fmi/run/test_state.py` pauses for 50 ms in step 2. It is expected to fail.
+**Tests.** `test_a_pause_does_not_change_whether_a_model_may_have_snapshots` in `tests/fmi/run/test_state.py`, and `test_hosts_are_counted_by_build_and_platform`.
 The fixture's own hang was not reproduced.
 
 **What failed.** The first guess was a lost offer or statement of terms. The directory had every statement of both hosts.
