@@ -21,7 +21,7 @@ class Machine:
     """A shell whose transfers end when a test says so."""
 
     def __init__(self, vault="/shared"):
-        self.config = SimpleNamespace(vault=vault, **SETTINGS)
+        self.config = SimpleNamespace(shares_vault=vault == "/shared", **SETTINGS)
         self.time_s, self.numbers, self.heir_cores = 0.0, count(), 16
         self.files, self.uploads, self.fetches = set(), [], []
 
