@@ -41,10 +41,9 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     if not probe.repeatable:
         yield "  repeats   NO: two processes gave different bits from the same inputs"
         yield ""
+        yield "Runs with it are refused. Look for a clock, a random seed, threads or uninitialised memory."
         if probe.differing:
             yield f"Only {listed(probe.differing)} differed. It can run if `outputs` lists only others."
-            return
-        yield "Runs with it are refused. Look for a clock, a random seed, threads or uninitialised memory."
         return
     yield "  repeats   yes: two processes gave the same bits"
     yield f"  scouts    {f'no: {found.scouts_off}' if found.scouts_off else 'possible'}"
