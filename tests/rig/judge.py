@@ -528,10 +528,16 @@ class Judge:
                 if starts
                 else False
             )
+            pauses = sum(  # each ends the copies that it has then
+                each["target"] == batch_of(run)
+                and each["t0"] < max(starts)
+                and min(starts) < each["t1"] + SETTLE_S
+                for each in (self.ops["pause"] if starts else ())
+            )
             if ends and (
                 any(t > ends[0][1] + 2 * SETTLE_S for t in starts)
                 or (ends[0][2] == "finished" and not starts)
-                or (len(starts) > 2 and not lost)  # it is computed twice
+                or (len(starts) > 2 * (1 + pauses) and not lost)  # it is computed twice
             ):
                 self.broke(
                     "a run starts and ends once",
