@@ -91,6 +91,12 @@ class Logs(Engine):
             return record
         raise Unavailable(f"record {index} of {log} is damaged on {self._state.name}, and is being repaired")
 
+    def end(self, log: str) -> Record | None:
+        """Its saved END record, unless that is being repaired. It searches no index."""
+        if not self.ended(log):
+            return None
+        return self._repairs.read(replica := self._state.replicas[log], replica.head.end)
+
     def last_mark(self, log: str, kind: int) -> int:
         """The mark of the last saved record of a kind, or -1. It reads no record."""
         found = self._state.reader.find_last(log, kind, self.saved_index(log))

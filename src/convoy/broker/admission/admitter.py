@@ -65,8 +65,8 @@ async def answer(cluster: Cluster, held: Held, question: Glance) -> Sight:
     sight.saved = [run for run in question.unopened if logs.ended(run) or logs.last_index(run, Kind.JOB)]
 
     def look(run: str) -> None:
-        if logs.ended(run) and (end := logs.read(run, Kind.END, -1, 1)):
-            sight.ended[run] = msgspec.msgpack.decode(end[0].data, type=_End).stage
+        if end := logs.end(run):
+            sight.ended[run] = msgspec.msgpack.decode(end.data, type=_End).stage
 
     own = [r for r in held.ended_lately if split(r)[0] in directory.backlogs and not directory.is_table(r)]
     held.ended_lately.clear()

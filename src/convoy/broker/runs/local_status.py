@@ -48,8 +48,8 @@ class Reporter:
             nonlocal room_bytes
             if room_bytes < 0:
                 findings.more = True
-            elif self._logs.ended(run) and (end := self._logs.read(run, Kind.END, -1, 1)):
-                findings.statuses[run] = end[0].data
+            elif end := self._logs.end(run):
+                findings.statuses[run] = end.data
             elif run in proven and (status := self._status(run, question.brief)):
                 if status.waiting_for:
                     self._own_up(status)
