@@ -42,7 +42,7 @@ class OwnKind(IntEnum):
 FIRST_USER_KIND = 16
 
 
-class Record(Struct, frozen=True, array_like=True):
+class Record(Struct, frozen=True, array_like=True, gc=False):
     """One entry of a log. Indexes start at 1."""
 
     index: int
@@ -52,7 +52,7 @@ class Record(Struct, frozen=True, array_like=True):
     data: bytes
 
 
-class Members(Struct, frozen=True, array_like=True):
+class Members(Struct, frozen=True, array_like=True, gc=False):
     """Who holds a log. During a change, every decision needs a majority of both sets."""
 
     now: tuple[str, ...]
@@ -71,7 +71,7 @@ class Members(Struct, frozen=True, array_like=True):
         return tuple(name for name in self.now if name not in self.before) if self.before else ()
 
 
-class Head(Struct, omit_defaults=True):
+class Head(Struct, omit_defaults=True, gc=False):
     """All that a replica keeps in memory about its records. It grows with elections, not with length."""
 
     promised: int = 0  # no master of a lower epoch is followed, and no vote is given up to this epoch
