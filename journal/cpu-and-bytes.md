@@ -47,6 +47,7 @@ They make 0.48 exchanges a step, at about 1.7 ms each, idle cost included.
 | An agent compares its file's bytes twice a second, and parses it only every 2.5 s while nothing changes | Its share of the samples of an agent's loop fell from 4.5% to 1.1%, and the parsing in a thread likewise. |
 | The last three together, side by side | 1,272 to 1,148 µs: agents 279 to 213, drivers 142 to 115, brokers 193 to 172, scouts 398 to 382. |
 | After 300 rounds any loop takes real steps once a second, and so does an early second copy | `hard`, side by side: 1,106 to 1,066 µs. With `perf` on the new side only, it was 1,109 to 1,151. On the fake clock, a group with two copies gets at most 2 blocks a second, for 4.1. |
+| Fits keep their sums in registers, with the same bits. It came after the totals above | From 10.9% to 5.3% of tuned `exported` scouts' CPU, by `perf`. |
 
 ## The code for changes
 

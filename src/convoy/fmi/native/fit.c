@@ -29,10 +29,11 @@ typedef struct {
 } Task;
 
 static double dot(const double *a, const double *b, int rows) {
-    double lanes[4] = {0};
-    for (int k = 0; k < rows; k += 4)
-        for (int lane = 0; lane < 4; lane++) lanes[lane] += a[k + lane] * b[k + lane];
-    return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);
+    typedef double Pair __attribute__((vector_size(16), aligned(8), may_alias));
+    Pair low = {0}, high = {0};
+    for (const Pair *x = (const Pair *)a, *y = (const Pair *)b; rows > 0; rows -= 4, x += 2, y += 2)
+        low += x[0] * y[0], high += x[1] * y[1];
+    return (low[0] + low[1]) + (high[0] + high[1]);
 }
 
 static int64_t step_in(const Fit *fit, int slot, int k) { return fit->blocks[slot] * BLOCK_STEPS + 1 + k; }
@@ -56,9 +57,10 @@ static int first_beat(const Task *task, int slot) {
 }
 
 /* Fills order + 1 columns with the values on the beat, after the decays, and with their running sums. Gives the rows. */
-static int filter(const Task *task, int slot, const double *values, const Model *model, double (*columns)[BLOCK_STEPS]) {
+static inline __attribute__((always_inline)) int filter_by(int order, const Task *task, int slot, const double *values,
+                                                           const Model *model, double (*restrict columns)[BLOCK_STEPS]) {
     double sums[MODEL_ORDER + 1] = {0};
-    int rows = 0, order = model->order;
+    int rows = 0;
     for (int k = first_beat(task, slot); k < BLOCK_STEPS; k += task->period, rows++) {
         sums[0] = values[k];
         for (int j = 0; j < order; j++) sums[0] -= model->decay[j] * sums[j + 1];
@@ -68,6 +70,18 @@ static int filter(const Task *task, int slot, const double *values, const Model 
     for (int j = 0; j <= order; j++)
         for (int k = rows; k % 4; k++) columns[j][k] = 0;
     return rows;
+}
+
+/* With a constant order, the sums stay in registers. */
+static int filter(const Task *task, int slot, const double *values, const Model *model, double (*columns)[BLOCK_STEPS]) {
+    _Static_assert(MODEL_ORDER == 4, "each order needs a case");
+    switch (model->order) {
+    case 0: return filter_by(0, task, slot, values, model, columns);
+    case 1: return filter_by(1, task, slot, values, model, columns);
+    case 2: return filter_by(2, task, slot, values, model, columns);
+    case 3: return filter_by(3, task, slot, values, model, columns);
+    default: return filter_by(4, task, slot, values, model, columns);
+    }
 }
 
 /* The columns are each pin's, and then the output's. Each probe counts alike, whatever its nudges. Gives the rows. */
