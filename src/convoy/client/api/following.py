@@ -26,6 +26,7 @@ TIMEOUT_S = 20.0
 PATIENCE_S = 120.0
 POLL_S = 0.2
 JOBS_AT_ONCE = 32
+_PAGES_AT_ONCE = 2  # so that a broker gathers one while another is decoded
 _POLLED_QUEUE = 1000
 
 R = TypeVar("R", bound=requests.Reply)
@@ -109,11 +110,20 @@ class Following:
         self, whole: requests.Statuses, of: Literal["status", "cancel"], brief: bool, current: bool
     ) -> requests.Statuses:
         """Adds the later pages to the first."""
-        while whole.rest:
-            page = self._page(requests.GetStatus(whole.rest[: requests.PAGE_RUNS], brief, current, of))
-            whole.runs += page.runs
-            whole.stale |= page.stale
-            whole.rest[: requests.PAGE_RUNS] = page.rest
+
+        def fetch(runs: list[str]) -> list[RunStatus]:
+            found: list[RunStatus] = []
+            while runs:
+                page = self._page(requests.GetStatus(runs, brief, current, of))
+                found += page.runs
+                whole.stale |= page.stale
+                runs = page.rest
+            return found
+
+        rest, whole.rest, size = whole.rest, [], requests.PAGE_RUNS
+        if parts := [rest[first : first + size] for first in range(0, len(rest), size)]:
+            for found in in_parallel(fetch, parts, at_once=_PAGES_AT_ONCE):
+                whole.runs += found
         return whole
 
     def _page(self, request: requests.GetStatus) -> requests.Statuses:
