@@ -74,7 +74,7 @@ def test_only_a_large_batch_on_crowded_machines_gives_up_scouts_that_use_more_cp
 ):
     world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 500)
     monkeypatch.setattr(toys.ToyGroup, "scouted", lambda group: group._answer._replace(cpu_s=cpu_s / 10))
-    monkeypatch.setattr(scouting.Scouting, "_is_crowded", lambda *_: is_crowded)
+    monkeypatch.setattr("convoy.master.placement.host.Host.short_of_cpu", is_crowded)
     log = world.submit(scenario, batch_runs=batch_runs)
     world.finish()
     assert log.rows() == toys.lockstep(scenario)

@@ -430,7 +430,7 @@ class Agent:
         """Tell masters of the places granted and taken back. Call it after each burst of messages."""
         self._review_seats()
         if self._review_due:
-            self._review_due = False
+            self._review_due, self.places.has_quotas = False, bool(self._rationed) or self.seats.in_force
             for state in self.places.review(self._has_seats, self.config.shares):
                 self.shell.send(self._reservations[state.copy][1], state)
 

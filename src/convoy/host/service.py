@@ -75,6 +75,7 @@ class Service:
         self._library = Library(config, lambda: self._rulebook.offer())
         self._agent = Agent(config, self._library, self)
         self._agent.on_room = partial(self._loop.call_soon, self._agent.review)
+        self._agent.turns.call_later = self._loop.call_later
         self._probes = ProbeSeats(self._agent)
         self._library.seat = self._probes.hold
         self._rulebook = Rulebook(self._agent)

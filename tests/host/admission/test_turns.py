@@ -77,3 +77,16 @@ def test_nothing_is_held_once_the_host_has_cpu_or_one_account(is_alone):
         other.work = lambda: None
     core.run(1, is_short=is_alone)
     assert set(core.runnable) >= set(many)
+
+
+def test_a_worker_that_sleeps_through_its_turn_keeps_the_core_idle_only_briefly():
+    core, timers = Core(), []
+    core.turns.call_later = lambda delay_s, call: timers.append((delay_s, call))
+    core.turns.tick(0.5, True)
+    _, asleep, waiting = (Worker(core, customer) for customer in ("small", "big", "big"))
+    assert asleep.got and not waiting.got
+    while timers:
+        delay_s, call = timers.pop()
+        core.now_s += delay_s
+        call()
+    assert waiting.got and core.now_s < 0.05

@@ -71,6 +71,7 @@ class Places:
         self.leaving = Usage()  # evicted, but their instances have yet to end
         self.idle: dict[str, Reserve] = {}  # the started copies that leave their cores to others
         self.starts = Starts(cores)
+        self.has_quotas = True  # or else only a change of policy forbids a place, and that dequeues it
         self._queue: list[Reserve] = []
         self._waiting: dict[str, Reserve] = {}  # the same, by copy
         self._queued: Counter[Account] = Counter()
@@ -188,7 +189,7 @@ class Places:
                 continue
             is_first = place.run == first_runs.setdefault(None, place.run)
             is_own_first = place.run == first_runs.setdefault(account, place.run)
-            forbidden = self.forbids(place, awaited)
+            forbidden = (self.has_quotas or not self._is_granted(place)) and self.forbids(place, awaited)
             if forbidden and self._refusal(place, Counter(), Counter()):
                 continue  # no run's end would let it in
             if forbidden and self._refusal(place, Counter(), usage.by_customer[place.customer]):

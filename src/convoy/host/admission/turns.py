@@ -10,14 +10,14 @@ from math import ceil
 from convoy.host.admission.shares import Account, account_of
 from convoy.host.base.worker_messages import FromWorker, Hold, ToWorker
 from convoy.shares import RecentUse
-from convoy.wire.messages.stepping import Guess, Inputs, Reserve, Scouted
+from convoy.wire.messages.stepping import Attach, Guess, Inputs, Reserve, Scouted
 
 _HALF_LIFE_S = 2.0
 _ACTIVE_S = 2.0  # an account that has been sent no work for so long does not compete
-_TURN_S = 0.1  # a worker that is silent for longer, and for longer than it computed before, may be asleep
+_TURN_S = 0.01  # a worker that is silent for longer, and for longer than it computed before, may be asleep
 _SCOUTS_TURN_S = 1.0
 _IN_HAND_S = 0.005  # of work for each core. Cheap exchanges go together, as they share wake-ups and frames
-_LONGEST_WAIT_S = 20.0  # so that nobody takes a copy for stuck
+_LONGEST_WAIT_S = 10.0  # so that nobody takes a copy for stuck
 _RECOVERY_S = 10.0  # so long a rebuilt copy takes no turns
 
 
@@ -29,12 +29,14 @@ class Turns:
         self.now_s = now_s
         self.use = RecentUse(_HALF_LIFE_S)
         self.gates: dict[Gate, None] = {}
+        self.call_later: Callable[[float, Callable[[], None]], object] = lambda *_: None
+        self._will_wake = False
         self._cores = ceil(cores)
         self._share = share
         self._is_short = False
         self._shares: dict[Account, float] = {}  # of those that compete
         self._working: dict[Gate, tuple[float, float]] = {}  # until when each counts, and as how many cores
-        self._waiting: dict[Account, dict[Gate, float]] = {}  # since when
+        self._waiting: dict[Account, dict[Gate, float]] = {}  # with when each is due
 
     def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> None:
         self._is_short = is_short_of_cpu
@@ -43,8 +45,8 @@ class Turns:
         for gate in self.gates:
             if gate.held or now_s - gate.active_s < _ACTIVE_S:
                 self.note_active(gate)
-        for gate, since_s in [each for line in self._waiting.values() for each in line.items()]:
-            if not self.are_taken or now_s - since_s >= _LONGEST_WAIT_S:
+        for gate, due_s in [each for line in self._waiting.values() for each in line.items()]:
+            if not self.are_taken or now_s - due_s >= _LONGEST_WAIT_S:
                 self._begin(gate)
         self._deal()
 
@@ -56,7 +58,10 @@ class Turns:
         if gate in self._working or self.now_s() < gate.exempt_until_s:
             self._begin(gate)
         else:
-            self._waiting.setdefault(gate.account, {}).setdefault(gate, self.now_s())
+            # As the kernel would, it lets an account's copies use equal CPU, and scouts a third of that.
+            line = self._waiting.setdefault(gate.account, {})
+            cpu_s = 3 * gate.scout_cpu_s if gate.is_scouting else gate.answer_cpu_s
+            line.setdefault(gate, self.now_s() + min(cpu_s * len(line) / self._cores, _LONGEST_WAIT_S))
             self.note_active(gate)
         self._deal()
 
@@ -65,7 +70,6 @@ class Turns:
             self._deal()
 
     def leave(self, gate: "Gate") -> None:
-        del self.gates[gate]
         self._stop_waiting(gate)
         self.end(gate)
 
@@ -82,8 +86,15 @@ class Turns:
                 each for gate, (_, each) in self._working.items() if gate.account in before
             )
             if 2 * free >= 1:
-                while free > 0 and account in self._waiting:
-                    free -= self._begin(next(iter(self._waiting[account])))
+                while free > 0 and (line := self._waiting.get(account)):
+                    free -= self._begin(min(line, key=line.__getitem__))
+        if self._waiting and not self._will_wake:  # or a silent worker would leave its core idle
+            self._will_wake = True
+            self.call_later(_TURN_S, self._wake)
+
+    def _wake(self) -> None:
+        self._will_wake = False
+        self._deal()
 
     def _begin(self, gate: "Gate") -> float:
         """Gives the cores that it counts as."""
@@ -108,7 +119,8 @@ class Gate:
         self.held: list[ToWorker] = []
         self.active_s = turns.now_s()
         self.exempt_until_s = self.active_s + _RECOVERY_S * place.urgent
-        self.answer_cpu_s, self.is_scouting = _IN_HAND_S, False
+        self.answer_cpu_s = self.scout_cpu_s = _IN_HAND_S  # that the last took
+        self.is_scouting = False
         self._turns = turns
         self._send = send
         turns.gates[self] = None
@@ -118,6 +130,8 @@ class Gate:
         is_work = True
         if type(message) is Guess:
             self.is_scouting = is_work = message.count > 0
+        elif type(message) is Attach:  # no earlier guess is answered
+            self.is_scouting = False
         if self.held or (is_work and self._turns.are_taken):
             self.held.append(message)
             self._turns.ask(self)
@@ -133,14 +147,19 @@ class Gate:
         self, answers: list[FromWorker], cpu_s: float, has_more_steps: bool, now_s: float
     ) -> None:
         """That ends its turn, unless its scout is still at work."""
-        self.is_scouting = self.is_scouting and Scouted not in map(type, answers)
+        if self.is_scouting and Scouted in map(type, answers):
+            self.is_scouting, self.scout_cpu_s = False, cpu_s
         turns, self.active_s, self.answer_cpu_s = self._turns, now_s, cpu_s
         turns.use.add(self.account, cpu_s)
-        if turns.are_taken and not self.is_scouting:
+        if self.held and not has_more_steps and self.held == [Hold(False)]:  # it had finished by then
+            turns.leave(self)
+            self.open()
+        elif turns.are_taken and not self.is_scouting:
             turns.end(self)
             if has_more_steps and not self.held:
                 self._send(Hold(True))
                 self.send(Hold(False))
 
     def close(self) -> None:
+        del self._turns.gates[self]
         self._turns.leave(self)

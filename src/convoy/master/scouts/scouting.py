@@ -336,10 +336,11 @@ class Scouting:
         step_cost_s = max(member.step_cost_s for member in self._all)
         self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
-        self.window.give_way(elapsed_s, urgency, is_crowded := self._is_crowded(copies))
+        self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
         if self._solver:
             self._thrift.note(steps / self._plain_steps, progress.rounds, [each.cpu_s for each in self._all])
-            if is_crowded and self._thrift.is_spent:
+            costliest = max(copies, key=lambda copy: self._members[copy.slot.marks].cpu_s)
+            if self._thrift.is_spent and costliest.host.short_of_cpu:
                 self.window.forbid(TOO_DEAR)
         # After a change of master, scouts would only hold up the first save of each run it took over.
         waits = 0 < progress.first_step == self._stage.released or self._rests_on_snapshot()

@@ -1,13 +1,13 @@
 """Whether a loop's scouts save more CPU than they use. See journal/cost-of-a-campaign.md.
 
-A batch of thousands of runs ends when its CPU has been spent, however quick each run is. So where CPU is
-short, its loops keep their scouts only while the exchanges that these spare pay for them.
+A batch of thousands of runs ends when its CPU has been spent, however quick each run is. So on a host that
+lacks CPU, its loops keep their scouts only while the exchanges that these spare pay for them.
 """
 
 TOO_DEAR = "they took more CPU than they saved, in a large batch on busy machines"
 
 _LARGE_BATCH_RUNS = 1000
-_EXCHANGE_S = 0.0004  # of CPU, on a host and a broker together, for one group's plain step
+_EXCHANGE_S = 0.0006  # of CPU, on a host and a broker together, for one group's plain step
 _ROUND_EXCHANGES = 2.0  # what a round costs apart from its scouts' steps
 _MOST_CREDIT_S = 0.3  # a first window proves little until it has been through a few times
 
