@@ -56,7 +56,7 @@ On `hard`, a round costs the master a third more, and a step about an eighth mor
 
 ## A shorter reach
 
-`hard` now waits as much for Newton's method to get through gear shifts and full pedals as for last bits. We expected a longer reach past the calm guesses to pay at last. It did not, and a shorter one is free.
+`hard` now waits as much for Newton's method to get through gear shifts and full pedals as for last bits. We expected a longer reach past the calm guesses to pay at last. It did not, and a shorter one costs them nothing.
 
 | Reach, in rounds' worth | 8 | 2.5, as before | 1.2 | 0 | For comparison: half the depth |
 | --- | --- | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ On `hard`, a round costs the master a third more, and a step about an eighth mor
 | Scouts' and units' CPU | 1.37 | 1 | 0.89 | 0.68 | 0.79 |
 | Bytes | 1.42 | 1 | 0.81 | 0.61 | 0.73 |
 
-So a strong loop reaches 1.3, and any loop whose scouts wait for cores or links 0.4. Weak loops with free cores keep 4: at 0.4, `night` vehicles make 79 for 133, on 8.2 passes for 12.1.
+So a strong loop reaches 1.3, and any loop whose scouts wait for cores or links 0.4. The controls pay for that with all that they had gained: 91 for 99, on 12 passes for 14. Weak loops with free cores keep 4: at 0.4, `night` vehicles make 79 for 133, on 8.2 passes for 12.1.
 
 ## Nudges one at a time (not kept)
 
@@ -72,8 +72,23 @@ A thermal row gains only a digit a pass, which [we could not explain](who-goes-w
 which hides weak pins and slow decays: a radiator's came out anywhere from -0.0006 to 0.0003. One impulse on each pin, at different steps, leaves no such misfit (`impulses.patch`).
 
 Fifteen digits then took 8 passes, not 12. But last bits took up the rest: `night` made 122 for 115, the plants 47 for 43, and `hard` 61 for 61, with one vehicle a third slower. The gear of
-[bug 1320](bugs/1320-nudges-jump-a-gears-backlash.md) made 19 for 11. An impulse misses tasks, levels and noise, so a scout would have to choose between two kinds of probe. That is the next thing to try.
+[bug 1320](bugs/1320-nudges-jump-a-gears-backlash.md) made 19 for 11. An impulse misses tasks, levels and noise, so a scout would have to choose between two kinds of probe. With such a choice the controls made 92 for 91, and four gears 24 for 21, which is too little for it.
+
+## At full length
+
+Twenty plants of seed 2, for all 180,000 steps, once at `43ab2086` and once with the intervals and the shorter reach. Every one got faster.
+
+| Four of each: the slowest and the fastest | Before | After |
+| --- | --- | --- |
+| Presses | 17, 28 | 29, 45 |
+| Grids | 48, 64 | 99, 105 |
+| Heating networks | 339, 507 | 495, 679 |
+| Geared drives | 12, 24 | 15, 31 |
+| Reactors | 82, 163 | 95, 185 |
+| **All: median, slowest** | **53, 12** | **100, 15** |
 
 ## What is left
+
+The aim of 40 for the slowest is missed. In a geared drive, a shaft's angle flips every few steps, and each flip moves the torque by thousands of last bits.
 
 Costly packs still take 4 to 9 passes, for an aim of 5. None of these changes moved that by more than half a pass: such a group answers too seldom to narrow anything.

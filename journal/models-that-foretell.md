@@ -115,6 +115,8 @@ While the anti-lock valves chatter, a loop makes 2 to 4: that is a relay between
 
 ## What is left
 
+[Foretelling last bits](last-bits-foretold.md) later helped the first three.
+
 - Stiff cycles, such as gears and hydraulics, unless they are rounded.
 - The slowest of the tuned kind have two stepped signals in one cycle, such as counts and levels. Each scout has its own rounding and needs the other's.
 - `hard` vehicles, whose limit is last bits.
