@@ -100,11 +100,12 @@ Most of a tiny run's cost is commits and wake-ups, which runs share only when ma
 
 ## Left to do
 
+[Fair shares](fair-shares.md) and [the cost of a campaign](cost-of-a-campaign.md) came later.
+
 - An ended run keeps its log's head in memory, and is named in every merge after a reboot. Packing a part's ended runs into one log would end both.
 - Sweeps over `[constants]`, tables or text are resolved in full for each case, so they fit into the 135 s only up to some tens of thousands.
-- Batches of up to 512 runs bypass the shares, unless the brokers are crowded. Beyond a company's share of a host, and for a broker's memory, priority still counts across companies.
 - A run whose members lose their majority in the moment of its admission waits for them or for an override, though it has no data yet.
-- `pause` does not hold runs under way. `status` gives no forecast for a batch with waiting runs. `explain`, `compare` and `status --json` fetch every status.
+- `status` gives no forecast for a batch with waiting runs. `explain`, `compare` and `status --json` fetch every status.
 - Waiting runs' disk is reserved evenly over the brokers, though uneven sites fill unevenly. A run that then finds no room waits.
 - Suppliers' hosts get a receipt for every entry, so up to 10 a second while a campaign runs.
 

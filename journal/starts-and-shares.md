@@ -49,7 +49,11 @@ That depends only on copies that have started, so once those have ended all host
 
 On a fleet with room for four runs, a company with a share of 3 came behind 200 runs of priority 1000. It started its first after 0.8 s, and then 94 to the other's 49.
 
+Later a night of 400 on 256 cores started only 7 runs a second on idle hosts, as a start counted through all the round trips of its initial exchange. It now ends with its first inputs.
+
 ## Left open
+
+[Fair shares](fair-shares.md) has since closed the first two.
 
 - **A newcomer starts at once, but gets no more CPU than any other run.** Above it took 2 to 4 times as long as alone, against a target of 1.5. Behind 61 long runs with scouts it started after 3.5 s, and had not
   computed 100 steps twice after 20 s. Niceness can be raised and not lowered again, so this needs a cgroup for each account, or hosts that hold back the others' scouts.

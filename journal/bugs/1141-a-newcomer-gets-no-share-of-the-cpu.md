@@ -1,9 +1,9 @@
-# 1141. A newcomer gets a place, but no share of the CPU (open)
+# 1141. A newcomer gets a place, but no share of the CPU
 
-**How it showed.** A colleague's run behind a batch that filled three cores took 2 to 4 times as long as alone, and far longer behind 61 long runs with scouts. [The figures](../starts-and-shares.md).
+**Fixed before 0.6.0.** A colleague's run behind a batch that filled three cores took 2 to 4 times as long as alone, and far longer behind 61 long runs with scouts.
 
-**Cause.** Shares decide who gets places. The kernel then divides the CPU among processes, whoever they belong to.
+**Cause.** Shares decided who got places. The kernel then divided the CPU among processes, whoever they belonged to.
 
-**Left to try.** A cgroup for each account, or holding back the scouts of those above their share.
+**Fix.** Hosts and brokers [divide their CPU by shares](../fair-shares.md).
 
-**Test.** None, as it is a matter of speed: `python -m bench campaign --colleague 25`.
+**Test.** `tests/host/admission/test_turns.py` and `tests/broker/test_inbox.py`. `python -m bench fair` times it.

@@ -1,0 +1,62 @@
+# Fair shares
+
+## The problem
+
+[Shares](starts-and-shares.md) decided only who got a place. The kernel then divided a host by processes, and a broker served messages as they came.
+Seats and a broker's memory went by priority and age. The operator's shares reached only runs that waited without a log.
+
+The figure that we had, 3.9 times as long as alone, came from cores that the whole fleet shared. On five cores the same command gave 1.6 s against 1.7 s, before any change.
+So `bench fair` gives the busiest supplier's host one core of its own. With `--steps 1000`, a colleague's run then took 24 s alone, and behind 500 runs it had not ended when the bench was stopped, over two minutes later.
+
+## One order
+
+`shares.py` has it: the company's recent use for its share, then priority, then the person's use. Each resource counts its own use.
+
+| Resource | Use | Half-life |
+| --- | --- | --- |
+| Admission | Seconds of runs that hold places | 30 s |
+| Seats | The same, of runs whose seats others wait for | 120 s. With 30 s, one seat and a share of 3 gave 30 runs to 12 |
+| A host's CPU | What its workers report | 2 s |
+| A broker's CPU | The time that each message takes | 2 s |
+| A broker's memory | Bytes held now | |
+
+Each reservation carries the operator's share, so a batch of any size meets it. We had planned one way of admission for all batches instead.
+But only the first 512 runs are dealt to hosts together, which a night needs, and admission cannot slow what it has let in.
+
+A share of 3 gave places 2 to 1, as an account that had exactly its part was still first in the queue. It now goes last. Any batch could also have 8 runs admitted, which is now 1.
+
+## A host's CPU
+
+| Option | Why, or why not |
+| --- | --- |
+| A cgroup for each account | An agent has no right to make one, and one driver serves all accounts. Not run. |
+| Niceness | It cannot be lowered again. Not run. |
+| Stopping processes | A stopped worker counts as a fault, and may hold a licence server's lock. Not run. |
+| **The agent holds back work** | Chosen. It acts only while the host lacks CPU and several accounts have work. A long block is held between its slices. |
+
+It took four forms. The figures are single runs of `bench fair` on five cores of a busy machine, and the first two forms shared three of them with a second fleet.
+
+| Form | A colleague's run of 600 steps, 13 s alone | Two companies, shares 1 and 3: steps a second |
+| --- | --- | --- |
+| One copy a core. A turn ends with any answer, or after 30 ms | 17, 53, 43 s | 399 and 242 |
+| A turn lasts until the scout answers. Cheap exchanges go together | 22, 23, 10 s. Alone on the cores: 21, 20, 23 s | 237 and 323 |
+| The same, with `--steps 100 --runs 3000 --no-scouts` | 6.3, 6.6, 5.7 s, against 5.8 | **14 and 48**, where one alone made 846 |
+| A timer ends a silent worker's turn after 10 ms | | 191 and 327 |
+
+- The first form leaked: a scout takes 200 ms, so turns ran out, ever more scouts ran at once, and the newcomer's waited 0.85 s.
+- The second left the core idle. Some messages get no answer for a while, such as a second copy's start, and with all else held no event came to end that turn. The tests' model had no such worker. Only the run without scouts showed it plainly.
+- Within an account, equal turns would give a scout hundreds of times the CPU of a plain step. So a copy waits in proportion to its last turn. That was not measured by itself.
+
+With the second form, 16 runs of the night on one core took 97 and 232 s for one person, and 61 s divided between two. That is too noisy to show more than that nothing broke.
+
+## A pause
+
+A paused run is set aside like one that lacks memory. Its hosts report its copies as strays within 2 s, and are told to end them. That needs no new message, and works the same under a new master.
+On `resume` it queues for its seats and places, as after a stall, and replays from its last image.
+Keeping the instances would spare that replay, but would free neither memory nor licences. It first showed as `stalled`, which reads as a fault, so it is `queued`.
+
+## Left open
+
+- With scouts, a colleague's run took up to 1.7 times as long as alone, and started after up to 4.9 s. Where the start's time goes was not traced. That case was not timed with the last form.
+- Priority does not count for CPU, and a supplier's own `shares` do not count for seats.
+- The brokers' lines are shown by a test alone, as no broker was the limit on these fleets.
