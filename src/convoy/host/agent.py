@@ -466,7 +466,8 @@ class Agent:
         for model in [model for model, until_s in self._fresh.items() if until_s <= now_s]:
             del self._fresh[model]
             self._review_due = True
-        self._review_due |= self.places.tick(elapsed_s, self.meter.is_short(self.config.cores))
+        is_still_short = self.meter.is_short(self.config.cores) and self.meter.is_short_now
+        self._review_due |= self.places.tick(elapsed_s, is_still_short)
         self._review_due |= self.places.note_idle(
             [t.place for t in self.tenants.values() if t.is_idle(now_s)]
         )

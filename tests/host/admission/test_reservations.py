@@ -105,6 +105,12 @@ def test_neither_a_slow_start_nor_a_run_that_waits_elsewhere_holds_others_up_for
     assert host.review() == {"a": 16}
 
 
+def test_starts_go_by_shares_while_several_wait():
+    (host := Host(b=3.0)).ask("a", 100)
+    host.ask("b", 100)
+    assert host.review() == {"a": 2, "b": 6}
+
+
 def test_a_run_with_more_groups_than_may_start_gets_them_all():
     (host := Host()).ask("a", 2, groups=20)
     assert host.review() == {"a": 20}

@@ -170,6 +170,7 @@ class Places:
         first_runs: dict[Account | None, str] = {}  # by account, and of all
         waiting: dict[Account, int] = {}  # those whose later places must wait, with that one's priority
         paced: set[Account] = set()
+        is_one = len(self._queued - held) < 2  # of the accounts, that has places yet to be answered
         at_quota: set[str] = set()  # such a customer waits for its own runs, and holds up nobody else
         awaited: Counter[str] = Counter()  # the seats that earlier places lack, which no later one may get
         for place in self._in_turn(parts):
@@ -212,7 +213,9 @@ class Places:
             usage.add(place)
             counted.append(place)
             if not (place.second or place.run in let_in):
-                if account in paced or not self.starts.allow(account, parts[account], copies[account]):
+                if account in paced or not self.starts.allow(
+                    account, parts[account], copies[account], is_one
+                ):
                     paced.add(account)  # it keeps its room, and its turn
                     continue
                 let_in.add(place.run)

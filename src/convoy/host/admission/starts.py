@@ -27,7 +27,7 @@ class Starts:
         self._counts: Counter[Account] = Counter()
         self.under_way: dict[str, tuple[Account, float]] = {}  # by copy, with the time until which it counts
 
-    def allow(self, account: Account, fraction: float, copies: int) -> bool:
+    def allow(self, account: Account, fraction: float, copies: int, waits_alone: bool) -> bool:
         """Whether one more run may be granted to an account with this part of the host and so many copies.
 
         A host that lacks CPU takes none while others keep ending, as it would only slow them all. Long runs
@@ -35,7 +35,8 @@ class Starts:
         """
         most = self._most * fraction
         is_full = self._is_short and copies >= most and self._now_s < self._ended_s + _TURNOVER_S
-        return (self._counts[account] < most or len(self.under_way) < self._most) and not is_full
+        has_spare = waits_alone and len(self.under_way) < self._most
+        return (self._counts[account] < most or has_spare) and not is_full
 
     def note_granted(self, place: Reserve) -> None:
         self._add(place, _GRANT_S)

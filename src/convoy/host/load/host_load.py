@@ -16,6 +16,7 @@ class Meter:
         self.starved_s = 0.0  # since the last tick
         self.slowdown = 1.0  # how many times more CPU time the same work takes than it did at best
         self.lag_s = 0.0
+        self.is_short_now = False  # by the last tick alone. The means take seconds to follow a queue's end
         self.scout_share = 1.0  # of each window
         self._answers, self._lags_s = 0, 0.0
         self._probe_s = self._best_probe_s = 0.0
@@ -47,6 +48,7 @@ class Meter:
         cores = step_cores + scout_cores + self._answers * ANSWER_CPU_S / elapsed_s
         self.busy_cores += (cores - self.busy_cores) / 6
         self.wanted_cores += (cores + self.starved_s / elapsed_s - self.wanted_cores) / 6
+        self.is_short_now = self._lags_s > _SHORT_LAG_S * self._answers or self.starved_s > elapsed_s
         self.starved_s = 0.0
         self.lag_s += (self._lags_s / max(self._answers, 1) - self.lag_s) / 6
         self._answers, self._lags_s = 0, 0.0
