@@ -105,7 +105,7 @@ class Tenant:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
         self._worker = shell.start_worker(self)
-        self._gate = Gate(agent.turns, place, self._worker.send)
+        self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))
         self._dues = Dues(agent.meter)
         self.standstill = Standstill(self._worker)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
