@@ -23,7 +23,7 @@ from convoy.vault import share
 from convoy.vault.access import discard
 
 MB = 1_000_000
-PROOF_BYTES = 600  # a certificate and a signature
+PROOF_BYTES = 600 + 400  # a certificate and a signature, and the certificate of its intermediate
 
 
 @pytest.fixture(scope="module")
