@@ -114,3 +114,73 @@ the second the cabin's figure by 0.14%. So the recipe that holds for city, touri
 
 **What should come next.** With five trials on five cores, all paces lie near 290 steps a second, and roundings of speeds are kept for gains that are noise. Steps a *round* would not depend on the CPU.
 A refused tuning is lost unless `--json` was given. Each move should be tried on a second run before it is kept.
+
+## Why the errors arise
+
+We had never asked what a run does to itself. *Last bits* below is a plain loop at full length with 40 bits on every exact wire, against the exact run. Errors are in %.
+
+**The suspension had a modelling flaw, and we mended it.** It integrated its own position from the speed, though the chassis has a `distance`. CVODE's relative tolerance lets a state of 13 km drift: fed a recorded speed, it ended 27 cm
+from that speed's integral. Tuned and untuned chassis stayed within 2 mm of each other. The model now follows the chassis's distance, over one more wire. Earlier figures here and in [the baseline](exported-vehicles.md) are from before that.
+
+| The suspension's worst output: city, touring, desert | Before | After |
+| --- | --- | --- |
+| Last bits | **2.6**, 0.06, 0.48 | 0.32, under 0.2, 0.07 |
+| 18 bits (before) or 16 (after), and 8 or 7 on the acceleration and the loads | **1.3, 1.9, 3.4** | 0.71, 0.29, 0.26 |
+
+Our first guess, that its speed was rounded too coarsely, was wrong: with 20 bits on that wire it was still off by 1.3 to 3.7.
+
+Three causes remain. We take none for a flaw, and left the models alone.
+
+- **Ice.** Last bits move 47 outputs of the nordic vehicle by over 1%, up to 19%, and its distance by 50 m.
+- **Mild weather.** The compressor then hunts between whole percents, in a range of about five. Last bits moved it by 1.2 and 3.0% in two of 16 dry runs.
+- **A temperature that creeps over a threshold.** A fan stage then switches seconds late. Last bits alone cost up to 0.7%, and the error hardly follows the bits: one blower was off by 1.2% with 16, and 0.9% with 14.
+
+Steps a round of city and touring, from `loop_world.py` over 10,000 steps, with 8 bits on the acceleration and the loads:
+
+| Bits on the rest | 22 | 18 | 16 | 14 | 12 | The rule below |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steps a round | 6, 7 | 13, 15 | 26, 29 | 42, 42 | 43, 34 | 48, 42 |
+
+So nothing is gained below 14 bits, and slow signals seldom stop a proof. **The rule** is 14 bits of the range in the first 150 s, but no more than a quarter of the signal's RMS change in a step. That makes temperatures and the distance three to five times as fine.
+With a pack's step of 0.05 s too, ten of twelve dry runs kept every output within 0.9% at full length, and all their figures within 0.05%. The other two were those in mild weather.
+
+## The third search
+
+| Change | Why |
+| --- | --- |
+| Pace is a loop's `steps_per_round`, from status. | Steps a second showed only the CPU. Equal tunings still differ by up to a tenth. Trials go in one batch, as the first of four batches was the fastest in three rounds running. |
+| Each move runs on two runs. The least alike of the three only checks. | One run's start shows too little. |
+| Each run has a twin that differs in last bits. An error within three times the twin's is no move's fault. | Noise refused good moves, and was blamed on the tuning. The twin of a slow run is its stand-in's, as the untuned run gets through only a minute or two. |
+| The check's stand-in is the tuning at four times its fineness. | One with 16 bits on the noisy wires too made 5 to 7 steps a round trip. |
+| A costly unit's step is kept apart until the check. | Its lag cost 0.46% of the energy in a short stretch. That excused the next move's error, and the check then undid both. |
+| Growth is carried on only if it showed in two doublings of the time, each against its own range. | One late event counted as a drift. |
+| No move rounds everything to 12 bits. | It gained a third in its trial, and was kept. At full length three of four city runs were off by 1.1 to 2.4%. Without it, two of those were off by 0.8 and 1.1%, and the first still made 41 steps a round. |
+| The three queues, blaming units, and periods for signals that stop proofs are deleted. | The rule and one or two coarse signals reach the pace without them. |
+
+### On unseen families
+
+Seed 90417, five runs a family, nothing excepted. Each family was tuned once, for 6 or 7 minutes of the default 15, on a fleet at 60 ms that shared six cores with other work. The check compared 120 to 490 s.
+**All three were refused.** We then ran the refused tunings in a plain loop at full length. The search was not changed afterwards.
+
+| Run | Worst output | By last bits alone |
+| --- | --- | --- |
+| Vans 5, 13 and 21 | 0.42, 0.67, 0.75 | 0.27, 0.18, 0.60 |
+| Coupes 6, 14 and 38 | 0.36, 0.28, 0.49 | 0.16, 0.20, 0.48 |
+| Van 37 and coupe 22, which it had not measured | **1.3** (`heats_cabin`), **1.1** (fan and blower stages) | 0.23, 0.15 |
+| Van 29 and coupe 30, for which it refused: the compressor | **7.4, 6.6** | **5.8, 4.9** |
+| Taxi 15, on ice | **14**, and 36 outputs over 1% | **16**, and 34 |
+
+Figures of the dry runs stayed within 0.03%, but for van 29's cabin (0.13%). So each refusal was right, and no rounding could have avoided it.
+For the taxis it said so after 65 s, for one figure, and named 33 outputs and figures by the end. **For vans and coupes it did not:** within 265 and 325 s their twins had not yet moved the compressor by 1%.
+It now prints the twin's figure beside each output that is too far.
+
+Four of those runs then ran side by side on the fleet, once, with the six cores to themselves for most of the time. The errors of the three that finished equalled the plain loop's.
+
+| | Van 13 | Van 37 | Coupe 22 | Taxi 15 |
+| --- | --- | --- | --- | --- |
+| Steps a round trip wired exactly, in their first 40 s | 1.3 | 1.4 | 1.8 | 1.4 |
+| Tuned, over all 180,000 steps | **25.6** | **24.3** | **18.4** | **12.2** up to step 161,404, where we stopped it |
+| Steps a round | 41 | 38 | 28 | 17 |
+
+**The aims of 30 and 12 are missed.** The taxi was making only 1.3 when we stopped it, so its whole run would have been slower. A round took about 1.6 round trips.
+The search also gains less than the rule by hand: it gave the pack 0.02 s and not 0.05 s, and the taxis' none. We did not measure all CPU against the plain loop's.
