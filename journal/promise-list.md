@@ -128,7 +128,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
 | R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | held | [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked). Records `coupling`, `images`, `images-loops` and `sites` (S), without widening or clocks |
 | R22 | A sample's values have the stated distributions, are the same for the same seed, and are stored with each run. | held by its author's tests | `tests/scenario/read/test_sampling.py`; `bench campaign` compares rows with those of the reported values |
-| R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. | held in part | `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#on-the-held-out-families) |
+| R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. A refused tuning goes to `DIR/refused`, marked so, and what last bits alone move too far in those stretches is named. | held in part | `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#on-unseen-families) |
 
 ## Scouts, snapshots and seats
 
