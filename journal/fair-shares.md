@@ -34,7 +34,7 @@ A share of 3 gave places 2 to 1, as an account that had exactly its part was sti
 | Stopping processes | A stopped worker counts as a fault, and may hold a licence server's lock. Not run. |
 | **The agent holds back work** | Chosen. It acts only while the host lacks CPU and several accounts have work. A long block is held between its slices. |
 
-It took four forms. The figures are single runs of `bench fair` on five cores of a busy machine, and the first two forms shared three of them with a second fleet.
+It took several forms. The figures are single runs of `bench fair` on five cores of a busy machine, and the first two forms shared three of them with a second fleet.
 
 | Form | A colleague's run of 600 steps, 13 s alone | Two companies, shares 1 and 3: steps a second |
 | --- | --- | --- |
@@ -42,6 +42,9 @@ It took four forms. The figures are single runs of `bench fair` on five cores of
 | A turn lasts until the scout answers. Cheap exchanges go together | 22, 23, 10 s. Alone on the cores: 21, 20, 23 s | 237 and 323 |
 | The same, with `--steps 100 --runs 3000 --no-scouts` | 6.3, 6.6, 5.7 s, against 5.8 | **14 and 48**, where one alone made 846 |
 | A timer ends a silent worker's turn after 10 ms | | 191 and 327 |
+| A host takes runs again as soon as one tick shows no lag | | 270 and 351 |
+| **Starts go by shares too** | | 206 and 582 |
+| The same, with 600 steps and scouts again, on a new seed | 27, 29, 28 s | 178 and 147. Begun together: 333 and 771 |
 
 - The first form leaked: a scout takes 200 ms, so turns ran out, ever more scouts ran at once, and the newcomer's waited 0.85 s.
 - The second left the core idle. Some messages get no answer for a while, such as a second copy's start, and with all else held no event came to end that turn. The tests' model had no such worker. Only the run without scouts showed it plainly.
@@ -57,6 +60,6 @@ Keeping the instances would spare that replay, but would free neither memory nor
 
 ## Left open
 
-- With scouts, a colleague's run took up to 1.7 times as long as alone, and started after up to 4.9 s. Where the start's time goes was not traced. That case was not timed with the last form.
+- With scouts, a colleague's run took up to 2.2 times as long as alone, which is worse than with the second form. It started after up to 5.9 s. Neither was traced. See also [1460](bugs/1460-scouts-that-prove-little-use-up-a-share.md).
 - Priority does not count for CPU, and a supplier's own `shares` do not count for seats.
 - The brokers' lines are shown by a test alone, as no broker was the limit on these fleets.
