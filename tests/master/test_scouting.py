@@ -82,6 +82,20 @@ def test_only_a_large_batch_on_crowded_machines_gives_up_scouts_that_use_more_cp
     assert log.status().loops[0].scouts_off == (scouting.TOO_DEAR if is_dear else None)
 
 
+def test_a_large_batch_takes_its_dear_scouts_up_again_once_cpu_is_free(short_windows, monkeypatch):
+    world, scenario = world_of([0.06] * 4), toys.ring(SUPPLIERS, 3000)
+    monkeypatch.setattr(toys.ToyGroup, "scouted", lambda group: group._answer._replace(cpu_s=0.02))
+    log = world.submit(scenario, batch_runs=5000)
+    with monkeypatch.context() as crowded:
+        crowded.setattr("convoy.master.placement.host.Host.short_of_cpu", True)
+        world.run(3)
+        world.traffic.clear()
+        world.run(10)  # past its first rest
+        assert log.status().loops[0].scouts_off == scouting.TOO_DEAR and not world.traffic["Guess"]
+    assert world.finish() < 3000 * 0.06 / 2
+    assert log.rows() == toys.lockstep(scenario) and log.status().loops[0].scouts_off is None
+
+
 def delay_scouts(monkeypatch, world, hosts, seconds):
     """Their scouts take so long, while their real units go on."""
 

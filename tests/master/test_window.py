@@ -101,6 +101,7 @@ def test_only_a_loop_with_weak_cycles_and_free_cores_reaches_far():
         return window.reach(strength)
 
     assert reach(0.04, 0.0) > 1.4 * reach(1.0, 0.0) and reach(1.0, 0.0) > 1.4 * reach(0.04, 2 * TRIP_S)
+    assert reach(1.0, 2 * TRIP_S) == reach(0.04, 2 * TRIP_S)
 
 
 def test_a_costly_model_keeps_the_window_to_a_few_round_trips():

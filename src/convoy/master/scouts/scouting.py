@@ -339,9 +339,10 @@ class Scouting:
         self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
         if self._solver:
             self._thrift.note(steps / self._plain_steps, progress.rounds, [each.cpu_s for each in self._all])
+        if self._thrift.is_spent:  # this also ends a new try before it has cost anything
             costliest = max(copies, key=lambda copy: self._members[copy.slot.marks].cpu_s)
-            if self._thrift.is_spent and costliest.host.short_of_cpu:
-                self.window.forbid(TOO_DEAR)
+            if costliest.host.short_of_cpu:
+                self.window.back_off(TOO_DEAR)
         # After a change of master, scouts would only hold up the first save of each run it took over.
         waits = 0 < progress.first_step == self._stage.released or self._rests_on_snapshot()
         if self.window.steps and not self._solver and not waits:

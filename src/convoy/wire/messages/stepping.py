@@ -175,7 +175,7 @@ class Inputs(ForCopy):
     turn: int
     first_step: int
     count: int
-    rows: bytes  # see `pack_rows` in changes.py
+    rows: bytes  # see `pack_rows` in row_deltas.py
     saved_step: int  # the copy may forget its rows up to here, and store snapshots up to here
     bulk: bool  # part of a long replay, which waits behind other traffic
 
@@ -258,7 +258,7 @@ class Outputs(ForCopy):
     turn: int
     first_step: int
     count: int
-    rows: bytes  # see `pack_rows` in changes.py
+    rows: bytes  # see `pack_rows` in row_deltas.py
     digest: int
     cpu_s: Amount
     brief: bool  # its Inputs were bulk, so the agent sends the rows' fingerprint in their place
