@@ -9,7 +9,7 @@ Any other is learnt, and vetted.
 
 **Cost.** One more handshake with each broker. A broker that is down at the join, in another private subnet, needs `broker_networks`.
 
-**What was left in 0.5.0.** An invitation that was made by hand still got a TLS greeting sent to each of its addresses. No rule tells a private cluster's sound invitation from such a one.
+**What was left in 0.5.0.** A forged invitation still got a TLS greeting sent to each of its addresses. No rule tells a private cluster's sound invitation from such a one.
 
 **Second fix.** So the owner is asked. A join vets each address as a running host does, and dials a private or local one only if `--broker-network` covers it. The refusal gives the option to add.
 That costs one option on private networks and fleets. Trying public addresses first, and vetting the rest by them, is undone by an invitation with local ones only.

@@ -1,4 +1,4 @@
-"""Plans, rows and statuses made by hand, for testing the client without a cluster."""
+"""Made-up plans, rows and statuses, for testing the client without a cluster."""
 
 import math
 import struct

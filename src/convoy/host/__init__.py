@@ -2,9 +2,9 @@
 
 Imports point down this list:
 
-    commands   What `convoy host check`, `qualify` and `join` do.
+    commands   What `convoy host check`, `replay`, `usage`, joining and `convoy qualify` do.
     links      Which brokers a host dials, and the receipts that it keeps for them.
-    admission  Grants cores, memory and seats, and sheds load.
+    admission  Grants cores, memory and seats, divides CPU by shares, and sheds load.
     models     Takes in the owner's FMUs, offers them, and keeps the builds that runs pin.
     workers    The processes that step models, and the agent's end of them.
     snapshots  When snapshots are taken, and where they are kept.

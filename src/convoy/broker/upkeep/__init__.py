@@ -1,1 +1,1 @@
-"""Background work: balancing, re-replication, removal and retention."""
+"""Background work: balancing, re-replication, removal, archiving and retention."""

@@ -1,1 +1,1 @@
-"""Grants cores, memory and seats, and sheds load."""
+"""Grants cores, memory and seats (`reservations`), divides CPU by shares (`turns`), and sheds load."""

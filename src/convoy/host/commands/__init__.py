@@ -1,1 +1,1 @@
-"""What `convoy host check`, `qualify` and `join` do."""
+"""What `convoy host check`, `replay`, `usage`, joining and `convoy qualify` do."""

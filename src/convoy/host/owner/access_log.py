@@ -21,6 +21,7 @@ import msgspec
 from convoy.host.owner import running_copies
 from convoy.host.owner.config import HostConfig
 from convoy.host.owner.running_copies import Entry
+from convoy.wire.trust.key_files import sync_folder
 
 logger = logging.getLogger(__name__)
 
@@ -174,7 +175,7 @@ class Audit:
     def _write_running(self, file_name: str, copies: dict[str, Entry]) -> None:
         running_copies.write(self._running_file, file_name, copies)
         if file_name != self._file_name and self._folder.exists():
-            _sync_folder(self._folder)  # or a power cut could bring back one that names the day before
+            sync_folder(self._folder)  # or a power cut could bring back one that names the day before
         self._file_name, self._running = file_name, copies
 
     def _write_entries(self, batch: list[_Entry]) -> None:
@@ -204,18 +205,10 @@ class Audit:
                     lines = lines[file.write(lines) :]
                 os.fsync(file.fileno())
                 if not size_bytes:
-                    _sync_folder(self._folder)
+                    sync_folder(self._folder)
             except OSError:
                 file.truncate(size_bytes)  # or the next try would repeat some
                 raise
-
-
-def _sync_folder(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def entries(config: HostConfig) -> Iterator[Entry]:

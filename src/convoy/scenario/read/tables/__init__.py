@@ -1,1 +1,1 @@
-"""Reads tables from CSV, Excel and MDF files."""
+"""Reads tables from CSV, Excel, MDF and MATLAB files."""
