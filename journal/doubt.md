@@ -49,7 +49,7 @@ Any of these halts every log, through any restart, so that no copy is overwritte
 | Most of a log's members have empty or old stores at once | Their witnesses, the count in `commits` beside their credentials, or peers, which store each other's counts |
 | Every broker lacks a saved record, or another was saved in its place | A replica, a host or a client |
 | The directory has a run that no broker holds | The directory's master |
-| A run has begun, and the directory lacks its batch or its [admission](../docs/admission.md#how-it-works) | Its replicas |
+| A run has begun, and the directory lacks its batch or its [admission](late-admission.md#the-stages) | Its replicas |
 
 Hosts and clients know from **receipts**, which they keep beside their credentials and show whenever they dial. A receipt is signed, and has the position and hash of the directory's last record.
 A host's also has the positions of its supplier's 32 latest runs, and of any four latest under keyed hashes of their ids.
