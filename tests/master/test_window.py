@@ -20,10 +20,20 @@ SUPPLIERS = ["ash", "birch"]
 
 
 def window_after(
-    seconds, gain, step_cost_s=3e-6, hang_s=0.0, bytes_per_s=inf, wait_s=0.0, crowded=None, noisy=False
+    seconds,
+    gain,
+    step_cost_s=3e-6,
+    hang_s=0.0,
+    bytes_per_s=inf,
+    wait_s=0.0,
+    crowded=None,
+    noisy=False,
+    rounded=False,
 ):
     """A loop that proves `gain(window, newton)` steps a round. Gives its window, and its steps."""
     window, now_s, total = Window(160, 10_000, 1.0, None), 0.0, 0
+    if rounded:
+        window.tuning.expect_resolutions()
     while now_s < seconds:
         size = window.steps
         steps = max(round(gain(size, window.tuning.setting.newton)), 1) if size else 1
@@ -85,6 +95,15 @@ def test_tries_find_plain_relaxation_where_no_noise_is_seen():
 def test_noise_keeps_no_loop_from_newtons_method_where_that_is_better():
     assert window_after(20, saturating(40, 25), noisy=True)[0].tuning._best == Setting()
     assert window_after(200, saturating(10, 12, plain_share=0.5), noisy=True)[0].tuning._best.newton
+
+
+def test_a_rounded_loop_whose_models_are_stale_keeps_a_window_in_which_new_ones_can_be_fitted():
+    rounds = iter(range(10**6))
+
+    def gain(size, newton):  # valves chatter at first, and then all depends on a probe of a whole block
+        return min(size / 10, 30) if next(rounds) > 500 and newton and size >= 128 else 2
+
+    assert window_after(200, gain, rounded=True)[0].steps_a_round > 20
 
 
 def test_a_slow_loop_whose_rows_need_many_rounds_gets_them():

@@ -61,6 +61,7 @@ class Tuning:
 
     def __init__(self) -> None:
         self.setting = self._best = Setting()
+        self.has_resolutions = False
         self._changes = deque(["method", "shallower", "deeper"])  # the first is tried next
         self._leads = dict.fromkeys(self._changes, 0.0)
         self._spell = _Spell(self.setting.depth)
@@ -71,6 +72,7 @@ class Tuning:
         self._debt_s = 0.0  # what tries have lost, over the stake
 
     def expect_resolutions(self) -> None:
+        self.has_resolutions = True
         self._adopt(_FOR_RESOLUTIONS)
 
     def note_failure(self) -> None:

@@ -12,8 +12,8 @@ _REACH_STEPS = 64  # and so many rounds' worth more:
 _CROWDED_REACH, _SHORT_REACH, _LONG_REACH = 0.4, 1.3, 4.0
 # A group that rounds do not wait for must still go over each row this often, as a share of the depth.
 _PASSES = 0.5
-_COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this...
-_MODELLED_STEPS = 128  # ...or by being too short to hold a whole block, to which a model is fitted
+_COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this
+_MODELLED_STEPS = 128  # hold a whole block, without which a slow loop would never get new models
 _PACE_ROUNDS = 48  # over which the steps a round are averaged, and fewer at first
 
 _SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
@@ -140,7 +140,8 @@ class Window:
     def _resize(self) -> None:
         steps = self.tuning.setting.depth * self._pace
         steps = max(steps, min(steps * _PASSES * self._pass_rounds, self._costly_steps))
-        if self.tuning.setting.newton and self._costly_steps < _FIRST_STEPS:
+        # A cheap, unrounded loop is that slow only if it is noisy, and then no model helps.
+        if self.tuning.setting.newton and (self._costly_steps < _FIRST_STEPS or self.tuning.has_resolutions):
             steps = max(steps, _MODELLED_STEPS)
         steps = min(steps, self._affordable_steps)
         self.steps = round(min(max(steps, self._least_steps), self._most_steps))
