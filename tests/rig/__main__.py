@@ -20,7 +20,7 @@ from pathlib import Path
 from rig import judge, workloads
 from rig.clients import Clients, Record
 from rig.faults import Nemesis
-from rig.fleet import ENDED, Fleet, write_fleet
+from rig.fleet import ARCHIVES, ENDED, Fleet, write_fleet
 from rig.plans import PLANS
 
 now = time.monotonic
@@ -77,6 +77,16 @@ def inspect(fleet, clients):
         time.sleep(1)
 
 
+def look_into_archives(fleet, record, listed, known):
+    """Gives them 40 s to hold just the runs that are listed."""
+    deadline = now() + 40
+    while True:
+        damaged, sound = map(fleet.archived, ARCHIVES)
+        if (listed <= set(sound) and {*damaged, *sound} & known <= listed) or now() > deadline:
+            return record.add("archives", t0=now(), damaged=damaged, sound=sound)
+        time.sleep(1)
+
+
 def make_record(plan, seed, seconds, folder):
     suppliers, facts, secrets = workloads.build(folder, plan, seed)
     write_fleet(
@@ -86,10 +96,10 @@ def make_record(plan, seed, seconds, folder):
         plan.replicas,
         plan.witness,
         plan.sites,
+        plan.archives,
         hosts=plan.hosts,
-        cores=4,
         **({"scouts": True, "exact_state": True} if plan.tuned else {}),
-        **plan.settings,
+        **{"cores": 4} | plan.settings,
     )
     record = Record(folder / "record.jsonl")
     with Fleet(folder) as fleet:
@@ -99,6 +109,8 @@ def make_record(plan, seed, seconds, folder):
             fleet.shrink_disks("700m")
         for company, name in [("korvath", "colleague"), ("rival", "rival")] * plan.others:
             fleet.enrol(company, name)
+        if plan.competitor:
+            fleet.enrol("rival", "rival")
         record.add("facts", t0=now(), unix=time.time(), seed=seed, plan=dataclasses.asdict(plan), **facts)
         clients = Clients(fleet, record, facts, plan, seed)
         nemesis = Nemesis(fleet, clients, record, plan, seed)
@@ -114,6 +126,10 @@ def make_record(plan, seed, seconds, folder):
             wind_down(clients, record, patience_s=0)  # a request that was under way may have added runs
             inspect(fleet, clients)
             listed = clients.list_all(None, "closer").get("runs", ())
+            if plan.archives:
+                look_into_archives(fleet, record, {run[0] for run in listed}, clients.runs.keys())
+                nemesis.forget_caches()
+                inspect(fleet, clients)
             for index, run in enumerate(listed):
                 if clients.large and run[3] == -1 and index % 25:  # a thousand empty results would take long
                     continue
@@ -142,6 +158,8 @@ def make_record(plan, seed, seconds, folder):
                 for name in ("stale", "seats", "stamps", "starts")
             }
             record.add("models", t0=now(), **logs)
+            record.add("audit", t0=now(), copies=fleet.copies(now() - time.time()))
+            record.add("keys", t0=now(), intermediates=fleet.intermediates())
             for name in clients.members:
                 clients.list_all(name, "closer", op="final list")
         finally:

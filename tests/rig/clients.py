@@ -331,13 +331,7 @@ class Clients:
         for batch in self.large[:2]:
             if any(run.batch == batch for run in self.live(ended=False)):
                 self.cancel(None, who, batch)
-        batch = rng.choice(self.large[2:])
-        self.call("pause", self._any(rng), who, lambda c: {"said": c.pause(batch)}, target=batch)
-        self.status(None, who, [batch])
-        self.done.wait(rng.uniform(2, 7))
-        answer = {"outcome": "unavailable"}
-        while answer["outcome"] == "unavailable":
-            answer = self.call("resume", None, who, lambda c: {"said": c.resume(batch)}, target=batch)
+        self._pause(rng, who, rng.choice(self.large[2:]), rng.uniform(2, 7))
         return 10.0
 
     def _submitter(self, rng, who):
@@ -468,6 +462,60 @@ class Clients:
             )
         return 0.7
 
+    def _archivist(self, rng, who):
+        """Notes which batches have moved, and reads one of them."""
+        answer = self.call(
+            "batches",
+            self._any(rng),
+            who,
+            lambda client: {"archived": [batch.id for batch in client.batches() if batch.is_archived]},
+        )
+        if runs := [run for run in self.live(ended=True) if run.batch in answer.get("archived", ())]:
+            self.fetch(self._any(rng), who, rng.choice(runs), True)
+        return 0.4
+
+    def _pauser(self, rng, who):
+        runs = [run for run in self.live(ended=False) if run.state == "running"]
+        if self.submitting and runs:
+            self._pause(rng, who, rng.choice(runs).batch, rng.choice([0, rng.uniform(0, 4), 14]))
+        return 2.0
+
+    def _pause(self, rng, who, batch, seconds):
+        self.call("pause", self._any(rng), who, lambda c: {"said": c.pause(batch)}, target=batch)
+        self.status(None, who, [batch])
+        self.done.wait(seconds)
+        answer = {"outcome": "unavailable"}
+        while answer["outcome"] == "unavailable":
+            answer = self.call("resume", None, who, lambda c: {"said": c.resume(batch)}, target=batch)
+
+    def _rival_at_work(self, rng, who):
+        """Another company keeps a batch going. In some runs, a model that does not repeat itself stands
+        in for the pure one."""
+        if not self.submitting:
+            return 1.0
+        tag, scenarios = self._draw(rng, 3)
+        if "pure" in (last := scenarios[-1]).units:
+            at = float(rng.randrange(500, round(last.stop_s / last.step_s) // 3))  # before any stop
+            unit = replace(last.units["pure"], model="heron/fickle", parameters={"at": at})
+            scenarios[-1] = replace(last, name=f"fickle-{last.name}", units=last.units | {"pure": unit})
+        answer, runs = {"outcome": "unavailable"}, []
+        while answer["outcome"] == "unavailable":
+            answer = self.call(
+                "their submit", None, who, lambda c: {"id": c.submit(scenarios, key=tag).batch}
+            )
+
+        def look(client):
+            runs[:] = client.status(answer["id"], brief=True)
+            return {"runs": [brief(run) for run in runs]}
+
+        while answer["outcome"] == "ok" and not (runs and all(run.state in ENDED for run in runs)):
+            self.call("their status", None, who, look)
+            time.sleep(0.3)
+        for run in runs:
+            if run.state == "finished":
+                self.fetch(None, who, run, False, op="their rows")
+        return 0.1
+
     def _delete(self, rng, who, target):
         self.doomed.add(target)
         answer = self.call(
@@ -542,6 +590,11 @@ class Clients:
             (self._colleague, 1),
             (self._rival, 1),
         ] * self.plan.others
+        kinds += [
+            (self._archivist, self.plan.archives),
+            (self._pauser, self.plan.pauses),
+            (self._rival_at_work, self.plan.competitor),
+        ]
         for step, count in kinds:
             for index in range(count):
                 self._threads.append(

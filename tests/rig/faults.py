@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import os
 import random
+import re
 import resource
 import shutil
 import signal
@@ -19,7 +20,7 @@ from msgspec import structs
 
 from convoy.wire.formats.packed_batch import pack_scenarios
 from convoy.wire.messages import requests
-from rig.fleet import stat
+from rig.fleet import ARCHIVES, stat
 from rig.odd import SWAPPED
 
 now = time.monotonic
@@ -627,7 +628,7 @@ class Nemesis:
             unit.host
             for run in self.clients.live(ended=False)
             for name, unit in run.units.items()
-            if name in ("costly", "flawed", "hoarder")
+            if name in ("costly", "flawed", "hoarder", "pure")
             and unit.host
             and 1000 < (run.saved_step or 0) < run.steps - 2000
         ]
@@ -882,6 +883,50 @@ class Nemesis:
             self.version = 1 - self.version
             self.fault("FMU replaced", "harmless", [SWAPPED.split("/")[0]], begin, version=self.version)
 
+    # Archives, keys and shares
+
+    def archive_down(self, rng):
+        """One or both, as when a mount is missing."""
+
+        def move(old, new):
+            for name in names:
+                (self.fleet.folder / f"{name}{old}").rename(self.fleet.folder / f"{name}{new}")
+
+        with self.claim(names := rng.sample(ARCHIVES, rng.choice([1, 1, 2]))):
+            self.fault(
+                f"{len(names)} archives down",
+                "archive",
+                names,
+                lambda: move("", ".away"),
+                self.span(rng),
+                lambda: move(".away", ""),
+            )
+
+    def archive_damaged(self, rng):
+        def begin():
+            paths = list((self.fleet.folder / ARCHIVES[0]).glob("*/*"))
+            for path in rng.sample(paths, len(paths) // 2):
+                with contextlib.suppress(OSError):
+                    flip([path], rng, 1) if rng.random() < 0.6 else path.unlink()
+
+        self.fault("archive damaged", "harmless", ARCHIVES[:1], begin)
+
+    def forget_caches(self):
+        with self.claim(names := list(self.members), 30):
+            self.out("all brokers kill", "kill", names, 0)
+
+    def rotate(self, rng):
+        def begin():
+            said = self.fleet.convoy("rotate", self.fleet.dir).stdout
+            self.record.add("rotation", t0=now(), number=int(re.search(r"intermediate (\d+)", said)[1]))
+
+        with self.claim(["membership"]):  # one operator does both
+            self.fault("keys rotated", "harmless", ["authority"], begin)
+
+    def share(self, rng):
+        words = "share", "rival", rng.choice([1, 2, 4])
+        self.fault("share changed", "harmless", ["rival"], lambda: self.fleet.admin(*words))
+
     # Running
 
     def _lane(self, weights, rng):
@@ -955,6 +1000,9 @@ class Nemesis:
             "drivers": {"driver": 12},
             "driver storms": {"driver_storm": 6},
             "stopped drivers": {"drivers_left_stopped": 1},
+            "archives": {"archive_down": 1, "archive_damaged": 1},
+            "rotate": {"rotate": 1},
+            "shares": {"share": 10},
             "runners": {"runner": 1},
             "any broker": {"any_broker_killed": 1},
             "crawl": {"broker_crawls": 8},

@@ -11,11 +11,14 @@ import ssl
 import subprocess
 import sys
 import tomllib
+import zipfile
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
 
 ENDED = {"finished", "failed", "cancelled"}
+ARCHIVES = ["archive-damaged", "archive-sound"]
 
 
 def sha(data):
@@ -27,9 +30,10 @@ def matrix(table, columns):
     return np.column_stack([table[name].to_numpy().astype(np.float64) for name in columns])
 
 
-def write_fleet(folder, suppliers, brokers=3, replicas=3, witness=True, sites=1, **overrides):
+def write_fleet(folder, suppliers, brokers=3, replicas=3, witness=True, sites=1, archives=False, **overrides):
     text = f"[brokers]\ncount = {brokers}\nreplicas = {replicas}\nwitness = {json.dumps(witness)}\n"
     text += f"sites = {sites}\nround_trip_ms = 10\n" * (sites > 1)
+    text += f"archive = {json.dumps(ARCHIVES)}\n" * archives
     for name, entry in suppliers.items():
         text += f"[suppliers.{name}]\n" + "".join(
             f"{k} = {json.dumps(v)}\n" for k, v in (entry | overrides).items()
@@ -225,7 +229,6 @@ class Fleet:
         """Searches brokers' folders, and every zstd frame in them, for pieces of FMUs and for `secrets`,
         which are pieces of their states."""
         import sqlite3
-        import zipfile
 
         import zstandard
 
@@ -257,6 +260,35 @@ class Fleet:
             except (sqlite3.Error, zstandard.ZstdError, UnicodeDecodeError):
                 pass  # we damaged it ourselves
         return searched, sorted(found)
+
+    def archived(self, archive):
+        """The runs of which an archive has any part, in files that match their names."""
+        runs = set()
+        for path in (self.folder / archive).glob("*/*-*"):
+            with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(path) as file:
+                if sha(path.read_bytes()) in path.name:
+                    runs |= {f"{path.parent.name}-{int(name.split('/')[0])}" for name in file.namelist()}
+        return sorted(runs)
+
+    def copies(self, offset_s):
+        """Those whose start and end are both in an audit log, with `offset_s` added to their times."""
+        found = {}
+        for path in self.dir.glob("nodes/*/data/audit/*.jsonl"):
+            for line in path.read_bytes().splitlines():
+                with contextlib.suppress(ValueError, KeyError):  # we damaged it ourselves
+                    entry = json.loads(line)
+                    found.setdefault((path, entry["copy"]), {"host": path.parents[2].name}).update(
+                        {entry["event"]: datetime.fromisoformat(entry["time"]).timestamp() + offset_s},
+                        run=entry["run"],
+                        models=entry["models"],
+                        cpu_s=entry.get("cpu_s", 0),
+                    )
+        return [copy for copy in found.values() if {"started", "ended"} <= copy.keys()]
+
+    def intermediates(self):
+        done = self.convoy("members", "--json", "--profile", self.operator)
+        brokers = json.loads(done.stdout)["brokers"] if not done.returncode else []
+        return {each["name"]: each.get("intermediate", 0) for each in brokers}
 
     def tracebacks(self):
         found = []

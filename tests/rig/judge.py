@@ -17,14 +17,9 @@ from pathlib import Path
 import numpy as np
 
 from rig import oracle
+from rig.more_rules import ENDED, RULES, SETTLE_S, batch_of
 
-ENDED = {"finished", "failed", "cancelled"}
-SETTLE_S = 10.0  # the documents allow 3 s to notice a lost supplier; `convoy fleet chaos` allows 10
 WAITS = re.compile("It waits (until|for) earlier runs|has paused its batch")  # a run that has no log yet
-
-
-def batch_of(run):
-    return run.split("-")[0]
 
 
 class Floor:
@@ -55,10 +50,12 @@ class Judge:
             list
         )  # run: (t0, t1, state, saved, waiting_for, master, error, event, other fields), by t1
         self.names, self.placed = {}, defaultdict(list)
-        for op in ("status", "list", "cancel", "final list"):
+        self.theirs = defaultdict(list)  # as `seen`, for the runs of a second company
+        for op in ("status", "list", "cancel", "final list", "their status"):
+            seen = self.theirs if op == "their status" else self.seen
             for event in self.ops[op]:
                 for run, name, *rest, more in event.get("runs", ()):
-                    self.seen[run].append((event["t0"], event["t1"], *rest, event, more))
+                    seen[run].append((event["t0"], event["t1"], *rest, event, more))
                     self.names[run] = name
         for sightings in self.seen.values():
             sightings.sort(key=lambda s: s[1])
@@ -530,6 +527,8 @@ class Judge:
             )
             pauses = sum(  # each ends the copies that it has then
                 each["target"] == batch_of(run)
+                and each["outcome"] != "refused"
+                and not any(each["t1"] < s[0] for s in waits)
                 and each["t0"] < max(starts)
                 and min(starts) < each["t1"] + SETTLE_S
                 for each in (self.ops["pause"] if starts else ())
@@ -558,7 +557,7 @@ class Judge:
     def others_go_on(self):
         """10 s after the last change, with nothing that it needs in trouble, a running run saves within 5
         s, or at its end repeats steps."""
-        for run, seen in self.seen.items():
+        for run, seen in (self.seen | self.theirs).items():
             right, since = self.scenario(run), None
             needs = ("broker-", *(model.split("/")[0] for model in right["units"].values()))
             spans = [
@@ -596,8 +595,8 @@ class Judge:
         reruns = {e["batch"] for e in self.acks if e["op"] == "rerun"}
         doubtful = Counter(e["names"][0] for e in self.ops["rerun"] if e["outcome"] not in ("ok", "refused"))
         held = defaultdict(dict)
-        for run, name in self.names.items():
-            held[batch_of(run)][run] = name
+        for run in self.seen:
+            held[batch_of(run)][run] = self.names[run]
         for event in self.acks:
             held[event["batch"]].update(event["ids"])
             if [name for _, name in event["ids"]] != event["names"]:
@@ -816,9 +815,7 @@ class Judge:
             crashes = (
                 supplier == "petrel" and self.scenario(run)["units"].get("failing") == "petrel/crashing"
             )  # its own worker
-            if not blamed and not crashes and any(born < e["t0"] < shown for e in self.ops["override"]):
-                self.admitted["an accepted loss rebuilds every unit"] += 1
-            elif not blamed and not crashes:
+            if not blamed and not crashes and not self.tried("pause", run, shown):
                 self.broke(
                     "only lost units are rebuilt",
                     shown,
@@ -950,6 +947,8 @@ class Judge:
             self.pauses,
         ):
             rule()
+        for rule in RULES:
+            rule(self)
         return {
             "plan": self.plan["name"],
             "seed": self.facts["seed"],

@@ -197,6 +197,16 @@ def build_contained_models(folder, has_ballast):
             fmi,
             step=mix,
         )
+    # These two read no environment, so they begin pure. One takes in a clock or a lot, once, at step `at`.
+    burn = "for (volatile int j = 0; j < 150000; j++) {}" + mix
+    draw = """if (R[3] && m->s.k == R[3]) {
+        struct timespec c;
+        m->s.k % 2 ? clock_gettime(CLOCK_REALTIME, &c) : getrandom(&c, sizeof c, 0);
+        R[5] += c.tv_nsec % 1000000007; }"""
+    for name, step in ("pure", burn), ("fickle", burn + draw):
+        variables = [*PASS, var("sum", 5, "output")]
+        top = "#include <time.h>\n#include <sys/random.h>"
+        build_model(folder, f"heron/{name}", variables, step=step, top=top)
     # Its state is in a global, the heap and libc's generator. One build cannot save; the other saves none
     # of those.
     hoard = """
@@ -332,6 +342,8 @@ def dress(path, index, extras, is_real, seed):
         )  # it shows from then on
     if "hoarder" in chosen:
         insert("hoarder", f"heron/hoarder{index % 2}", 1)
+    if "pure" in chosen:
+        insert("pure", "heron/pure", 0)
     if "coupling" in chosen:
         couple(spec, rng, insert)
     if "stamps" in chosen:
@@ -352,6 +364,7 @@ def draw_rules(rng, rows, measures, prefix=""):
     columns = list(measures)
     lively = [i for i in range(len(columns)) if len(np.unique(rows[:, i])) > len(rows) // 2]
     checks, figures = {}, {}
+    lively = lively or [0]
 
     def rule():
         entry = {"signal": columns[i := rng.choice(lively)]}

@@ -32,6 +32,9 @@ class Plan:
     large_batches: int = 0  # of 600 runs each, which are paused, resumed and cancelled
     same_names: bool = False  # each batch has the names of the last, changed or not
     burst_gap_s: float = 0.0  # submissions come only this often, so that links rest between
+    archives: bool = False  # two folders
+    pauses: bool = False  # of batches under way
+    competitor: bool = False  # a second company, which runs the same scenarios
 
 
 NIGHT = {"night": (7, 2000), "hard": (3, 1000), "open": (4, 12000), "delayed": (2, 8000)}
@@ -349,6 +352,56 @@ PLANS = {
             hosts=2,
             open_runs=12,
             extras={"seated": 0.4, "checks": 0.5, "stop": 0.3},
+        ),
+        *(
+            Plan(
+                name,
+                {"open": (5, 1200), "tiny": (4, 2500)},
+                lanes,
+                brokers=brokers,
+                hosts=1,
+                open_runs=16,
+                gap_s=5,
+                archives=True,
+                extras={"table": 0.6, "failing": 0.15, "checks": 0.7},
+            )
+            for name, brokers, lanes in [
+                ("archive", 3, ("archives", "outages", "late+hosts")),
+                ("archive-power", 3, ("archives", "power", "disks")),
+                ("archive-members", 4, ("archives", "members+rotate", "disks")),
+                ("archive-restores", 3, ("archives", "two disks")),
+                ("archive-write-off", 3, ("archives", "write-off")),
+            ]
+        ),
+        Plan(
+            "pure",
+            {"tiny": (5, 8000)},
+            ("costly+hosts", "hosts+stores+moves", "brokers"),
+            tuned=False,
+            open_runs=8,
+            competitor=True,
+            extras={"pure": 1},
+        ),
+        Plan(
+            "shares",
+            {"open": (5, 5000), "night": (2, 2000)},
+            ("outages+hosts", "hosts+shares"),
+            hosts=2,
+            open_runs=14,
+            gap_s=9,
+            pauses=True,
+            competitor=True,
+            settings={"cores": 1},
+            extras={"pure": 0.6, "seated": 0.4, "checks": 0.5, "stop": 0.3, "stamps": 0.4},
+        ),
+        Plan(
+            "rotate",
+            {"open": (6, 3000), "night": (2, 1000)},
+            ("rotate", "brokers+members", "hosts"),
+            hosts=2,
+            open_runs=12,
+            gap_s=7,
+            extras={"checks": 0.5},
         ),
         Plan("storm", NIGHT, STORM),
         Plan("defaults", LOCKSTEP, STORM, tuned=False, open_runs=40),

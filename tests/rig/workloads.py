@@ -139,7 +139,7 @@ def build(folder, plan, seed):
             name: entry | {"defaults.shared_paths": [str(folder / "site")]}
             for name, entry in odd.SUPPLIERS.items()
         }
-        if plan.extras.keys() & {"hoarder", "coupling"}:
+        if plan.extras.keys() & {"hoarder", "coupling", "pure"}:
             odd.build_contained_models(folder, "ballast" in plan.extras)
             suppliers["heron"] = {"round_trip_ms": 20, "models": "models/heron"}
         reals = {
@@ -166,6 +166,8 @@ def build(folder, plan, seed):
         chosen[path] = set()
         suppliers["pilotlab"] = suppliers["pilotlab"] | {"policy.route.customers": ["korvath", "rival"]}
         facts |= {"open to all": "route", "open suppliers": ["pilotlab"]}
+    for entry in suppliers.values() if plan.competitor else ():
+        entry["defaults.customers"] = ["korvath", "rival"]
     replaced = not plan.extras and any("stores" in lane for lane in plan.lanes)
     scratches = [folder / f"v{version}" for version in range(1 + replaced)]
     for version, scratch in enumerate(scratches):
