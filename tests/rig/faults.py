@@ -338,7 +338,7 @@ class Nemesis:
         off, and two are added."""
         if self.changes:
             raise Busy
-        with self.claim(list(self.members), 10):
+        with self.claim([*self.members, "membership"], 10):
             first, second, whole = rng.sample(self.members, 3)
             if any(self.fleet.health(name) != "up" for name in self.members):
                 raise Busy

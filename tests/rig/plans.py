@@ -369,8 +369,8 @@ PLANS = {
                 ("archive", 3, ("archives", "outages", "late+hosts")),
                 ("archive-power", 3, ("archives", "power", "disks")),
                 ("archive-members", 4, ("archives", "members+rotate", "disks")),
-                ("archive-restores", 3, ("archives", "two disks")),
-                ("archive-write-off", 3, ("archives", "write-off")),
+                ("archive-restores", 3, ("archives+rotate", "two disks")),
+                ("archive-write-off", 3, ("archives+rotate", "write-off")),
             ]
         ),
         Plan(
