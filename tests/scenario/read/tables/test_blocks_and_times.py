@@ -8,7 +8,7 @@ from openpyxl.comments import Comment
 from support.scenario import floats, plans, refusal, vehicle, wire
 
 from convoy.errors import Refused
-from convoy.scenario.read.tables import table_file
+from convoy.scenario.read.tables import table_file, time_columns
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.semantics.table_sampling import table_rows
 
@@ -224,6 +224,7 @@ def test_a_second_table_is_noticed_within_a_range_or_by_its_length(tmp_path, csv
      "w,time,v,x\n0,0,1,0\n0,9,3,2", "time,w,x [ms],v\n0,0,0,1\n9,0,9,3",
      "time,w,x,v\n0,0,900,1\n9,0,909,3", "time,w,x,v\n0,0,0:00:00,1\n9,0,0:00:02,3",
      "time,w,v,x\n0,5,1,0\n9,0,3,2", "time,w,v,u,x\n0,,1,7,0\n9,5,3,7,2",
+     "time,phase,v,x\n0,town,1,0\n9,road,3,2",
      "time,w,x,v\n0,0,0,1\n1,0,2,1\n2,0,2,3\n9,0,4,3"],
 )  # fmt: skip
 def test_so_is_one_of_the_same_length_whatever_the_headings(tmp_path, csv):  # bug 294
@@ -268,6 +269,33 @@ def test_nor_is_a_row_of_sums_with_no_label(tmp_path, values, last):  # bug 804
 def test_numbers_that_add_up_by_chance_are_samples(tmp_path, values):
     csv = "".join(["time,v\n", *(f"{time},{value}\n" for time, value in enumerate(values))])
     assert read(tmp_path, csv)[1] == values
+
+
+@pytest.mark.parametrize("held", [0, 1], ids=["a flat road", "a brake that stays on"])
+def test_a_value_that_is_only_held_shows_no_sum(tmp_path, held):  # bug 1660
+    csv = f"time,v,w\n0,0,0\n10,50,0\n20,50,{held}\n30,0,{held}"
+    assert read(tmp_path, csv, "v", "w") == ([0, 10, 20, 30], [0, 0, 50, 0, 50, held, 0, held])
+
+
+def test_an_unused_column_is_parsed_only_while_it_rises(tmp_path, monkeypatch):  # bug 1660
+    parsed, number = [], time_columns._number
+    monkeypatch.setattr(time_columns, "_number", lambda cell, mark: parsed.append(cell) or number(cell, mark))
+    csv = "time,w,v,x,y\n" + "".join(f"{k},0,1,{k % 5},7\n" for k in range(1000))
+    assert read(tmp_path, csv)[1] == [1] * 1000
+    assert 0 < len(parsed) < 20
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 1661")
+@pytest.mark.parametrize("csv", ["time,v\n0,0\n10,1\n20,2\n30,3", "time,w,v,fuel [l]\n0,5,1,0\n9,0,3,2"])
+def test_a_short_ramp_and_a_rising_volume_are_read(tmp_path, csv):
+    assert read(tmp_path, csv)[1][-1] == 3
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1662")
+@pytest.mark.parametrize("last", [40, 9.75], ids=["of hidden digits", "a mean"])
+def test_a_short_tables_summary_is_noticed_though_its_used_values_do_not_add_up(tmp_path, last):
+    with pytest.raises(Refused):
+        read(tmp_path, f"time,v\n0,0\n10,13\n25,13\n40,13\n75,{last}")
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="bugs 370, 386 and 448")

@@ -112,12 +112,7 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
     cells, used = sheet.header.cells, set(block.used)
     start = block.columns.start if min(used) < block.time else block.time + 1
     earlier = {*range(block.columns.start, max(used))} - {block.time}
-    has_other_values = max(used) < block.time or any(
-        numerals.starts_number(row.cells[place]) or row.cells[place].lower() in numerals.TRUTH
-        for row in sheet.rows
-        for place in earlier
-    )
-    stop = block.columns.stop if has_other_values else max(used)
+    stop = block.columns.stop if earlier or max(used) < block.time else max(used)
     last = sheet.rows[-1].cells
     for place in reversed(range(start, stop)):
         is_shorter = not last[place] and not all(last[each] for each in used if each > place)
@@ -140,9 +135,10 @@ def _refuse_summary(
     sheet: Sheet, block: Block, times_s: NDArray[np.float64], columns: list[NDArray[np.float64]]
 ) -> None:
     """A row of maxima repeats the last time, just as a jump does. A row of sums passes for a late sample."""
-    if len(times_s) < 2 or all(each[-1] == each[-2] or math.isnan(each[-1]) for each in columns):
+    changed = [each for each in columns if len(each) > 1 and each[-1] != each[-2] and not np.isnan(each[-1])]
+    if not changed:
         return
-    sums = [each for each in columns if _ends_in_sum(each)]
+    sums = [each for each in changed if _ends_in_sum(each)]
     if times_s[-1] == times_s[-2]:
         doubt, summary, sample = "repeats the last time with other values", "maxima", "a jump"
     elif (_ends_in_sum(times_s) and (sums or _is_no_chance(times_s))) or any(map(_is_no_chance, sums)):

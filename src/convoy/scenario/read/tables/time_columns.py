@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import operator
 import re
 from collections.abc import Collection, Iterator, Sequence
 
@@ -102,10 +103,13 @@ def are_other_times(numbers: Sequence[float], times: Sequence[float]) -> bool:
     return (
         len(numbers) > 1
         and numbers[0] < numbers[-1]
-        and all(a <= b for a, b in itertools.pairwise(numbers))
-        and all(a < c for a, c in zip(numbers, numbers[2:], strict=False))
+        and _keep_rising(numbers)
         and not all(map(math.isclose, numbers, times))
     )
+
+
+def _keep_rising(numbers: Sequence[float]) -> bool:
+    return all(map(operator.le, numbers, numbers[1:])) and all(map(operator.lt, numbers, numbers[2:]))
 
 
 def may_start_table(
@@ -119,12 +123,14 @@ def may_start_table(
     if unit and measures.usual(unit) and not is_unit(unit):
         return False
     scale = measures.COMMON[measures.of_time(unit or "") or "s"].factor
-    pairs = [
-        (_number(cell, mark) * scale if (clock := clock_s(cell)) is None else clock, own_s)
-        for row, own_s in zip(sheet.rows, times_s, strict=True)
-        if (cell := row.cells[place].removesuffix(f" {unit}"))
-    ]
-    if are_other_times([pair[0] for pair in pairs], [pair[1] for pair in pairs]):
+    numbers, beside_s = [], []
+    for row, own_s in zip(sheet.rows, times_s, strict=True):
+        if cell := row.cells[place].removesuffix(f" {unit}"):
+            numbers.append(_number(cell, mark) * scale if (clock := clock_s(cell)) is None else clock)
+            beside_s.append(own_s)
+            if not _keep_rising(numbers[-3:]):
+                break  # a wide log has many such columns
+    if are_other_times(numbers, beside_s):
         return True
     is_namesake = is_shorter or bool(_LIKE_TIME.match(sheet.header.cells[place]))
     return runs_apart(sheet, place, unit, mark, times_s, is_namesake)
