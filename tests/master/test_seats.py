@@ -449,6 +449,19 @@ def test_seats_go_by_shares_and_not_by_age(other, least, most):
     assert least < later / earlier < most
 
 
+@pytest.mark.parametrize(
+    "is_late", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bug 1600"))]
+)
+def test_hosts_learn_a_companys_share(is_late):
+    world = limited(LIMITS[0], {})
+    run = world.submit(toys.ring(["ash", "birch"], 20000), scouts=False)
+    if is_late:
+        world.until(lambda: run.status().saved_step > 10)
+    world.masters.shares[run.job.customer] = 3.0
+    world.run(15)
+    assert {each.place.share for each in world.hosts["birch-1"].agent.tenants.values()} == {3.0}
+
+
 @pytest.mark.parametrize("limit", LIMITS)
 def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_next_in_line(limit):
     world, scenario = limited(limit, {}), toys.ring(["ash", "birch"], 200)

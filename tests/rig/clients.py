@@ -510,6 +510,8 @@ class Clients:
 
         while answer["outcome"] == "ok" and not (runs and all(run.state in ENDED for run in runs)):
             self.call("their status", None, who, look)
+            if self.done.is_set():  # a loop that has lost its scouts would take minutes
+                self.call("their cancel", None, who, lambda c: {"count": len(c.cancel(answer["id"]))})
             time.sleep(0.3)
         for run in runs:
             if run.state == "finished":

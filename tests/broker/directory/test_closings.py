@@ -259,6 +259,16 @@ def test_a_loss_waits_for_a_host_that_only_another_host_knows_of(ash):
     assert {host.serves() for host in hosts} == {"a"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1601")
+def test_a_loss_opens_nothing_that_an_unknown_host_remembers_closed(ash):
+    backup, ash.down = list(ash.log), set(ash.hosts.values())
+    late = ash.add("ash-3")
+    ash.settle(late.edit("a"))
+    ash.down = {late}
+    ash.accept_loss(backup)
+    assert "b" not in ash.hosts["ash-1"].serves()
+
+
 def test_a_loss_opens_nothing_of_a_supplier_that_has_only_short_lived_hosts(monkeypatch):  # bug 1281
     monkeypatch.setattr(Register, "is_short_lived", lambda *_: True)
     ash = Supplier()
