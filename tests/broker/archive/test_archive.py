@@ -142,7 +142,6 @@ def test_a_run_that_a_restore_leaves_on_no_disk_is_found_in_the_archive():
     assert [cluster.rows(run) for run in runs] == [toys.lockstep(ring(5))] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1520")
 def test_a_forgotten_batch_outlasts_an_archive_that_looks_empty_for_a_while():
     cluster = ArchivingCluster()
     runs, backups, [store] = cluster.submit([ring(5)]), back_up(cluster), cluster.stores
@@ -156,6 +155,27 @@ def test_a_forgotten_batch_outlasts_an_archive_that_looks_empty_for_a_while():
     store.objects = objects
     cluster.run(10)
     assert cluster.rows(runs[0]) == toys.lockstep(ring(5))
+
+
+def test_runs_that_seemed_deleted_come_back_as_files_are_copied_in_but_a_deleted_one_does_not():
+    cluster = ArchivingCluster()
+    runs, backups, [store] = cluster.submit([ring(5)] * 3), back_up(cluster), cluster.stores
+    await_archiving(cluster)
+    cluster.demand(rq.Delete(runs[1]))
+    cluster.run(10)
+    objects, store.objects = store.objects, {}
+    reboot(cluster, list(backups), backups)
+    for run in runs[:2]:
+        cluster["b1"].logs.delete(run)
+    cluster.run(15)
+    cluster.demand(rq.Override([], True), who=OPERATOR)
+    await_archiving(cluster)
+    assert [each.id for each in cluster.status()] == runs[2:]
+    for key in sorted(objects, reverse=True):
+        store.objects[key] = objects[key]
+        cluster.run(10)
+    assert [cluster.rows(run) for run in runs[::2]] == [toys.lockstep(ring(5))] * 2
+    assert "was deleted" in cluster.refusal(rq.GetRows(runs[1]))
 
 
 def batches(cluster):

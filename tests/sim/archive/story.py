@@ -55,6 +55,7 @@ class Archiving(Operations):
         self.scenarios, self.dropped = {}, set()  # by run; the runs that were seen to have left the disks
         acts = [self.suffer] * 3 + [self.delete_run, self.lose_files, self.empty_a_disk, self.forget_seals]
         self.acts = random.choices([*acts, self.go_back_past_deletions], k=3)
+        self.acts += [self.forget_seals_unmounted] * (seed % 3 == 1)
         self.acts += [self.lose_brokers] * (seed % 3 == 0)
         self.note(f"{count} brokers, witness {witness}, {archives} archives, {self.limits}")
 
@@ -161,6 +162,22 @@ class Archiving(Operations):
         self.finish(self.work())
 
     def forget_seals(self):
+        self.go_back_past_a_seal()
+        self.accept_loss()
+
+    def forget_seals_unmounted(self):
+        """The archives look empty during the override. What is written meanwhile may be hidden later."""
+        self.go_back_past_a_seal()
+        hidden = [store.objects for store in self.cluster.stores]
+        for store in self.cluster.stores:
+            store.objects = {}
+        self.accept_loss()
+        self.cluster.run(self.random.uniform(0, 30))
+        for store, objects in zip(self.cluster.stores, hidden, strict=True):
+            store.objects = objects | self.random.choice([{}, store.objects])
+        self.cluster.run(30)
+
+    def go_back_past_a_seal(self):
         """The directory goes back to before a seal, but one broker remembers that it dropped the logs."""
         runs = self.work()
         self.cluster.run(0.3)
@@ -169,7 +186,6 @@ class Archiving(Operations):
         self.check_sound()
         self.reboot(disks)
         self.cluster[self.up()].logs.delete(self.random.choice(runs))
-        self.accept_loss()
 
     def go_back_past_deletions(self):
         """What a deletion has taken from the archive stays deleted, and the rest of its batch whole."""

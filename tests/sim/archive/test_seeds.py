@@ -19,19 +19,20 @@ def always(value):
 
 
 @pytest.mark.parametrize(
-    ("name", "planted", "act", "words"),
+    ("names", "planted", "act", "words"),
     [
         ("sealing.read_back", "", "suffer", "dropped early"),
-        ("removal.find_again", False, "forget_seals", "denied"),
+        ("removal.find_again archivist.find_again", False, "forget_seals", "denied"),
         ("archivist.find_again", False, "go_back_past_deletions", "the finished runs"),
         ("archivist.Archivist._is_void", False, "delete_run", "not deleted, only"),
     ],
 )
-def test_a_planted_bug_is_caught(name, planted, act, words, monkeypatch):
+def test_a_planted_bug_is_caught(names, planted, act, words, monkeypatch):
     class Aimed(Archiving):
         def __init__(self, seed):
             super().__init__(seed)
             self.acts = [getattr(self, act)]
 
-    monkeypatch.setattr(f"convoy.broker.upkeep.{name}", always(planted))
+    for name in names.split():
+        monkeypatch.setattr(f"convoy.broker.upkeep.{name}", always(planted))
     assert any(words in (failure(Aimed, seed) or "") for seed in range(30))

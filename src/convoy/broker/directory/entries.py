@@ -109,6 +109,7 @@ class Deleted(Entry, frozen=True):
     index: int | None  # None: all its runs
     act: Act | None = None
     retention_days: float | None = None  # if that is why: the entry is void under another setting
+    is_inferred: bool = False  # after a restore, from a dropped log. A seal that is found undoes it.
 
 
 class Kept(Entry, frozen=True):

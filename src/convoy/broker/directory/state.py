@@ -131,6 +131,7 @@ class Directory:
         self._by_key: dict[tuple[str, str], str] = {}
         self._abandoned: set[str] = set()
         self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
+        self._inferred: dict[str, tuple[Batch, set[int]]] = {}  # with the runs that only seem deleted
         # Before 0.5.0 a revocation forgot no model, so one that another host offered was not recorded again.
         self._set_aside: dict[str, catalogue_limit.Versions] = {}
         self._lifted: dict[tuple[str, str], int] = {}  # by supplier and revoked host: its last revision
@@ -264,6 +265,10 @@ class Directory:
         """Their indexes, in a batch that has others left."""
         return self._deleted.get(batch, set())
 
+    def seemingly_deleted(self, batch: str) -> set[int]:
+        """The indexes of runs whose logs were dropped for a reason that a restore has erased."""
+        return self._inferred[batch][1] if batch in self._inferred else set()
+
     def stage(self, log: str) -> Stage:
         batch_id, index = batches.split(log)
         backlog = self.backlogs.get(batch_id)
@@ -352,16 +357,29 @@ class Directory:
 
     def _seal(self, entry: Archived) -> None:
         batch, last = entry.batch, self.seals.get(entry.batch)
-        is_next = self.fate(batch) == "committed" and entry.replaces == (last and last.index)
-        if is_next and not self._spares(batch, entry.rows_days, self.rows_days):
+        if entry.replaces != (last and last.index):
+            return
+        if entry.was_found and self.seemingly_deleted(batch):
+            whole, found = self._inferred.pop(batch)
+            self._deleted[batch] = self._deleted.get(batch, set(range(whole.runs))) - found
+            self.batches[batch] = whole
+            self.backlogs.pop(batch, None)
+        if self.fate(batch) == "committed" and not self._spares(batch, entry.rows_days, self.rows_days):
             self.seals[batch] = entry
             if batch in self.backlogs and not self.backlogs[batch].is_over:  # an override has undone its end
                 del self.backlogs[batch]
 
     def _delete(self, entry: Deleted) -> None:
         batch = self.batches.get(entry.batch)
-        if batch is None or not batch.packed:
+        if batch is None:
             return
+        named = set(range(batch.runs)) if entry.index is None else {entry.index}
+        if not entry.is_inferred:
+            self.seemingly_deleted(batch.id).difference_update(named)
+        if not batch.packed:
+            return
+        if entry.is_inferred:
+            self._inferred.setdefault(batch.id, (batch, set()))[1].update(named - self.deleted_runs(batch.id))
         if entry.act:
             self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
         deleted = self._deleted.setdefault(batch.id, set())
@@ -374,7 +392,8 @@ class Directory:
             del self._deleted[batch.id]
             self.backlogs.pop(batch.id, None)
             self.pauses.pop(batch.id, None)
-            self.kept.pop(batch.id, None)
+            if not self.seemingly_deleted(batch.id):
+                self.kept.pop(batch.id, None)
             self.seals.pop(batch.id, None)
             self.running_time.forget(batch.id)
 

@@ -32,21 +32,33 @@ _SAMPLE_S = 10.0  # between two files that the cluster reads only to check them
 _LOOKS_A_SLICE = 1000
 
 
-async def find_again(cluster: Cluster, batch: str) -> bool:
-    """Looks for a seal that a restore has made the directory forget. Of several, it takes the fullest."""
+def _in_doubt(cluster: Cluster, batch: str) -> set[int]:
+    """The numbers of the runs that seem deleted, perhaps only because an archive was not mounted."""
+    return {index + 1 for index in cluster.directory.seemingly_deleted(batch)}
+
+
+async def find_again(cluster: Cluster, batch: str, only_more: bool = False) -> bool:
+    """Looks for a seal that a restore has made the directory forget. Of several, it takes the fullest.
+
+    With `only_more`, it must be whole, and have a run that seems deleted.
+    """
     archive, old = cluster.archive, cluster.directory.seals.get(batch)
     if not archive.stores.all and any(beat.has_archive for beat in cluster.peers.beats.values()):
         raise Unavailable(f"the broker.toml of {cluster.name} names no archive")
     present = set[str]().union(*await archive.stores.listings(batch))
     found: dict[str, Index] = {}
     for file in sorted(file for file in present if files.kind_of(file) == "index"):
-        found[file] = await archive.load(batch, file)
+        index = await archive.load(batch, file)
+        has_more = not _in_doubt(cluster, batch).issubset(index.without)
+        if not only_more or (has_more and index.files() <= present):
+            found[file] = index
     if not found:
         return False
     file = max(found, key=lambda f: (found[f].files() <= present, found[f].has_rows, -len(found[f].without)))
     index, act = found[file], Act("a request that a restore has undone", cluster.unix_s())
+    in_doubt = _in_doubt(cluster, batch)
     for number in index.without:
-        if cluster.directory.fate(f"{batch}-{number}") == "committed":
+        if number in in_doubt or cluster.directory.fate(f"{batch}-{number}") == "committed":
             await cluster.directory_log.propose(Deleted(batch, number - 1, act))
     seal = Archived(batch, file, index.ended_at, index.has_rows, old.index if old else None, was_found=True)
     await cluster.directory_log.propose(seal)
@@ -75,7 +87,7 @@ class Archivist:
         self._random = random
         self._done: dict[str, _Wanted | None] = {}  # None while it is only begun
         self._rests_until_s: dict[str, float] = {}
-        self._sampled_s = cluster.tasks.now_s
+        self._sampled_s = self._sought_s = cluster.tasks.now_s
 
     async def review(self) -> None:
         cluster, logs, tasks = self._cluster, self._cluster.logs, self._cluster.tasks
@@ -85,11 +97,14 @@ class Archivist:
             return
         under_way = {family(name) for name in logs.unended() if not logs.ended(name)}
         due, own, began_s = list[str](), list[Archived](), tasks.now_s
+        sought: list[str] = []
 
         def look(batch: str) -> None:
             is_own = able[int(batch[1:], 16) % len(able)] == cluster.name
             if is_own and batch in self._directory.seals:
                 own.append(self._directory.seals[batch])
+            if is_own and self._directory.seemingly_deleted(batch):
+                sought.append(batch)
             # What this broker wrote while the batch fell to it may have come after another's clean-up.
             is_own |= batch in self._done and batch in self._directory.deletions
             if batch in self._stores.suspects and batch in self._directory.seals:
@@ -102,6 +117,8 @@ class Archivist:
         for batch in due:
             if self._rests_until_s.get(batch, 0.0) <= tasks.now_s < began_s + _ROUND_S:
                 await self._attempt(batch)
+        if sought and tasks.now_s >= self._sought_s + _LEAST_REST_S:
+            self._sought_s, self._done[self._random.choice(sought)] = tasks.now_s, None
         if own and tasks.now_s >= self._sampled_s + _SAMPLE_S * len(able):
             self._sampled_s = tasks.now_s
             await self._sample(self._random.choice(own))
@@ -141,6 +158,8 @@ class Archivist:
     async def _tend(self, batch: Batch, wanted: _Wanted) -> bool:
         """Takes one step. False if the batch has not ended."""
         directory, seal = self._directory, wanted.seal
+        if directory.seemingly_deleted(batch.id) and await find_again(self._cluster, batch.id, True):
+            return True
         if not wanted.runs:
             acts = directory.deletions.get(batch.id, {})
             if None in acts or len(acts) == batch.runs:  # and was not merely inferred, after an override
@@ -199,11 +218,12 @@ class Archivist:
         kind = files.kind_of(file)
         if kind is None or (kind == "rows" and not index.has_rows):
             return kind is not None or _is_draft(file)
+        deleted = set(index.without) - _in_doubt(self._cluster, index.batch)
         with suppress(Missing):
             other = await self._archive.load(index.batch, file)
             if isinstance(other, Index):
-                return other.has_rows > index.has_rows or not set(other.without) >= set(index.without)
-            return not {number for number, _ in other}.isdisjoint(index.without)
+                return other.has_rows > index.has_rows or not deleted.issubset(other.without)
+            return any(number in deleted for number, _ in other)
         return False
 
 

@@ -64,7 +64,7 @@ class Departures:
                 batch, index = batches.split(name)
                 try:
                     if batch not in unsure and not await find_again(cluster, batch):
-                        entry = Deleted(batch, None if directory.is_table(name) else index)
+                        entry = Deleted(batch, None if directory.is_table(name) else index, is_inferred=True)
                         await cluster.directory_log.propose(entry)
                 except Unavailable as error:
                     log.error("cannot tell whether %s was archived or deleted: %s", batch, error)
