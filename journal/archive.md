@@ -30,7 +30,7 @@ These took most of the thought. A dropped log leaves the same mark as a deleted 
 | It names an index that a later deletion replaced | The newer index is taken, and that run is deleted again. |
 | It has never heard of a batch | The files stay. Nothing takes them in. |
 
-A deletion that was only inferred removes no file, and nor does a seal that was found. [Bug 1520](bugs/1520-empty-archive-at-an-override.md) is what is left.
+A deletion that was only inferred removes no file, and nor does a seal that was found. Such a deletion is undone if the files turn up later ([1520](bugs/1520-empty-archive-at-an-override.md)).
 
 ## What we got wrong
 
@@ -60,3 +60,7 @@ A batch of 100,000, cancelled after some 200 had finished, took 21 s, for 432 fi
 `sim.archive` mixes archives that are down, slow, full or garbling with crashes, pauses, cuts, deletions, restores and write-offs. 360 seeds passed, and it catches four planted bugs.
 
 By hand, on fleets, with every row checked: a stopped seaweedfs, a flipped bit in it, a full tmpfs, and a restore to before a run's deletion. The stored fleets of 0.4.0 and 0.5.0 pass their tests once they are archived.
+
+A tester then used fleets with a folder and seaweedfs together, and a deployment of 0.5.0 whose archive was added and replaced. They met a hung server, a full disk, other files damaged in each archive, one file damaged in both,
+kills of all brokers during a sealing and a deletion, three restores (one from backups of different times), and both retentions against `keep`. Every row that was served equalled the reference.
+Reports were unchanged, and a loop reused 398 of 400 archived rows.

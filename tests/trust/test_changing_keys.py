@@ -14,6 +14,7 @@ from convoy.client.api import Client
 from convoy.errors import Refused, Unavailable
 from convoy.fleet import configs
 from convoy.fleet.fleet import Fleet
+from convoy.wire.messages import requests
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import DAY_S, Credentials, Identity
 
@@ -81,3 +82,31 @@ def test_runs_go_on_while_all_keys_change_and_then_the_old_intermediate_admits_n
         with pytest.raises(Refused, match="revoked"):
             batches(away)
         shutil.copytree(first_key, configs.credentials_of(away), dirs_exist_ok=True)
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 1620")
+def test_a_key_that_is_newer_than_the_backup_outlasts_a_rotation_and_a_restore(lab):
+    lab.fmu("m", [Y])
+    lab.up(brokers=1)
+    fleet, node = Fleet(lab.dir), lab.dir / "nodes/broker-1"
+
+    def rotate():
+        lab.convoy("rotate", lab.dir)
+        number = Authority.load(node / "authority").number
+        until(lambda: Credentials.load(node / "credentials").oldest == number, 30)
+
+    def list_brokers():
+        with Client(lab.dir / "operator.toml", timeout_s=5) as client:
+            return client.session.ask(requests.GetBrokers(), requests.BrokerList).brokers
+
+    fleet.kill("broker-1")
+    backup = shutil.copytree(node / "data", lab.folder / "backup")
+    fleet.start("broker-1")
+    rotate()
+    lab.convoy("members", "--profile", lab.dir / "operator.toml")
+    rotate()
+    fleet.kill("broker-1")
+    shutil.rmtree(node / "data")
+    backup.rename(node / "data")
+    fleet.start("broker-1")
+    assert list_brokers()
