@@ -43,3 +43,7 @@ Release 0.5.0 wrote and ran the `night` fleet, of 3 brokers and 28 hosts, and en
 While six runs stepped, `convoy rotate` ran twice, 11 s apart, and the root's key was taken away. All 31 nodes had new keys and had voided the earlier intermediate 3.4 and 3.0 s after the command began.
 No unit was rebuilt, and all 36,006 rows were those of `convoy reference`. The customer who had been away throughout got in, and was renewed by her first `status`.
 `tests/trust/test_changing_keys.py` does the like with one broker down.
+
+A tester upgraded two fleets and a deployment of 0.5.0 with runs under way, and rotated each at least twice. A unit restored from a snapshot of 0.5.0, and an invitation of 0.5.0 still worked.
+In the deployment, `authority` was copied to one machine at a time, and a broker was added while the root was away. A machine from an old backup was refused until it had the new `authority`.
+A certificate of 100 days was renewed with a new key. Every row equalled the reference. A restore of all brokers found [1620](bugs/1620-a-restore-forgets-renewed-keys.md).

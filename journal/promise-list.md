@@ -2,7 +2,7 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 133 promises, 75 held, 31 held in part, 9 held by their authors' tests, 17 are broken in some part, and 1 is not checked yet.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 133 promises, 77 held, 31 held in part, 7 held by their authors' tests, 17 are broken in some part, and 1 is not checked yet.
 The open bug 115 breaks none of them.
 
 | Evidence | Meaning |
@@ -171,9 +171,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while a host that the brokers or another host know of remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while a host that the brokers or another host know of remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen` |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | held | Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
-| T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | held | `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet), by their author only |
+| T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | held in part: 1620 | `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation |
 | T16 | Only a model's customers learn why it is not on offer, and only the kind of problem. A supplier can fetch the saved inputs of its own units, and of no others. | held by its author's tests | `tests/host/models/test_why_not_on_offer_fleet.py`, `tests/host/commands/test_replay_fleet.py` |
 | T17 | A token for `/v1` does only what its scope and its maker may, and nothing once it has expired or is revoked. An uploaded scenario reads no file of the broker's. | held | `tests/web/test_v1.py` and `tests/broker/api/test_tokens.py`, by their author only |
 
@@ -185,9 +185,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
-| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | held in part: 1520 | By its author only: `sim.archive`, `tests/broker/archive`, and [fleets](archive.md#evidence) |
-| U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | held by its author's tests | as U20 |
-| U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | held by its author's tests | `tests/broker/archive` |
+| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | held | `sim.archive`, `tests/broker/archive`, and [a tester's fleets](archive.md#evidence). 1520 was fixed, by that tester |
+| U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | held | as U20 |
+| U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | held | as U20. A `keep` that came a second late said that the rows were gone |
 
 ## What the checks found
 
