@@ -2,7 +2,7 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 133 promises, 77 held, 31 held in part, 7 held by their authors' tests, 17 are broken in some part, and 1 is not checked yet.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 133 promises, 79 held, 30 held in part, 5 held by their authors' tests, 18 are broken in some part, and 1 is not checked yet.
 The open bug 115 breaks none of them.
 
 | Evidence | Meaning |
@@ -109,7 +109,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | held in part | 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken** (1662) | 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660, which is fixed, and 1662, which is open |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A). No record broke it at R or S |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N). No record broke it at R or S |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H). No record broke it at R or S |
@@ -152,7 +152,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
 | S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows. Records `nights` (V, W): the same names came again, unchanged, changed late and changed wholly, and the earlier batch was deleted meanwhile |
-| S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | held by its author's tests | `tests/host/test_windows_models.py` |
+| S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | held | `tests/host/test_windows_models.py`. A tester ran four loops with public FMUs through kills, and 60 instances, [on a fleet](checking-reach.md) |
 | S20 | An output that its owner does not publish may differ from run to run. | held by its author's tests | `tests/host/models/test_why_not_on_offer_fleet.py` |
 
 ## Who sees and may do what
@@ -174,8 +174,8 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while a host that the brokers or another host know of remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen` |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | held | Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
 | T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | held in part: 1620 | `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation |
-| T16 | Only a model's customers learn why it is not on offer, and only the kind of problem. A supplier can fetch the saved inputs of its own units, and of no others. | held by its author's tests | `tests/host/models/test_why_not_on_offer_fleet.py`, `tests/host/commands/test_replay_fleet.py` |
-| T17 | A token for `/v1` does only what its scope and its maker may, and nothing once it has expired or is revoked. An uploaded scenario reads no file of the broker's. | held | `tests/web/test_v1.py` and `tests/broker/api/test_tokens.py`, by their author only |
+| T16 | Only a model's customers learn why it is not on offer, and only the kind of problem. A supplier can fetch the saved inputs of its own units, and of no others. | held | `tests/host/models/test_why_not_on_offer_fleet.py`, `tests/host/commands/test_replay_fleet.py`. A tester tried closings, a misspelt policy and another supplier's unit, [on a fleet](checking-reach.md) |
+| T17 | A token for `/v1` does only what its scope and its maker may, and nothing once it has expired or is revoked. An uploaded scenario reads no file of the broker's. | held | `tests/web/test_v1.py` and `tests/broker/api/test_tokens.py`. A tester tried scopes, expiry, revocations, a broker that was cut off, and another company's ids, [on a fleet](checking-reach.md) |
 
 ## Upgrades
 

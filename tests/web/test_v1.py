@@ -89,3 +89,17 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
     for broker in "broker-1", "broker-3":
         curl("batches", broker=broker, status=401)
         curl("batches", broker=broker, token=reader)
+
+
+@pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1663")
+def test_a_key_beyond_ascii_is_the_same_for_curl_and_the_client(lab):
+    lab.fmu("m", [U, Y])
+    lab.up()
+    scenario = lab.scenario("run", {"a": "m"})
+    token = lab.convoy("token", "new", "CI", "--scope", "submit").stdout.strip()
+    words = ["curl", "-sSf", "--retry", "9", "--noproxy", "*", "--cacert", lab.dir / "authority/ca.pem"]
+    words += ["--oauth2-bearer", token, "-H", "Idempotency-Key: größe", f"-Fscenario=@{scenario}"]
+    address = f"https://{Fleet(lab.dir).layout.brokers['broker-1']}/v1/batches"
+    batch = json.loads(subprocess.check_output([*words, address]))["batch"]
+    assert lab.convoy("submit", scenario, "--key", "größe", "--id").stdout.strip() == batch
