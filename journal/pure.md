@@ -14,7 +14,8 @@ A model whose probe stayed pure starts in a **watched** runner, unless its polic
 | --- | --- | --- |
 | A clock, a pid, random bytes, a file of the host's, a file's time or holes, a folder, its output's size, 256 MiB at once, new code | The guard hears the call. Only a few calls on the FMU's own files count as harmless. | It gets the true answer, and is contained from then on. |
 | `rdtsc`, `cpuid` | Both trap, and [our handler comes first](bugs/1265-a-handler-takes-the-counters-trap.md). | The same: the traps are lifted. After a restore, the group replays. |
-| `rdrand`, `rdseed`, `rdpid`; `getenv`, `dlopen`, `dlsym` | Its libraries' bytes and imports. | It is never watched. |
+| [A full disk](bugs/1642-a-full-disk-reaches-a-pure-model.md); [a file of its FMU that is gone or changed](bugs/1641-a-pure-models-file-is-removed.md) | stdio's error flags; the guard looks at each file that it names. | It is contained from then on. |
+| `rdrand`, `rdseed`, `rdpid`, `xbegin`, `lsl`; `getenv`, `dlopen`, `dlsym`; [signal handlers](bugs/1640-a-signal-reaches-a-pure-model.md); `write` | Its libraries' bytes and imports. | It is never watched. |
 | All that lies in its memory at step 0: libc's notes of the locale and the CPU, the heap's addresses, unset bytes | The sample initialises a copy of its own, and the sums of the two memories must be equal. | Otherwise it is computed twice. |
 | libc's files, the kind of CPU, the kernel's release, its user, umask and limits | They go into that sum. An image stays pure only where they are the same. | Likewise. |
 
@@ -69,12 +70,20 @@ The aim was 2. Before `dlopen` and `dlsym` counted against a model, by their pro
 - **The image is in the vault by the run's end.** A host's first upload waits 2 s for its share.
 - **The master could adopt a sample like any second copy.** It would count its steps from 0. A sample's place is not saved.
 
+## A second tester
+
+Another model, which wrote none of it, tried 64 habits that begin only at step 151. Each ran in one block; in small blocks with scouts and images, on another core; and through a restore.
+Eight gave other rows and stayed pure: three with signal handlers, two with a full disk, a removed file, `lsl` and `xbegin`. All are closed. The new rules on imports and bytes exclude none of 36 builds of `exported`; public FMUs were not counted again.
+
+On fleets, hosts that differed in `LC_ALL`, `MALLOC_PERTURB_`, `GLIBC_TUNABLES`, umask or stack limit took no sample. Where their rows differed, the further replay settled it as ever: the run has the rows of the host that got it.
+[Late addresses and unset variables](bugs/1644-addresses-repeat-in-runners.md) differ from the reference, whether computed once or twice.
+
 ## What is not shown
 
 It was off at first, as a tester (a model) reached a pure model by the locale, cache sizes, the heap and `lseek`, and the sample skipped initialisation. These remain:
 
-- Hand-written code can ask the CPU in ways that neither trap nor can be told in its bytes: `lsl` for its core, or a transaction that aborts. It can also read the runner's own buffers by their addresses.
+- `xbegin` and `lsl` are found only in their usual forms: the bare bytes of `lsl` occur by chance in 2 of 36 exported builds. Hand-written code can hide them, or write and set handlers by raw system calls. It can also read the runner's own buffers by their addresses.
 - A model that finds the environment by a constructor's third argument sees only libc's variables.
-- A write to its output fails when the host's disk is full.
+- Another program may change a file that it already has open or mapped.
 - A host that computes wrongly now and then is caught in only a sixteenth of its steps.
 - All hosts were on one machine. Other CPUs were only pretended.

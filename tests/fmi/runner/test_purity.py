@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from support.fmi import pack, take
 
 from convoy.fmi.probe.qualify import probe
-from convoy.fmi.runner import ready
+from convoy.fmi.runner import owner, ready
 from convoy.fmi.runner.guard import Uncontained
 
 TOP = "#include <sys/random.h>\nstruct stat s; struct timeval at; int fd, table; void *big;"
@@ -65,6 +65,22 @@ def test_the_class_falls_for_good_and_the_answer_is_true(watched, tmp_path, trut
     assert take(group, [1]) == [1] and group.purity_problem
     group.save(image), group.restore(image)
     assert group.purity_problem
+
+
+@pytest.mark.parametrize("stream", ["stdout", "stderr"])
+def test_it_falls_when_the_disk_has_no_room_for_what_it_prints(watched, stream):  # bug 1642
+    with open("/dev/full", "wb") as full, owner.Owner().owning(full.fileno()):
+        group = watched(f'if (u) fputs("note", {stream}), fflush(0), y = errno == ENOSPC;')
+        assert take(group, [0]) == [0] and group.purity_problem is None
+        assert take(group, [1]) == [1] and group.purity_problem
+
+
+@pytest.mark.parametrize("harm", [os.unlink, lambda path: path.write_bytes(b"8")])
+def test_it_falls_when_another_program_has_harmed_a_file_that_it_opens(watched, tmp_path, harm):  # bug 1641
+    group = watched('char c = 0; read(fd = open(resource("table"), 0), &c, 1), close(fd), y = c == 55;')
+    assert take(group, [0]) == [1] and group.purity_problem is None
+    harm(*tmp_path.glob("runner-*/**/table"))
+    assert take(group, [0]) == [0] and group.purity_problem
 
 
 TRAPPED = [
@@ -158,9 +174,12 @@ def test_a_stretch_ends_in_the_same_memory_whatever_else_its_copy_did(watched, t
         ('printf("%g", y += u);', None),
         ("time(0);", "it calls time"),
         ('if (t > 1e9) y = !getenv("A");', "it uses getenv"),
-        (
-            'if (t > 1e9) __asm__ volatile("rdrand %%eax" ::: "eax");',
-            "its code may ask the CPU for random numbers",
+        ("signal(SIGINT, _exit);", "it uses signal"),  # bug 1640
+        ("sigaction(SIGCONT, &(struct sigaction){_exit}, 0);", "it uses sigaction"),
+        ('y = write(2, "a", 1);', "it uses write"),
+        *(
+            (f'if (t > 1e9) __asm__("{code}");', "its code may ask the CPU for random numbers")
+            for code in ("rdrand %eax", "xbegin 1f; 1:", "mov $0x7b, %eax; lsl %eax, %eax")
         ),
         (f"if (!t) {TRAPPED[0]}", "it uses rdtsc or cpuid, or crashes"),
     ],

@@ -49,6 +49,23 @@ def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bu
     until(report.exists, 30)
 
 
+def test_a_host_that_starts_again_with_no_room_for_runners_does_without(lab):  # bug 1643
+    lab.fmu("m", [Y], step="R[2] += h;")
+    lab.up()
+    lab.fleet("kill", "s-1")
+    lab.prefix = ["prlimit", f"--as={64 << 30}"]
+    lab.fleet("start", "s-1")
+    assert lab.run({"a": "m"}) == lab.reference()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1644: all runners have the same addresses")
+def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab):
+    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
+    assert lab.wait(run)["state"] == "failed" or lab.columns(run) == lab.reference()
+
+
 @pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
 def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
     # A sample waits for its image no longer than a replay would take, and a first upload takes 2 s.

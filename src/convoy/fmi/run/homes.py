@@ -15,6 +15,7 @@ from convoy.fmi.run.loop import DONE, Process
 from convoy.fmi.runner import image, ready, script
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.own_folder import Checksums
+from convoy.fmi.runner.process import Runner
 from convoy.fmi.sandbox import confinement, instance_files, isolate, namespaces, python_models
 from convoy.fmi.sandbox.isolate import Quarters
 from convoy.fmi.wine.process import WineRunner
@@ -117,7 +118,7 @@ class InRunner:
     def quarters(self, model: Model) -> Quarters:
         self._models.append(model)
         if self.runner:
-            self.runner.hide(self._is_hidden)
+            self._brief(self.runner)
         name = f"unit-{len(self._models)}"
         own = isolate.furnish(model, self._folder / name, has_company=len(self._models) > 1)
         for file in model.stock.files:
@@ -129,6 +130,10 @@ class InRunner:
         shown = (script.shown(self._folder, each) for each in (own.folder, own.resources, own.library))
         folder, resources, library = map(Path, shown)
         return own._replace(folder=folder, resources=resources, library=library)
+
+    def _brief(self, runner: Runner) -> None:
+        runner.hide(self._is_hidden)
+        runner.purity.files = self._checksums.pristine
 
     def _is_hidden(self, path: str) -> bool:
         """A model finds what it would find outside a runner. One that would be confined there is alone."""
@@ -153,7 +158,7 @@ class InRunner:
         old, folder = self.runner, self._new_folder() if self.runner else self._folder
         self.runner = image.restore(path, contents, self._folder, self._checksums, folder)
         self._folder = folder
-        self.runner.hide(self._is_hidden)
+        self._brief(self.runner)
         if old:
             old.close()
             shutil.rmtree(old.folder, ignore_errors=True)

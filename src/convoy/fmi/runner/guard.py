@@ -351,7 +351,9 @@ class Guard:
 
     def _readable(self, address: int) -> str:
         path, is_own = self._find(address)
-        if not is_own:
+        if is_own:
+            self.purity.note_own_file(path, self._folder)
+        else:
             self.purity.note_hosts_file(path)
         if not is_own and path not in (script.PROGRAM, *_DEVICES):
             spellings = {f"{os.path.normpath(path)}/", f"{os.path.realpath(path)}/"}

@@ -8,6 +8,7 @@ same on two hosts. See journal/pure.md.
 import os
 import re
 import resource
+from collections.abc import Container
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -39,7 +40,13 @@ _OF_LIBC = re.compile(
     r"|POSIXLY_CORRECT|HOSTALIASES|LOCALDOMAIN"
 )
 _READS_VARIABLES = re.compile(rb"\w*getenv|_*environ|wordexp|dlv?sym|dlm?open")
-_UNSEEN_CODE = re.compile(rb"\x0f\xc7[\xf0-\xff]")  # rdrand, rdseed and rdpid, which cannot be trapped
+# The guard hears neither of a signal from outside nor of a failed write. runner.c finds stdio's note of one.
+_UNHEARD = re.compile(rb"(bsd_|_*sysv_|s)?signal|_*sig(action|set|vec)|writev?|_*v?dprintf\w*|clearerr\w*")
+_UNSEEN_CODE = (  # it cannot be trapped
+    re.compile(rb"\x0f\xc7[\xf0-\xff]"),  # rdrand, rdseed and rdpid
+    re.compile(rb"\xc7\xf8.\0\0\0", re.DOTALL),  # xbegin, whose transaction any interrupt aborts
+    re.compile(rb"\x7b\0\0\0.{0,32}\x0f\x03[\xc0-\xff]", re.DOTALL),  # lsl, of the segment that names a core
+)
 _LIBRARY = re.compile(rb"\x7fELF\x02.{11}\x03\x00\x3e\x00", re.DOTALL)  # shared, and for x86-64
 _SURE_BYTES = 256 << 20  # whether more is granted at once depends on the host's memory
 _FUTEX_WAKE, _FUTEX_COMMAND, _MAP_ANONYMOUS = 1, 0x7F, 0x20
@@ -111,10 +118,10 @@ def obstacle(model: Model) -> str | None:
             symbols = list(elf.symbols(content))
         if not symbols:
             return f"the symbols of {file.path} cannot be read"
-        for symbol in symbols:
-            if not symbol.is_defined and _READS_VARIABLES.fullmatch(symbol.name):
-                return f"it uses {symbol.name.decode()}"
-        if elf.code_has(content, _UNSEEN_CODE):
+        for name in (symbol.name for symbol in symbols if not symbol.is_defined):
+            if _READS_VARIABLES.fullmatch(name) or _UNHEARD.fullmatch(name):
+                return f"it uses {name.decode()}"
+        if any(elf.code_has(content, each) for each in _UNSEEN_CODE):
             return "its code may ask the CPU for random numbers"
     return None
 
@@ -124,6 +131,7 @@ class Purity:
 
     def __init__(self, was_watched: bool) -> None:
         self.problem: str | None = "it is not watched"
+        self.files: Container[str] = ()  # the FMUs', by their paths in its folder
         self._was_watched = was_watched  # at its birth
         self._is_loader = self._is_models = False
 
@@ -145,6 +153,15 @@ class Purity:
             self.fall(f"it looks at {path}")
         elif self._was_watched and os.path.isfile(path) and not _FOR_THE_LOADER.fullmatch(Path(path).name):
             raise Uncontained(f"it loads {path}")  # which may read variables
+
+    def note_own_file(self, path: str, folder: str) -> None:
+        """Another program may have removed or changed it, as one that clears away old files does."""
+        if self.problem or self._is_loader or os.path.normpath(path).removeprefix(folder) not in self.files:
+            return
+        with suppress(OSError):
+            if os.stat(path).st_mtime_ns == checksums.MODIFIED_NS:
+                return
+        self.fall(f"it looks for {Path(path).name}, which is missing or changed")
 
     def told_time_ns(self, path: str, modified_ns: int) -> int:
         """ld.so has no use for a file's time, and would leave it in memory."""

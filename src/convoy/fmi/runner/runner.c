@@ -76,6 +76,8 @@ static bool serve(void *unused) {
         if (loop.phase == STEPPING) obey(&call); /* each step goes to the models' stack by itself */
         else obey_before_step_1(&call);
         if (loop.failure.kind || loop.phase == CLOSED) fflush(stdout);
+        /* A model may have learnt that the disk is full. If it is watched, the guard hears this call; see purity.py. */
+        if (ferror_unlocked(stdout) || ferror_unlocked(stderr)) lseek(STDOUT_FILENO, 0, SEEK_CUR);
         for (int i = 0; i < MOST_FDS && call.fds[i] >= 0; i++) OWN_CALL(SYS_close, call.fds[i]);
         send_reply(call.reply, call.reply_bytes);
         reply_room = call.room_bytes;

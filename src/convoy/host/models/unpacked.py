@@ -6,6 +6,7 @@ DATA/models/SHA256/prepared-N      written last, after all else is on the disk
 """
 
 import os
+import resource
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TypeVar
@@ -48,6 +49,7 @@ class Prepared(Struct):
     fmu_checksum: int = 0
     loadable: bool = True
     differing: tuple[str, ...] = ()  # it is `repeatable` if none of these outputs is published
+    address_limit: int = resource.RLIM_INFINITY  # of its probe. No runner starts under `ulimit -v`
 
 
 class Order(Struct):
@@ -121,6 +123,7 @@ class Shelf:
         self.folder = folder
         self.platform = platform
         self.setting = present_setting()
+        self._address_limit = resource.getrlimit(resource.RLIMIT_AS)[0]
         # Another installation of Convoy may describe or judge a model differently.
         self.installed_ns = max(file.stat().st_mtime_ns for file in Path(fmi.__file__).parent.rglob("*.py"))
 
@@ -136,6 +139,7 @@ class Shelf:
     def save(self, text_bytes: int, prepared: Prepared) -> None:
         model, sha256 = prepared.model, prepared.model.sha256
         prepared.fmu_checksum = checksums.checksum(self.fmu(sha256))
+        prepared.address_limit = self._address_limit
         for path in (self.fmu(sha256), *(Path(model.folder, file.path) for file in model.stock.files)):
             with path.open("rb") as stream:
                 os.fsync(stream.fileno())
@@ -144,8 +148,10 @@ class Shelf:
     def load(self, sha256: str, text_bytes: int) -> Prepared | None:
         """None unless the version was prepared in this place, on this platform and by this installation."""
         prepared = read(self.record(sha256, text_bytes), Prepared)
+        if not prepared or prepared.address_limit != self._address_limit:
+            return None
         wanted = str(self.unpacked(sha256, text_bytes)), self.platform, self.installed_ns
-        if prepared and (prepared.model.folder, prepared.platform, prepared.installed_ns) == wanted:
+        if (prepared.model.folder, prepared.platform, prepared.installed_ns) == wanted:
             return prepared if self.wine or not prepared.model.binary.is_for_windows else None
         return None
 
