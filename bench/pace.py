@@ -74,7 +74,8 @@ def main() -> None:
             batch = client.submit(scenarios, scouts=not options.cases, cold=True).batch
             print(f"batch {batch} was accepted after {time.monotonic() - began_s:.1f} s")
             follow(client, batch, began_s, options.seconds)
-        runs = client.status(batch, brief=True)
+        began_s, runs = time.monotonic(), client.status(batch, brief=True)
+        print(f"every status: {time.monotonic() - began_s:.1f} s")
         if failed := [run for run in runs if run.state == "failed"]:
             raise SystemExit(f"{len(failed)} runs failed, such as {failed[0].id}: {failed[0].error}")
         if [run.name for run in runs] != [each.name for each in scenarios]:

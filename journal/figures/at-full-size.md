@@ -11,3 +11,5 @@ Each was written before its machines were started.
 | 2. Does `campaign` keep a pace of 100,000 runs in 30 minutes, through the loss of a site? | 100,000 tiny runs are accepted, and cost the brokers the same however many wait. A few hundred `campaign` runs fill a machine. | 256, as the target names them |
 | 3. Do 400 tuned `exported` vehicles finish in 20 minutes? | Three made 22 to 26 steps a round trip, and 1.1 to 1.3 wired exactly. No batch has run. | 256, after a pilot on 36 |
 | 4. Do 96 brokers hold 1,000 hosts, idle under 0.15 cores, and finish 6.5 times the runs of 12? | 30 brokers, of which one had the hosts, used up to 0.077 cores. 48 never finished their handshakes. | 96 for brokers, and about 128 for the hosts' memory |
+| 5. The first try at 4 never settled. Does it once a host weighs like words of all brokers only once, and hosts start over a minute? | Nothing more: the fault needs that many links. | The same 212 |
+| 6. The check of 2 ran out of time. Are a campaign's rows right through the loss of a site, and which request was slow? | Rows were right when brokers were killed. | 34 |

@@ -64,6 +64,7 @@ class Rulebook:
         self._config = agent.config
         self._heard: dict[str, Elsewhere] = {}  # by broker
         self._newest = Elsewhere([], None)  # from the best directory heard of, whose broker may have gone
+        self._last: Elsewhere | None = None  # from any broker
         self._logged: set[str] = set()
         self._own = OwnStatement()
         self._closings = HeardClosings()
@@ -120,9 +121,13 @@ class Rulebook:
 
         Only a directory that is known to be old does not, as it may have limits that were lifted since.
         """
-        heard, rank = [*self._heard.values(), self._newest], self._newest.rank
+        heard, rank = self._sayings().values(), self._newest.rank
         saved = [each for said in heard if said.rank == rank for each in said.shared]
         return list(dict.fromkeys([*saved, *(each for said in heard for each in said.unsaved)]))
+
+    def _sayings(self) -> dict[int, Elsewhere]:
+        """What the brokers say, by identity. Nearly all say the same, and `hear` keeps that once."""
+        return {id(said): said for said in (*self._heard.values(), self._newest)}
 
     def offer(self) -> None:
         """Tells the brokers of this host's models and terms."""
@@ -132,6 +137,8 @@ class Rulebook:
     def hear(self, broker: str, message: Elsewhere, connected: Iterable[str]) -> None:
         if message.own and not self._heard:  # it has told no broker anything in this life
             self._agent.has_restarted = True  # which an empty disk does not show
+        before, last = self._sayings(), self._last
+        self._last = message = next((said for said in before.values() if said == message), message)
         self._heard = {name: self._heard[name] for name in connected if name in self._heard}
         self._heard[broker] = message
         if message.rank >= self._newest.rank:
@@ -139,7 +146,8 @@ class Rulebook:
             self._closings.hear(message)
         if message.own:
             self._own.hear(message.own, is_saved=message.own.revision == message.saved_revision)
-        self._update()
+        if message is not last or before.keys() != self._sayings().keys():
+            self._update()
 
     def reopen(self, builds: Iterable[str]) -> None:
         """Lifts all the closings that it has heard of, for these builds and their models."""
