@@ -13,3 +13,4 @@ Each was written before its machines were started.
 | 4. Do 96 brokers hold 1,000 hosts, idle under 0.15 cores, and finish 6.5 times the runs of 12? | 30 brokers, of which one had the hosts, used up to 0.077 cores. 48 never finished their handshakes. | 96 for brokers, and about 128 for the hosts' memory |
 | 5. The first try at 4 never settled. Does it once a host weighs like words of all brokers only once, and hosts start over a minute? | Nothing more: the fault needs that many links. | The same 212 |
 | 6. The check of 2 ran out of time. Are a campaign's rows right through the loss of a site, and which request was slow? | Rows were right when brokers were killed. | 34 |
+| 7. It did not. With 56 hosts, what does one of 96 idle brokers cost, and how do runs a second grow from 12? | The directory admits all runs, and nobody has measured its limit. | The same 212 |
