@@ -14,3 +14,4 @@ Each was written before its machines were started.
 | 5. The first try at 4 never settled. Does it once a host weighs like words of all brokers only once, and hosts start over a minute? | Nothing more: the fault needs that many links. | The same 212 |
 | 6. The check of 2 ran out of time. Are a campaign's rows right through the loss of a site, and which request was slow? | Rows were right when brokers were killed. | 34 |
 | 7. It did not. With 56 hosts, what does one of 96 idle brokers cost, and how do runs a second grow from 12? | The directory admits all runs, and nobody has measured its limit. | The same 212 |
+| 8. Every broker proposes every new host's terms. Do 96 hold 1,008 hosts once they share that work? | In a simulated cluster of three, it cuts the entries to about a third. | The same 212 |

@@ -484,9 +484,14 @@ class Broker:
         self._masters.receive(host.name, message, now_s)
 
     async def _record_terms(self) -> None:
-        for entry in list(self.cluster.catalogue.statements.news()):
-            if self._probation.may_know(entry.host):
+        """All brokers have the same news. So each takes it in its own order, and skips what is saved."""
+        statements = self.cluster.catalogue.statements
+        news = list(statements.news())
+        lacking = {entry.host for entry in news}
+        for entry in Random(self.name).sample(news, len(news)):
+            if entry.host in lacking and self._probation.may_know(entry.host):
                 await self._directory_log.propose(entry)
+                lacking = {each.host for each in statements.news()}
 
     async def _record_models(self) -> None:
         if self._directory_log.epoch is not None:

@@ -95,3 +95,20 @@ def test_a_new_limit_reaches_the_other_hosts_through_a_broker_without_a_majority
     cluster.hosts["ash-1"].hang_up()
     cluster.run(2)
     assert NARROW in history[-1], "it stays when its host has gone"
+
+
+def test_brokers_that_all_hear_many_hosts_terms_share_the_work_of_saving_them():
+    cluster = Cluster(hosts=30)
+    cluster.run(2)
+    brokers = [cluster[name].broker for name in ("b1", "b2", "b3")]
+    directory = brokers[0].cluster.directory
+    before = directory.version
+    for broker in brokers:
+        for host in cluster.hosts:
+            broker.cluster.catalogue.statements.hear("ash", host, Statement(9, {"toy": NARROW}))
+        broker.cluster.tasks.spawn(broker._record_terms())
+    cluster.run(10)
+    assert [directory.closings["ash"].statements[host].revision for host in cluster.hosts] == [9] * len(
+        cluster.hosts
+    )
+    assert directory.version - before < 1.5 * len(cluster.hosts)
