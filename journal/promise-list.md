@@ -150,7 +150,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S14 | A run owns its seats through any failure, until it ends, is paused, or has been stalled for 60 s while others wait. | held; 1282 by its author's tests | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows |
 | S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried. Records `resting` (V), with 12 brokers |
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
-| S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed |
+| S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed. A second tried 64 late habits, seven pairs of hosts, and eight runs with kills of hosts and masters. Signals, a removed file and a full disk passed, and are fixed (1640 to 1642). Late addresses differ from the reference (1644) |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows. Records `nights` (V, W): the same names came again, unchanged, changed late and changed wholly, and the earlier batch was deleted meanwhile |
 | S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | held | `tests/host/test_windows_models.py`. A tester ran four loops with public FMUs through kills, and 60 instances, [on a fleet](checking-reach.md) |
 | S20 | An output that its owner does not publish may differ from run to run. | held by its author's tests | `tests/host/models/test_why_not_on_offer_fleet.py` |
