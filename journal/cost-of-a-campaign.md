@@ -25,6 +25,7 @@ Of the 4.56 s, brokers took 1.36 and the pack's hosts 1.71. So the example's 256
 
 On 256 cores, with 72 for brokers, 5,200 runs were under way and made 21 to 23 runs' steps a second, against the aim of 56. An exchange cost half as much again on real links, and lockstep crowded two light suppliers while the pack's hosts were idle.
 So scouts are now given up only if the host that pays most for them lacks CPU. That, and not checking the policy again for each granted place, were not measured.
+At first they were given up [for the rest of the run](bugs/1680-one-busy-moment-ends-a-runs-scouts.md). Now they only rest.
 What is left is the cost of an exchange, and scouts that can prove this loop.
 
 ## 100,000 runs to their end

@@ -87,6 +87,52 @@ Twenty plants of seed 2, for all 180,000 steps, once at `43ab2086` and once with
 | Reactors | 82, 163 | 95, 185 |
 | **All: median, slowest** | **53, 12** | **100, 15** |
 
+## 200 unseen vehicles
+
+A tester (a model) wrote `experiments/other_vehicles.py` without reading the examples' models, and did not change it after its first run. Its vehicles have 11 to 20 cheap units, each of a supplier of its own.
+These are all 200 of the seed `unseen`, for all their 30,000 steps, once, at `deaaa91c` on a very busy machine, as `loop_world.py FILE... -n 30000 -l 3600` measures them. No window failed. None was run for a night's 180,000 steps.
+
+| 40 of each: the median and the slowest | As it is | With nudges of 1% (not kept) |
+| --- | --- | --- |
+| Electric cars | 100, 48 | 100, 48 |
+| Hybrids | 101, 71 | 99, 77 |
+| Trucks | 47, 30 | 65, 47 |
+| Diesel buses | 103, 87 | 105, 86 |
+| Series-hybrid buses | 97, 67 | 95, 72 |
+| **All** | **96, 30** | 94, 47 |
+
+**Both aims, 100 and 40, are missed.** Seven make less than 40, all of them trucks with a trailer and stops.
+
+| The first 40 | Median | Slowest | Passes | kB a step | The master's ms a round |
+| --- | --- | --- | --- | --- | --- |
+| `43ab2086` | 80 | 37 | 21.5 | 1.67 | 3.4 |
+| `deaaa91c` | 98 | 43 | 16.3 | 1.16 | 3.9 |
+
+None got much slower. Nine lost something, and the six that lost most were run twice more, in turns. Two buses lost each time: number 23 made 123 to 129 for 132 to 148, and number 3 made 89 to 92 for 96 to 101.
+With the old reach they made 148 and 108.
+
+**Status does not name the slowest one's true cause.** For number 122, a truck with twelve gears, it says `last bits` of `axle.force`. The proof does stand there in 61% of the rounds, but 157 others get the same words.
+
+| Number 122 | Pace |
+| --- | --- |
+| As it is, four times; at `43ab2086`, twice | 30 to 35; 28 and 30 |
+| A resolution on `axle.force` | 51 |
+| One on the engine's waste heat instead; on most signals | 49; 46 |
+| None, but with the nudges of 1% that any resolution brings | 46 and 47 |
+| Four gears, so that it shifts 21 times for 76 | 99 |
+
+The second line alone would seem to prove status right. But rounding gained little beyond its larger nudges, and what costs the time is the gearbox ([bug 1681](bugs/1681-trucks-want-larger-nudges.md)).
+
+Those nudges would meet the aim of 40 here, but they were chosen by looking at these vehicles. They also cost others: of seed 3, for 10,000 steps, 24 controls made 86 for 92, one of them 54 for 91, and 15 plants 61 for 62, one gear 18 for 25.
+
+## Checked
+
+- Seven of those vehicles, dealt to five suppliers on a fleet, had the digests of `convoy reference` over 12,000 steps.
+- With AddressSanitizer and UBSan in `master/native` and `wire/native`, 418 tests passed, and nothing was reported for 965 solvers of random loops that took 70,000 random answers and 250,000 random models.
+  Nor was anything for 60,000 blocks, which all came back whole and packed to the same bytes as in the usual build, or for 600,000 damaged ones.
+- Five whole vehicles ran clean with UBSan alone. With AddressSanitizer none had ended after 200 s, and we did not find out why.
+- The packing of changes is only ever sent, here as in 0.5.0, whose peers have another protocol number. Stored blocks use `shuffle`, which has not changed, and the stored data of 0.5.0 passes its tests.
+
 ## What is left
 
 The aim of 40 for the slowest is missed. In a geared drive, a shaft's angle flips every few steps, and each flip moves the torque by thousands of last bits.

@@ -134,7 +134,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
-| S1 | Scouts change no bit, and a scout that dies, hangs or gives NaN never fails or stops a run. | **broken**: 118 | test 118: a fork that is kept waiting holds up real steps. No bit changed in records, or in scripts 15 and 94 (A, B) |
+| S1 | Scouts change no bit, and a scout that dies, hangs or gives NaN never fails or stops a run. | **broken**: 118 | test 118: a fork that is kept waiting holds up real steps. No bit changed in records, in scripts 15 and 94 (A, B), or in [unseen vehicles](last-bits-foretold.md#checked) |
 | S2 | With `--no-scouts`, or without the owner's leave, no model code sees a guess. | held in part | records and chaos (C, D, E), by status only |
 | S3 | A scout can change nothing outside its own memory. | held in part | script 15 (B), for signals only |
 | S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M, N) and `audits` (J, L, M, N); scripts 7 (A, B). Such rows now count as saved only once confirmed |
