@@ -59,8 +59,15 @@ def a_witness_that_passes_any_disk(patch):
     patch.setattr(Engine, "__init__", trusting)
 
 
-def an_end_before_it_is_saved(patch):
+def a_status_ends_before_it_is_saved(patch):
     patch.setattr(Logs, "ended", lambda logs, log: logs.holds(log) and logs._held(log).head.end > 0)
+
+
+def an_end_before_it_is_saved(patch):
+    """Statuses stay true, or they would show it before a page of rows does."""
+    ended, end = Logs.ended, Logs.end
+    a_status_ends_before_it_is_saved(patch)
+    patch.setattr(Logs, "end", lambda logs, log: end(logs, log) if ended(logs, log) else None)
 
 
 def no_fencing_at_hosts(patch):

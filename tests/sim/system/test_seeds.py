@@ -64,6 +64,7 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
         (plants.an_input_one_step_late, "took step"),
         (plants.a_proof_of_one_step_too_many, "took step"),
         (plants.an_end_before_it_is_saved, "ends early"),
+        (plants.a_status_ends_before_it_is_saved, "not its saved end"),
         (plants.every_copy_is_decided_afresh, "answered in two ways"),
     ],
 )
