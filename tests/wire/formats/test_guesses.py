@@ -44,7 +44,9 @@ def test_a_swift_wave_and_a_few_leaps_among_last_bits_cost_little():
     assert len(pack_rows(1000, leaps)) < 1200
 
 
-@pytest.mark.parametrize("packed", [b"", b"\x03", b"\x00\x00", b"\x82\x01", b"\x02\x01", b"\xff" * 9])
+@pytest.mark.parametrize(
+    "packed", [b"", b"\x03", b"\x00\x00", b"\x00\x08\x01", b"\x82\x01", b"\x02\x01", b"\xff" * 9]
+)
 def test_damaged_changes_are_refused(packed):
     with pytest.raises(ValueError, match="the changes are"):
         unpack_changes(1, 2, packed, b"", 0)
