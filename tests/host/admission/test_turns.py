@@ -7,7 +7,7 @@ import pytest
 from convoy.host.admission.turns import Gate, Turns
 from convoy.host.base.worker_messages import Hold
 from convoy.scenario.model.plan import GroupSpec
-from convoy.wire.messages.stepping import Reserve
+from convoy.wire.messages.stepping import Guess, Reserve, Scouted
 
 SLICE_S = 0.01
 
@@ -77,6 +77,24 @@ def test_nothing_is_held_once_the_host_has_cpu_or_one_account(is_alone):
         other.work = lambda: None
     core.run(1, is_short=is_alone)
     assert set(core.runnable) >= set(many)
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_copy_takes_no_turns_while_it_has_a_scout(gives_up):  # bug 1460
+    core, guess = Core(), Guess("copy", 0, 1, 100, b"")
+    core.turns.tick(0.5, True)
+    *_, waiting = (Worker(core, customer) for customer in ("small", "big", "big"))
+    assert not waiting.got
+    waiting.gate.send(guess)
+    waiting.gate.note_answer([Scouted("copy", 0, 0, b"", 0.2)], 0.2, True, 0.0)
+    waiting.gate.send(1)
+    assert waiting.got == [0, guess, 1]
+    if gives_up:
+        waiting.gate.note_answer([Scouted("copy", 0, 0, b"", 0.0, "it crashed")], 0.0, False, 0.0)
+    else:
+        waiting.gate.send(Guess("copy", 0, 1, 0, b""))
+    waiting.gate.send(2)
+    assert waiting.gate.held == [2]
 
 
 def test_a_worker_that_sleeps_through_its_turn_keeps_the_core_idle_only_briefly():

@@ -1,7 +1,8 @@
 """Divides a busy host's CPU by shares, where the kernel would divide it by processes.
 
 While several accounts want a host that lacks CPU, each core is given only a few milliseconds' work at a time,
-and the account that has lately used least goes first. See journal/fair-shares.md.
+and the account that has lately used least goes first. A copy with a scout takes no turns, as they cost such
+hosts two thirds of their steps. Its CPU still counts as its account's use. See journal/fair-shares.md.
 """
 
 from collections.abc import Callable
@@ -15,7 +16,6 @@ from convoy.wire.messages.stepping import Attach, Guess, Inputs, Reserve, Scoute
 _HALF_LIFE_S = 2.0
 _ACTIVE_S = 2.0  # an account that has been sent no work for so long does not compete
 _TURN_S = 0.01  # a worker that is silent for longer, and for longer than it computed before, may be asleep
-_SCOUTS_TURN_S = 1.0
 _IN_HAND_S = 0.005  # of work for each core. Cheap exchanges go together, as they share wake-ups and frames
 _LONGEST_WAIT_S = 10.0  # so that nobody takes a copy for stuck
 _RECOVERY_S = 10.0  # so long a rebuilt copy takes no turns
@@ -58,10 +58,10 @@ class Turns:
         if gate in self._working or self.now_s() < gate.exempt_until_s:
             self._begin(gate)
         else:
-            # As the kernel would, it lets an account's copies use equal CPU, and scouts a third of that.
+            # As the kernel would, it lets an account's copies use equal CPU.
             line = self._waiting.setdefault(gate.account, {})
-            cpu_s = 3 * gate.scout_cpu_s if gate.is_scouting else gate.answer_cpu_s
-            line.setdefault(gate, self.now_s() + min(cpu_s * len(line) / self._cores, _LONGEST_WAIT_S))
+            wait_s = gate.answer_cpu_s * len(line) / self._cores
+            line.setdefault(gate, self.now_s() + min(wait_s, _LONGEST_WAIT_S))
             self.note_active(gate)
         self._deal()
 
@@ -99,9 +99,9 @@ class Turns:
     def _begin(self, gate: "Gate") -> float:
         """Gives the cores that it counts as."""
         self._stop_waiting(gate)
-        is_routine = not gate.is_scouting and all(type(each) is Inputs for each in gate.held)
+        is_routine = all(type(each) is Inputs for each in gate.held)
         cores = min(gate.answer_cpu_s / _IN_HAND_S, 1.0) if is_routine else 1.0
-        turn_s = (_SCOUTS_TURN_S if gate.is_scouting else _TURN_S) + 2 * gate.answer_cpu_s
+        turn_s = _TURN_S + 2 * gate.answer_cpu_s
         self._working[gate] = self.now_s() + turn_s, cores
         gate.open()
         return cores
@@ -119,8 +119,8 @@ class Gate:
         self.held: list[ToWorker] = []
         self.active_s = turns.now_s()
         self.exempt_until_s = self.active_s + _RECOVERY_S * place.urgent
-        self.answer_cpu_s = self.scout_cpu_s = _IN_HAND_S  # that the last took
-        self.is_scouting = False
+        self.answer_cpu_s = _IN_HAND_S  # that the last took
+        self._has_scout = False
         self._turns = turns
         self._send = send
         turns.gates[self] = None
@@ -129,10 +129,14 @@ class Gate:
     def send(self, message: ToWorker) -> None:
         is_work = True
         if type(message) is Guess:
-            self.is_scouting = is_work = message.count > 0
+            self._has_scout = is_work = message.count > 0
         elif type(message) is Attach:  # no earlier guess is answered
-            self.is_scouting = False
-        if self.held or (is_work and self._turns.are_taken):
+            self._has_scout = False
+        if self._has_scout:
+            self._turns.leave(self)
+            self.open()
+            self._send(message)
+        elif self.held or (is_work and self._turns.are_taken):
             self.held.append(message)
             self._turns.ask(self)
         else:
@@ -146,15 +150,15 @@ class Gate:
     def note_answer(
         self, answers: list[FromWorker], cpu_s: float, has_more_steps: bool, now_s: float
     ) -> None:
-        """That ends its turn, unless its scout is still at work."""
-        if self.is_scouting and Scouted in map(type, answers):
-            self.is_scouting, self.scout_cpu_s = False, cpu_s
+        """That ends its turn."""
+        if self._has_scout and any(type(each) is Scouted and each.off for each in answers):
+            self._has_scout = False
         turns, self.active_s, self.answer_cpu_s = self._turns, now_s, cpu_s
         turns.use.add(self.account, cpu_s)
         if self.held and not has_more_steps and self.held == [Hold(False)]:  # it had finished by then
             turns.leave(self)
             self.open()
-        elif turns.are_taken and not self.is_scouting:
+        elif turns.are_taken and not self._has_scout:
             turns.end(self)
             if has_more_steps and not self.held:
                 self._send(Hold(True))
