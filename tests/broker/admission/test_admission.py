@@ -71,7 +71,8 @@ def test_a_summary_counts_what_it_does_not_list_and_a_deletion_frees_all():
     (unlisted,) = summary.unlisted
     assert Counter(unlisted.counts) + Counter(s.state for s in summary.runs) == states(cluster, runs)
     assert runs[3] in [s.id for s in summary.runs] and "finished" not in [s.state for s in summary.runs]
-    assert {s.id for s in summary.runs} <= {*held(cluster, runs)}
+    unfinished = {s.id for s in cluster.status(held(cluster, runs)) if s.state != "finished"}
+    assert {s.id for s in summary.runs} == unfinished and unlisted.counts["finished"]
     assert "ada has paused" in unlisted.waits_for
     logs = held(cluster, runs)
     assert {s.state for s in cluster.demand(rq.Cancel(batch)).runs} == {"finished", "failed", "cancelled"}
@@ -123,6 +124,20 @@ def test_a_pause_frees_the_hosts_and_seats_of_a_run_under_way_which_later_queues
     assert list(cluster["b1"].broker.cluster.directory.seats) == second
     assert {status.state for status in cluster.finish(first + second)} == {"finished"}
     assert cluster.rows(first[0]) == toys.lockstep(scenario)
+
+
+@pytest.mark.parametrize(
+    "is_paused", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bug 1710"))]
+)
+def test_a_cancelled_run_leaves_no_snapshots(is_paused):
+    cluster = Cluster()
+    runs = [cluster.demand(cluster.submission(cases(1, 4000), scouts=False)).runs[0].id]
+    cluster.until(lambda: cluster.vault)
+    cluster.demand(rq.Pause(batch_of(runs), resumes=not is_paused))
+    cluster.run(10)
+    cluster.demand(rq.Cancel(runs[0]))
+    cluster.run(10)
+    assert not cluster.vault
 
 
 def test_waiting_runs_reserve_disk_and_pin_their_builds():
