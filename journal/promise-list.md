@@ -2,12 +2,12 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 133 promises, 79 held, 30 held in part, 5 held by their authors' tests, 18 are broken in some part, and 1 is not checked yet.
-The open bug 115 breaks none of them.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 140 promises, 81 held, 31 held in part, 7 held by their authors' tests, 20 are broken in some part, and 1 is not checked yet.
+No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1460, 1644, 1661 and 1663.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`, or from seed 170200 `743a7bdb`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`, or from seed 170200 `743a7bdb`. Y is from `dc0234ca` to `361f1fe3`. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -52,7 +52,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A). No record broke it at R or S |
 | G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed. Three write-offs (Y) rebuilt no sound unit. A pause now rebuilds its batch's units, as the manual says |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C). No record broke it at R or S |
@@ -64,7 +64,8 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
 | G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Three that shared their cores with no other record had none |
-| G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | held by its author's tests | `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md) |
+| G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | **broken**: 1600 | `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md). Pauses held in records `shares` and `campaign` (Y), by statuses and hosts' audit logs. Directed: 3 runs got as much CPU as another company's 12, also with a broker dead, but [a new share missed them](bugs/1600-a-new-share-misses-runs-under-way.md) |
+| G23b | Runs over their share slow down, but none is stopped. | held in part | Records `shares` and `pure` (Y), with shares of up to 4 to 1: "others go on" held for both companies |
 
 ## Faults
 
@@ -147,10 +148,10 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S11 | A restored image came of the run's saved inputs, and its clocks do not go back. A second computation that still differs names the image, and the results end before that step. | held by its author's tests | `tests/fmi/runner/test_continuity.py`, `tests/master/test_images.py`. A tester's models read seven clocks across restores, and none went back. A real difference was named as promised |
 | S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system`. On a tester's fleet, all six moves began at an image. Records `deltas` (V, W) had exact rows, but do not judge where a copy began |
 | S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held in part | `tests/vault/test_deltas.py`. Records `deltas` (V, W): with 12 MB of state and damaged or missing links, all rows were exact. The cost was not judged |
-| S14 | A run owns its seats through any failure, until it ends, is paused, or has been stalled for 60 s while others wait. | held; 1282 by its author's tests | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows |
+| S14 | A run owns its seats through any failure, until it ends, is paused, or has been stalled for 60 s while others wait. | held; 1282 by its author's tests | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows. "Is paused" was added with G23a: it is the customer's own wish |
 | S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried. Records `resting` (V), with 12 brokers |
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
-| S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed. A second tried 64 late habits, seven pairs of hosts, and eight runs with kills of hosts and masters. Signals, a removed file and a full disk passed, and are fixed (1640 to 1642). Late addresses differ from the reference (1644) |
+| S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed. A second tried 64 late habits, seven pairs of hosts, and eight runs with kills of hosts and masters. Signals, a removed file and a full disk passed, and are fixed (1640 to 1642). Late addresses differ from the reference (1644). Records `pure` and `shares` (Y): most pure groups were computed once under faults, with exact rows. No run finished whose model read a clock or a lot in one step |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows. Records `nights` (V, W): the same names came again, unchanged, changed late and changed wholly, and the earlier batch was deleted meanwhile |
 | S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | held | `tests/host/test_windows_models.py`. A tester ran four loops with public FMUs through kills, and 60 instances, [on a fleet](checking-reach.md) |
 | S20 | An output that its owner does not publish may differ from run to run. | held by its author's tests | `tests/host/models/test_why_not_on_offer_fleet.py` |
@@ -171,11 +172,13 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while a host that the brokers or another host know of remembers the closing. | held | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen` |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while any host remembers the closing. | **broken**: 1601 | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen`. Test 1601: a host that joined after the backup, and that nobody else heard of |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | held | Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
-| T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | held in part: 1620 | `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation |
+| T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | **broken**: 1620 | `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation. Held in records `rotate` (Y), in which a rotation excuses nothing |
 | T16 | Only a model's customers learn why it is not on offer, and only the kind of problem. A supplier can fetch the saved inputs of its own units, and of no others. | held | `tests/host/models/test_why_not_on_offer_fleet.py`, `tests/host/commands/test_replay_fleet.py`. A tester tried closings, a misspelt policy and another supplier's unit, [on a fleet](checking-reach.md) |
 | T17 | A token for `/v1` does only what its scope and its maker may, and nothing once it has expired or is revoked. An uploaded scenario reads no file of the broker's. | held | `tests/web/test_v1.py` and `tests/broker/api/test_tokens.py`. A tester tried scopes, expiry, revocations, a broker that was cut off, and another company's ids, [on a fleet](checking-reach.md) |
+| T18 | A renewal makes a new key. A token ends when its maker is revoked or a loss is accepted. | held by its author's tests | `tests/wire/trust/test_renewal.py`, `tests/broker/api/test_tokens.py` |
+| T19 | Under `/v1`, the same key and files give the same batch, and 400 changes nothing. | held by its author's tests | `tests/web/test_v1.py` |
 
 ## Upgrades
 
@@ -185,9 +188,10 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
-| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | held | `sim.archive`, `tests/broker/archive`, and [a tester's fleets](archive.md#evidence). 1520 was fixed, by that tester |
+| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | held | `sim.archive`, `tests/broker/archive`, and [a tester's fleets](archive.md#evidence). 1520 was fixed, by that tester. Records `archive` and `archive-*` (Y), with two folders |
 | U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | held | as U20 |
 | U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | held | as U20. A `keep` that came a second late said that the rows were gone |
+| U23 | A missing or damaged file is mended from the other archive. After a restore, the files of batches that the backup does not know are left alone. | held in part | Mending, by its author's tests in `tests/broker/archive` |
 
 ## What the checks found
 
@@ -206,6 +210,13 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R, S | No record had a wrong or lost row. 900, since fixed, and 901. |
 | T, U | No record had a wrong or lost row. Twice, a failing run rebuilt a sound reader of a lost unit after a takeover, as in 712. A review at T found 960 and 961, which give wrong rows and are open at least in part, and 962, which is fixed. |
 | V, W, X | No record had a wrong or lost row. 1200 and 1201, which are fixed. |
+| Y | No record had a wrong or lost row. Directed tests found 1600 and 1601. |
+
+At Y the rig got archives, pauses of runs under way, a second company at work, pure models and new keys. Each new rule was seen to break on a doctored record.
+The judge no longer admits 1201. It excuses rebuilds in a batch that was paused, and two more starts for each pause, unless the run still waited after it.
+
+In `write-off` with seed 154001, before Y, three runs stood before row 0 for over 5 s with no fault. So did the other five of their batch, under all three masters, and all eight of them moved or were cancelled within 13 s.
+They were a new fleet's first starts, at a load average near 240. Starved cores are the likely cause, but the hosts' audit logs were not kept, so that is not proved. Two records at Y did not repeat it.
 
 At V, the chaos's word `shared` was read for a driver. It acts only while a driver is stopped for over 10 s, and then excuses the standstill of every run on that host, as status does not say which copies a driver has.
 A driver's death excuses nothing by it. As in 0.5.0, any worker's fault excuses one rebuild of each unit on its host, so the chaos would not see one runner take others with it. The rig's plan `runners` would.
@@ -523,6 +534,27 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `deltas` | 170203 | X | 30 | 1,083,387 | None |
 | `power` | 170204 | X | 21 | 208,511 | None |
 | chaos, `--mixed`, 6 brokers in 3 sites | 170205 | X | 14 | 273,063 | None |
+| `write-off` | 160000 | Y | 9 | 390,095 | None |
+| `nights` | 160001 | Y | 8 | 364,499 | None |
+| `write-off` | 160002 | Y | 8 | 357,244 | None |
+| `drivers` | 160003 | Y | 32 | 427,479 | None |
+| `deltas` | 160010 | Y | 21 | 1,752,274 | None |
+| `power` | 160011 | Y | 15 | 104,989 | None |
+| `campaign` | 160012 | Y | 14 | 7,090 | None, once the judge knew that a pause rebuilds units |
+| `archive` | 160020 | Y | 16 | 180,791 | None |
+| `shares` | 160021 | Y | 6 | 326,722 | None, once the judge knew that a pause rebuilds units |
+| `pure` | 160030 | Y | 10 | 643,177 | None |
+| `rotate` | 160031 | Y | 11 | 349,353 | None |
+| `archive-power` | 160040 | Y | 16 | 224,963 | None |
+| `pure` | 160041 | Y | 19 | 1,715,969 | None |
+| `archive-restores` | 160042 | Y | 9 | 437,476 | Only lost units are rebuilt, once: a unit whose own step had failed, as its run was handed over |
+| `shares` | 160050 | Y | 9 | 700,957 | Hosts end empty: the rig had left a run of the second company going |
+| `archive-write-off` | 160051 | Y | 19 | 752,983 | None |
+| `shares` | 160052 | Y | 9 | 546,020 | None |
+| `archive-members` | 160060 | Y | 16 | 171,369 | None |
+| `rotate` | 160061 | Y | 22 | 695,460 | None |
+| `pure` | 160062 | Y | 24 | 1,665,337 | None |
+| chaos, `--mixed`, 6 brokers in 3 sites | 160070 | Y | 8 | 73,508 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
