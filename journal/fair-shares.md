@@ -52,14 +52,39 @@ It took several forms. The figures are single runs of `bench fair` on five cores
 
 With the second form, 16 runs of the night on one core took 97 and 232 s for one person, and 61 s divided between two. That is too noisy to show more than that nothing broke.
 
+## Copies with scouts take no turns
+
+The last form cost too much (bug 1460). Two companies, with shares 1 and 3, each submitted 300 `campaign` runs of 600 steps, one just after the other.
+The busiest host had one core. Two such fleets ran side by side, with their other nodes on three cores. Seeds 171 to 173; rows were not checked.
+
+| Form | Steps saved in 60 s | Their ratio after the first 15 s | A colleague's run behind 500, 13 s alone |
+| --- | --- | --- | --- |
+| One company alone | 59,400 | | |
+| No turns | 58,700 | 2.6 | 127 s |
+| Turns for all | 20,100; 15,100 | 2.0; 2.5 | 27, 29, 28 s, from above |
+| Guesses take no turns, but their copies' real steps do | 42,500; 50,200 | 3.4; 1.3 | |
+| **A copy with a scout takes none** | 56,000; 68,000 | 2.2; 1.7 | 105, 92, 29 s |
+
+The last column is `bench fair --steps 600 --seed 1712 --seconds 20`, on four cores that had other work at first.
+So the host has its pace back, and a lone run with scouts has lost most of what turns gave it. Shares still decide its places and starts.
+
+We had guessed that the core idled. It never did: 135 of 180 copies had a guess outstanding, one worked at a time, and their real steps waited behind the guesses.
+Why that CPU gave so few steps was not traced. Turns for scouts only while some account has few copies might serve both ends, but one long run would then slow a whole night. Not run.
+
 ## A pause
 
 A paused run is set aside like one that lacks memory. Its hosts report its copies as strays within 2 s, and are told to end them. That needs no new message, and works the same under a new master.
 On `resume` it queues for its seats and places, as after a stall, and replays from its last image.
 Keeping the instances would spare that replay, but would free neither memory nor licences. It first showed as `stalled`, which reads as a fault, so it is `queued`.
 
+## Checked with faults
+
+- Two companies had 32 `night` runs of 500 steps, half with scouts, with all hosts on one core. The host with most units was killed, and started 6 s later. All rows were the reference's.
+- Three runs of 4,000 steps shared two seats, counted by lock files. Two were paused, and the first one's master was killed. One was then resumed, from an image, and one cancelled.
+  The third was paused in its second computation, and a broker was killed again. Each pause freed its seat within 6 s, no third instance ran, and both that finished had the reference's rows. This found 1710.
+
 ## Left open
 
-- With scouts, a colleague's run took up to 2.2 times as long as alone, which is worse than with the second form. It started after up to 5.9 s. Neither was traced. See also [1460](bugs/1460-scouts-that-prove-little-use-up-a-share.md).
+- [1711](bugs/1711-units-with-scouts-are-not-slowed-by-shares.md) and [1710](bugs/1710-a-cancel-in-a-pause-leaves-snapshots.md). A colleague's start, after up to 6.5 s, was not traced.
 - Priority does not count for CPU, and a supplier's own `shares` do not count for seats.
 - The brokers' lines are shown by a test alone, as no broker was the limit on these fleets.

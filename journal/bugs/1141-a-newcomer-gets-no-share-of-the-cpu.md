@@ -4,6 +4,6 @@
 
 **Cause.** Shares decided who got places. The kernel then divided the CPU among processes, whoever they belonged to.
 
-**Fix.** Hosts and brokers [divide their CPU by shares](../fair-shares.md).
+**Fix.** Hosts and brokers [divide their CPU by shares](../fair-shares.md). Units with scouts are left out: [1711](1711-units-with-scouts-are-not-slowed-by-shares.md).
 
 **Test.** `tests/host/admission/test_turns.py` and `tests/broker/test_inbox.py`. `python -m bench fair` times it.

@@ -1,10 +1,9 @@
 # 1460: Scouts that prove little use up a share
 
-**Open.** Two companies with 500 `campaign` runs each made 325 to 1,100 steps a second together on one core, where one alone made 1,600. Without scouts it was 790 against 850.
+**Fixed.** Two companies with scouts on one core saved a third of the steps that one did alone, or less.
 
-**Probable cause.** The CPU is divided rightly, 2.9 to 1, and workers get four fifths of it. But a scout that has [a turn](../fair-shares.md#a-hosts-cpu) never misses its deadline, so it never [rests as a starved one does](../starved-scouts.md).
-The comparison is also uneven, as these runs' first 350 steps are far cheaper than the rest.
+**Cause.** Guesses took turns one at a time, and real steps waited behind them.
 
-**A fix would** count the wait for a turn against a scout's deadline.
+**Fix.** [A copy with a scout takes no turns](../fair-shares.md#copies-with-scouts-take-no-turns). The price is [1711](1711-units-with-scouts-are-not-slowed-by-shares.md).
 
-**Test.** None, as it is a matter of speed: `python -m bench fair --steps 600`.
+**Test.** `test_a_copy_takes_no_turns_while_it_has_a_scout`, in `tests/host/admission/test_turns.py`.
