@@ -64,7 +64,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
 | G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Three that shared their cores with no other record had none |
-| G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | **broken**: 1600 | `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md). Pauses held in records `shares` and `campaign` (Y), by statuses and hosts' audit logs. Directed: 3 runs got as much CPU as another company's 12, also with a broker dead, but [a new share missed them](bugs/1600-a-new-share-misses-runs-under-way.md) |
+| G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | **broken**: 1600, and 1711 for the CPU of units with scouts | [Directed](fair-shares.md#checked-with-faults): pauses with seats through brokers' kills, and a host's kill under two companies. `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md). Pauses held in records `shares` and `campaign` (Y), by statuses and hosts' audit logs. Directed: 3 runs got as much CPU as another company's 12, also with a broker dead, but [a new share missed them](bugs/1600-a-new-share-misses-runs-under-way.md) |
 | G23b | Runs over their share slow down, but none is stopped. | held in part | Records `shares` and `pure` (Y), with shares of up to 4 to 1: "others go on" held for both companies |
 
 ## Faults
