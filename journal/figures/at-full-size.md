@@ -14,4 +14,92 @@ Each was written before its machines were started.
 | 5. The first try at 4 never settled. Does it once a host weighs like words of all brokers only once, and hosts start over a minute? | Nothing more: the fault needs that many links. | The same 212 |
 | 6. The check of 2 ran out of time. Are a campaign's rows right through the loss of a site, and which request was slow? | Rows were right when brokers were killed. | 34 |
 | 7. It did not. With 56 hosts, what does one of 96 idle brokers cost, and how do runs a second grow from 12? | The directory admits all runs, and nobody has measured its limit. | The same 212 |
-| 8. Every broker proposes every new host's terms. Do 96 hold 1,008 hosts once they share that work? | In a simulated cluster of three, it cuts the entries to about a third. | The same 212 |
+| 8. Every broker proposes every new host's terms. Do 96 hold 1,008 hosts once they share that work? | In a simulated cluster of three, it cuts 256 entries for 60 hosts to under 90. | The same 212 |
+
+## The machines
+
+Virtual, AMD EPYC, of 2 to 8 cores. Brokers were in three sites, 20 ms apart. Each supplier's delay was the example's, rounded up to 20 ms, and a shared machine took its farthest supplier's.
+Hosts were pinned to up to 4 cores. `hard` and `exported` had one S3 vault. Every batch was cold, and **each figure is from one try.**
+
+Two things make these machines slower than their cores suggest. The network's tunnels took 7% of all CPU. And other tenants took 15 to 20 of the 256 cores, unevenly: in `hard`, two machines
+lost half of theirs throughout. A loop goes at the pace of its slowest host, so that costs more than its share. No earlier release ran on them, so no ratio to one is like for like.
+
+**Cores were shared out once,** in proportion to each party's CPU in a pilot with another seed. For `hard` that was 40 runs of 20,000 steps on 36 cores. For `exported` it was 40 of 3,000 steps, less the idle load by eye.
+For `campaign` it was [a fleet on one machine](../cost-of-a-campaign.md).
+
+| Cores | Brokers | `finwerk` | `rotorwerk` | `voltcell` | `driveline` | `aquaflux` | `roadform` | Others | Customer and vault |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `hard` | 54, for 45 | 35 | 25 | 20 | 20 | 17 | 6 | 77 | 2 |
+| `exported` | 60, for 45 | 9 | 8 | 20 | 41 | 19 | 28 | 67 | 4 |
+| `campaign` | 72, for 63 | 2 | 17 | 92 | 24 | 2 | 5 | 34 | 8 |
+
+## `hard`
+
+`971ae537`, seed 918273, at 45 to 87 ms. That is before most of [the work on CPU](../cpu-and-bytes.md), and every model was computed twice. The second batch had all three faults, in turn.
+
+| | No fault | Three faults |
+| --- | --- | --- |
+| The batch; the median run; the slowest 1% | 754; 627; 723 s | 878; 659; 780 s |
+| The longest pause; the median run's | 3.9; 1.4 s | 8.3; 4.1 s |
+| Units moved; rebuilt | 3,029; 0 | 3,710; 438, of which 434 from images |
+| Equal to the reference | All 400 | All 197 that were checked: 129 with rebuilt units, the two slowest, and the one with that pause |
+
+| Fault | Steps a second, from about 135,000 | Else |
+| --- | --- | --- |
+| A site is cut off, from 130 to 220 s | 117,000 for 30 s, and 108,000 for 30 s on its return | A new client's batch was accepted in 0.8 to 3.2 s, 23 times, and finished. All 400 earlier runs had their status, 100 gave their last rows, and 3 were compared whole. |
+| 3 of 61 hosts, drawn by lot, are killed at 310 s | 85,000 for 45 s. It had just dipped to 91,000 with no fault | Units were rebuilt in 4.7 s, and 8.2 at worst. |
+| 0.5% loss each way and 10 ms of jitter on hosts' links, from 420 to 500 s | 93,000 | |
+
+The two slowest runs then had two rebuilt units each. Their mean windows were half as long as without faults, and we do not know why.
+
+**CPU is the limit.** A step took 1.41 ms in all: 0.67 in scouts, 0.13 in real steps, 0.24 in brokers, 0.12 in agents, 0.10 in tunnels. That is 6.6 minutes of 256 full cores, and the aim needs about 0.8 ms.
+At the peak `finwerk` was 86% busy and the mean 68%. It had been nearly full in the pilot too, and there its share was a quarter too low.
+A broker's profile is flat: the event loop 10%, packing and unpacking 10%, `_round` 8%, writes 5%. Two thirds of an agent's is the event loop and writes.
+
+**The last run started after 59 s,** beside idle hosts. A start counted against its host's limit all through the round trips of the initial values. That is mended: `exported`'s runs all started within 13 s of the first.
+The thousands of moves are not explained. Machines whose speed keeps changing may cause them.
+
+@@EXPORTED@@
+
+## `campaign`
+
+`eb905477`, seed 918274, at 31 to 92 ms, with no shared vault. All 100,000 were accepted in 21 s, and `status` took 0.4 to 2.8 s. One site was cut off after 342 s, for good. We stopped at 562 s, when 9,599 had finished.
+All were of the first study, which has the fewest units, so six suppliers' 20 cores had nothing to do.
+
+**The pace was 20 runs' worth of steps a second,** for an aim of 56. Extrapolated, the batch takes 83 minutes or more. It swung from 13 to 35, and was no lower without the site.
+No run failed, one showed `stalled` in one answer, and no `saved_step` fell in looks 10 s apart. Small batches were accepted in 1.0 to 3.1 s throughout.
+
+- **Exchanges are the limit.** Loops gave up their scouts, after 0.54 s of CPU in them. Then 5,200 runs made 7.5 steps a second each. `cellguard` and `rotorwerk` were 77% busy, at about 0.3 ms an exchange, and brokers took 1.1 ms a step.
+  A run took 7 s of CPU in all, where the aim allows 4.6.
+- **The rule for giving up looks at the wrong host.** Any crowded host sets it off, though the scouts' CPU was at `voltcell`, which had cores to spare.
+- **Starts come in waves** ([1480](../bugs/1480-a-campaign-starts-in-waves.md)).
+
+**That batch's rows were not checked.** We gave the check 110 s, it did not end, and we had given the machines back before we read that. So 80,000 runs were submitted on 34 cores, at `deaaa91c`, and a site was cut off after 80 s.
+With it still gone, every status took 5.7 s, and `report` 18.5 s. Each case was there once, and 113 of the 556 finished runs equalled the reference: the slowest, and some that were under way at the cut.
+Which request was slow in the large batch is not known.
+
+## 96 brokers
+
+Twelve machines had 8 brokers each, or one, each pinned to a core. Fourteen suppliers had 8 cores each, 60 ms away, as 56 hosts or as 1,008. The runs have 2 units and 10 steps, and 100,000 were submitted.
+The pace is that of about 30 s. Every 600th run can be checked, and the 7 to 22 that were equalled the reference. This is `deaaa91c`; the first and last rows also had the two changes below.
+
+| Brokers; hosts | An idle broker's cores: median, most | Runs a second | Brokers' CPU a run | The largest broker |
+| --- | --- | --- | --- | --- |
+| 12; 56 | | 400 | 25 ms | |
+| 96; 56 | 0.11, 0.19 | 750 | 84 ms | 198 MB |
+| 12; 1,008 | Not yet at rest | 139 | 66 ms | 254 MB |
+| 96; 1,008 | 0.14, 0.20 | 480 | 140 ms | 521 MB |
+
+So eight times the brokers give **1.9 or 3.5 times** the runs, for an aim of 6.5. The 3.5 is flattered, as those 12 may still have been recording their hosts.
+We had expected the directory's master to be the limit. Admission took a quarter of its time, nearly all in `Placer._choose`, but every broker was 55 to 87% busy.
+The likely cause: with 95 peers, few messages share a frame, and each frame brings its claims. Reading, posting and writing frames, and claims, were a third of the profile.
+
+**At first 96 brokers and 1,008 new hosts never settled.** After two minutes under 400 hosts were connected, half the brokers were `starting`, and one held 1.9 GB.
+
+| Try | Outcome |
+| --- | --- |
+| All start at once | Hosts, with a ninth of a core each, spent 54% of it on weighing 96 brokers' lists of closings. Their handshakes timed out and were begun again. |
+| A host weighs equal lists once, and hosts start over a minute | No better. It was a wrong guess, as the lists were not equal: the brokers lagged behind the directory. |
+| **Each broker takes hosts' terms in its own order, and skips those that are saved meanwhile** | All were up after 2 minutes, and at rest after 2.5. Before, each of 96 brokers proposed every entry of a stale list, and each entry went to all 96. |
+
+The last was not tried without the second, nor with all hosts starting at once. About half the links were still lost once on the way.
