@@ -59,7 +59,24 @@ A broker's profile is flat: the event loop 10%, packing and unpacking 10%, `_rou
 **The last run started after 59 s,** beside idle hosts. A start counted against its host's limit all through the round trips of the initial values. That is mended: `exported`'s runs all started within 13 s of the first.
 The thousands of moves are not explained. Machines whose speed keeps changing may cause them.
 
-@@EXPORTED@@
+## `exported`
+
+`deaaa91c`, seed 918275, at 32 to 89 ms. All eight families had one table of 65 or so resolutions and steps, made by hand from a rule, and not by `convoy tune`.
+**Its error** was measured in a plain loop, on 12 other dry runs at full length. Ten kept every output within 1%, and all kept their figures within 0.05%. In two, the heat pump moved by 1.6 and 6.6%, where last bits alone move it by 1.2 and 3%.
+A quarter of the runs are on ice, where last bits alone move outputs by up to 19%.
+
+| | Tuned, 180,000 steps | Wired exactly, for 70 s |
+| --- | --- | --- |
+| Time | The median run 1,386 s, and 399 by 1,722 s. We cancelled the last at 1,800 s, at step 160,633 | |
+| Extrapolated for all 400 | 32 minutes | 5.5 hours |
+| Steps a second | 60,000, and later 50,000 | 3,600, after the first 30 s |
+| The median run's steps a round trip; scout steps a step | 13; 8.8 | 1.3; 79 |
+| Suppliers' CPU: real steps; scouts | 4.0; 31.6 h | |
+| Checked, and equal to the reference | Only 2, with the slowest. One reference takes 8 minutes of CPU there | 10, as far as they had come |
+
+**Scouts' CPU is the limit, and then ice.** A step took about 2.9 ms in all, of which 1.6 in scouts: 14 minutes of 256 full cores. `aquaflux` was 89% busy, and the mean 60%.
+The pilot had covered only each drive's first 30 s, and gave it two thirds of its due. The 15 runs that lagged most were all on ice, and the last made 25 to 330 steps a second on idle machines, as in bug 1440.
+With no fault, 6,478 units moved, and one run saved nothing for 11.9 s. We do not know why.
 
 ## `campaign`
 
