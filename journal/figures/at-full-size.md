@@ -72,7 +72,7 @@ A quarter of the runs are on ice, where last bits alone move outputs by up to 19
 | Steps a second | 60,000, and later 50,000 | 3,600, after the first 30 s |
 | The median run's steps a round trip; scout steps a step | 13; 8.8 | 1.3; 79 |
 | Suppliers' CPU: real steps; scouts | 4.0; 31.6 h | |
-| Checked, and equal to the reference | Only 2, with the slowest. One reference takes 8 minutes of CPU there | 10, as far as they had come |
+| Checked, and equal to the reference | Only 3, with the slowest. One reference takes 8 minutes of CPU there | 10, as far as they had come |
 
 **Scouts' CPU is the limit, and then ice.** A step took about 2.9 ms in all, of which 1.6 in scouts: 14 minutes of 256 full cores. `aquaflux` was 89% busy, and the mean 60%.
 The pilot had covered only each drive's first 30 s, and gave it two thirds of its due. The 15 runs that lagged most were all on ice, and the last made 25 to 330 steps a second on idle machines, as in bug 1440.
