@@ -3,7 +3,7 @@
 Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
 The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 140 promises, 81 held, 31 held in part, 7 held by their authors' tests, 20 are broken in some part, and 1 is not checked yet.
-No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1460, 1644, 1661 and 1663.
+No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1480, 1644, 1661, 1663, 1681 and 1710.
 
 | Evidence | Meaning |
 | --- | --- |
@@ -555,6 +555,16 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `rotate` | 160061 | Y | 22 | 695,460 | None |
 | `pure` | 160062 | Y | 24 | 1,665,337 | None |
 | chaos, `--mixed`, 6 brokers in 3 sites | 160070 | Y | 8 | 73,508 | None |
+| `campaign` | 160100 | Y | 17 | 7,191 | None |
+| `nights` | 160101 | Y | 4 | 119,151 | None |
+| `drivers` | 160102 | Y | 13 | 515,843 | None |
+| `deltas` | 160103 | Y | 18 | 1,014,568 | None |
+| `archive-power` | 160104 | Y | 18 | 173,044 | None |
+| `pure` | 160106 | Y | 20 | 1,312,045 | None |
+| `rotate` | 160107 | Y | 20 | 771,181 | None |
+| `shares` | 160108 | Y | 6 | 317,006 | None |
+| `archive-write-off` | 160109 | Y | 10 | 254,301 | None |
+| chaos, `--mixed`, 6 brokers in 3 sites | 160105 | Y | 7 | 165,262 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).
