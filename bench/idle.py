@@ -45,6 +45,7 @@ class StandIn:
     def __init__(self, identity: Identity) -> None:
         folders = dict.fromkeys(("data", "credentials", "models"), Path())
         config = HostConfig(name=identity.name, supplier=identity.company, brokers={"b": "b:1"}, **folders)
+        self.unoffered = dict[str, str]()
         self.agent, self.links = Agent(config, self, self), dict[str, Link]()
 
     def offers(self) -> list[Offered]:
