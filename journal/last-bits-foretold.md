@@ -133,6 +133,16 @@ Those nudges would meet the aim of 40 here, but they were chosen by looking at t
 - Five whole vehicles ran clean with UBSan alone. With AddressSanitizer none had ended after 200 s, and we did not find out why.
 - The packing of changes is only ever sent, here as in 0.5.0, whose peers have another protocol number. Stored blocks use `shuffle`, which has not changed, and the stored data of 0.5.0 passes its tests.
 
+## On a fleet
+
+`python -m bench night --example hard --runs 12 --steps 16000 --brokers 3 --seed 73019`, in turn on a quiet machine of 32 cores. Every result equalled the reference. This has all the release's changes, not only these.
+
+| | `7736882` | `cef8fd14` |
+| --- | --- | --- |
+| The batch, s | 31.8, 32.3, 32.1 | 25.3, 25.3, 28.5 |
+| The machine's CPU, s | 276, 262, 254 | 252, 244, 248 |
+| GB on suppliers' links | 0.42 | 0.28 to 0.30 |
+
 ## What is left
 
 The aim of 40 for the slowest is missed. In a geared drive, a shaft's angle flips every few steps, and each flip moves the torque by thousands of last bits.

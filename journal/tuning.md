@@ -184,3 +184,9 @@ Four of those runs then ran side by side on the fleet, once, with the six cores 
 
 **The aims of 30 and 12 are missed.** The taxi was making only 1.3 when we stopped it, so its whole run would have been slower. A round took about 1.6 round trips.
 The search also gains less than the rule by hand: it gave the pack 0.02 s and not 0.05 s, and the taxis' none. We did not measure all CPU against the plain loop's.
+
+## With the default 15 minutes
+
+The five vans of seed 90417 once more, at `361f1fe3`, on 14 busy cores. The search took under five minutes, and the check compared 1,200 to 1,700 s of three runs, which made **38 to 40 steps a round trip** by its own measure.
+Two stayed within 0.25 and 0.77%. **It refused the tuning** for the third, whose compressor moved by 5%, and rightly said that last bits alone move that by 2.7%.
+Pasting that `--except` line would not have been enough: the cabin's air was at 0.9%, and heading for 1%.
