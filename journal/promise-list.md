@@ -2,8 +2,8 @@
 
 Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 140 promises, 81 held, 31 held in part, 7 held by their authors' tests, 20 are broken in some part, and 1 is not checked yet.
-No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1480, 1644, 1661, 1663, 1681 and 1710.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 140 promises, 81 held, 30 held in part, 7 held by their authors' tests, 21 are broken in some part, and 1 is not checked yet.
+No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1480, 1644, 1661, 1663 and 1681.
 
 | Evidence | Meaning |
 | --- | --- |
@@ -140,7 +140,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S3 | A scout can change nothing outside its own memory. | held in part | script 15 (B), for signals only |
 | S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M, N) and `audits` (J, L, M, N); scripts 7 (A, B). Such rows now count as saved only once confirmed |
 | S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L, M, N) |
-| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | held in part | records (A to N): no restore without `exact_state`. The deletion was not checked |
+| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | **broken**: 1710 | records (A to N): no restore without `exact_state`. A cancel during a pause leaves snapshots |
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | 525, 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | held | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
