@@ -197,7 +197,9 @@ def test_credentials_still_work_unless_they_were_revoked(night, stored):
     assert batches("ann") == []
     old, new = (Credentials.load(stored / each).certificate for each in ("members/ann", "ann-credentials"))
     assert new.number and new.key != old.key and new.holder == old.holder
-    assert not list(night.fleet.folder.glob("nodes/**/ca-key.pem"))
+    # Unlike a glob, a walk passes over the work folders that hosts remove meanwhile.
+    files = {name for *_, names in os.walk(night.fleet.folder / "nodes") for name in names}
+    assert "ca.pem" in files and "ca-key.pem" not in files
     with pytest.raises(Refused, match="revoked"):
         batches("bob")
 
