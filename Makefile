@@ -11,8 +11,8 @@ demo: $(VENV)/.installed
 
 install: $(VENV)/.installed
 
-# Fleets in tests are many processes each, so there is one test process for every four cores, and one more.
-PYTEST := $(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 3) / 4 + 1 )) --dist loadgroup
+# Fleets in tests are many processes each, so there is one test process for every three cores, and one more.
+PYTEST := $(BIN)/pytest -q -ra -n $$(( ($$(nproc) + 1) / 3 + 1 )) --dist loadgroup
 
 test: $(VENV)/.developing
 	$(PYTEST) -m "not heavy"

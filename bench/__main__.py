@@ -29,7 +29,9 @@ BENCHMARKS = {
     "takeover": "how long runs pause when a broker is killed, cut off or paused",
     "slow": "how soon the runs of a slow broker regain their pace",
     "sites": "how long runs and submissions pause when a whole site of brokers is lost",
+    "near": "a batch whose suppliers are nearer to one site than to the others",
     "archive": "how long ended batches take to reach an archive, and to be read from it",
+    "release": "small batches that an earlier release can run too, to compare two",
     "upgrade": "a rolling upgrade from an earlier release, with runs under way",
 }
 

@@ -4,6 +4,9 @@ python -m bench deployed PROFILE DIR                 # DIR holds models/ and sce
 python -m bench deployed PROFILE DIR --no-check      # then, on each of N machines that have DIR and PROFILE:
 python -m bench deployed PROFILE DIR --check BATCH --share I N
 
+Where references take long, start those machines beside the batch: with `--check last --ahead` they compute
+theirs first, and then wait for its end.
+
 Times count from just before submitting. A pause is the time between two status answers in which a run that
 has begun shows a new step, so it is only as exact as --poll-s and the answers' own time. Suppliers' CPU is
 what their hosts report, and leaves out a host that is gone by the end. The benchmark uses the Convoy that
@@ -14,13 +17,14 @@ import argparse
 import json
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
 
 import msgspec
 import numpy as np
 
-from bench.support import Fleet, arguments, machine
+from bench.support import Fleet, arguments, cores, machine, scratch_folder
 from convoy import Client
 from convoy.errors import Unavailable
 from convoy.wire.messages.status import ENDED, HostStatus, RunStatus
@@ -147,12 +151,19 @@ def main() -> None:
     parser.add_argument(
         "--share", type=int, nargs=2, default=(0, 1), metavar=("I", "N"), help="check every N-th run from I"
     )
+    parser.add_argument("--ahead", action="store_true", help="compute the references, then wait for the end")
     options = parser.parse_args()
     scenarios = sorted(options.folder.glob("scenarios/*.toml"))
-    fleet = Fleet(options.folder, scenarios, deployed_profile=options.profile)
-    with Client(options.profile) as client:
-        runs = list(client.status(options.check)) if options.check else time_batch(client, fleet, options)
-    if not options.no_check:
-        share = runs[options.share[0] :: options.share[1]]
-        fleet.check(msgspec.to_builtins(share))
-        print(f"{len(share)} of {len(runs)} results checked, and equal to the reference")
+    share = slice(options.share[0], None, options.share[1])
+    with scratch_folder() as scratch:
+        fleet = Fleet(options.folder, scenarios, deployed_profile=options.profile)
+        if options.ahead:
+            fleet.references = scratch
+            with ThreadPoolExecutor(cores()) as pool:
+                rows = sum(pool.map(lambda file: len(fleet.reference(file)), scenarios[share]))
+            print(f"the references' {rows:,} rows are ready")
+        with Client(options.profile) as client:
+            runs = list(client.wait(options.check)) if options.check else time_batch(client, fleet, options)
+        if not options.no_check:
+            fleet.check(msgspec.to_builtins(runs[share]))
+            print(f"{len(runs[share])} of {len(runs)} results checked, and equal to the reference")

@@ -76,8 +76,8 @@ def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) 
                 raise SystemExit("the run ended too soon; give more --steps")
             time.sleep(POLL_S)
         from_0 = sum(each.from_step == 0 for each in status.recoveries)
-        pause_s, first_step = time.monotonic() - began_s, rebuilt["a"].from_step
-        print(f"saving again after {pause_s:.1f} s, from step {first_step}; {from_0} units began at step 0")
+        pause_s, span = time.monotonic() - began_s, f"{rebuilt['a'].from_step} to {rebuilt['a'].to_step}"
+        print(f"saving again after {pause_s:.1f} s, by steps {span}; {from_0} units began at step 0")
         print(f"{len(status.recoveries)} units were rebuilt, and {len(status.moves)} moved")
         if not options.finish:
             time.sleep(SETTLE_S)
@@ -86,7 +86,7 @@ def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) 
         table, rows = client.result(run, partial=True).table(), range((status.saved_step or 0) + 1)
         for name in units:
             assert table[f"{name}.y"].to_pylist() == [max(k - (name != "a"), 0) for k in rows]
-        print(f"{status.state} {time.monotonic() - began_s:.0f} s after the death; every row is right")
+        print(f"{status.state} {time.monotonic() - began_s:.1f} s after the death; every row is right")
 
 
 def main() -> None:

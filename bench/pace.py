@@ -58,6 +58,9 @@ def main() -> None:
     parser.add_argument("profile", type=Path)
     parser.add_argument("folder", type=Path, metavar="DIR")
     parser.add_argument("--cases", type=int, help="without scouts; only every 600th can be checked")
+    parser.add_argument(
+        "--mixed", action="store_true", help="shuffle the studies' runs, which else go in turn"
+    )
     parser.add_argument("--seconds", type=float, default=float("inf"))
     parser.add_argument("--check", metavar="BATCH", help="only check this batch")
     parser.add_argument("--checked", type=int, default=12)
@@ -69,6 +72,8 @@ def main() -> None:
     if options.cases:
         varied = (backlog.cases(each, options.cases // len(files)) for each in scenarios)
         scenarios = [case for turn in zip(*varied, strict=True) for case in turn]
+    elif options.mixed:
+        random.Random(0).shuffle(scenarios)
     with Client(options.profile) as client:
         if not (batch := options.check):
             batch = client.submit(scenarios, scouts=not options.cases, cold=True).batch

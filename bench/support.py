@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from statistics import median
 from typing import Any, Self
@@ -110,6 +111,7 @@ class Fleet:
     scenarios: list[Path]
     program: Sequence[str] = THIS_CONVOY
     deployed_profile: Path | None = None  # of a cluster that stands in for the fleet
+    references: Path | None = None  # a folder in which they are kept, so that each is computed once
 
     @property
     def directory(self) -> Path:
@@ -154,8 +156,12 @@ class Fleet:
         return self._table(lambda path: self.client("results", run["id"], "--partial", "-o", path))
 
     def reference(self, scenario: Path) -> pyarrow.Table:
-        models = self.folder / "models"
-        return self._table(lambda path: self.convoy("reference", scenario, "--models", models, "-o", path))
+        write = partial(self.convoy, "reference", scenario, "--models", self.folder / "models", "-o")
+        if self.references is None:
+            return self._table(write)
+        if not (path := self.references / f"{scenario.stem}.parquet").exists():
+            write(path)
+        return pyarrow.parquet.read_table(path)
 
     def _table(self, write: Callable[[Path], object]) -> pyarrow.Table:
         with tempfile.TemporaryDirectory(prefix="convoy-bench-") as scratch:

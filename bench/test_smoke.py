@@ -19,6 +19,8 @@ CONVOY = Path(sys.executable).with_name("convoy")
 MOMENTS = {  # the arguments, and something that the output must hold; the slowest come first
     "heir": ("--runs 4 --costly 1 --substeps 50 --after 3", "every saved row equals"),
     "upgrade": (f"{CONVOY} hosts --steps 2000", "4 of 4 results from the new client equal"),
+    "near": ("--runs 1 --steps 50", "every result equals"),
+    "release": ("campaign --runs 2 --steps 50", "campaign, all right"),
     "fair": ("--runs 4 --steps 10 --seconds 1", "with shares of 1 and 3"),
     "backlog": ("--runs 600 --seconds 1", "results equal the reference"),
     "archive": ("--runs 2 --steps 100", "every row equals"),

@@ -24,4 +24,4 @@ Against other sites the 15 ms are 150, as those may simply be nearer. A slow bro
 
 **A wrong guess.** We took the peers' figures for fresh. Links that no run needs rest, so an idle peer would vouch for hosts that have since become busy. A broker that suspects itself now has its peers watch them.
 
-**Not built.** A master near the suppliers of a run's slowest loop: fleets cannot yet put a supplier nearer to one site. A broker that is slow only towards its peers is not noticed, as no step waits for those.
+**Not built.** A broker that is slow only towards its peers is not noticed, as no step waits for those.

@@ -15,7 +15,7 @@ Those that we rejected were rejected on paper.
 | Files | **ZIP files of 1 MiB, named by their SHA-256,** and an index that the directory names. Statuses, jobs and rows lie apart, so a status reads no rows. | A file a run: 100,000 requests for one status. One large file read by ranges: a checksum for each range, and all of it rewritten to delete a run. SQLite, as in backups: it cannot be read from S3. |
 | Rows | **The log's blocks, unchanged.** A test reads them with NumPy from the manual's three sentences. | Parquet: brokers would convert both ways, on the only copy. |
 | Who writes | **The broker that the batch's id falls to.** Two that overlap write the same names, so there is no lease. | The directory's master, which admission already loads. |
-| Who reads back | **A majority of the cluster's machines,** for each file. | A majority of each log's machines, as the issue has it. A file holds many logs, and any broker serves it. With as many machines as replicas the two agree. |
+| Who reads back | **A majority of the cluster's machines,** for each file. | A majority of each log's machines, as first planned. A file holds many logs, and any broker serves it. With as many machines as replicas the two agree. |
 | Figures | **Worked out when the rows expire,** and stored in their place. | At sealing: a judge's trouble would hold up every batch. |
 | Clean-up | **A file goes only if it holds what was deleted.** | Removing whatever the directory does not name. After a restore, that is every newer batch. |
 

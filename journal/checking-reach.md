@@ -28,13 +28,16 @@ Once published, the first was refused and the second failed at that step. *Gap:*
 A sweep with one key was the same batch from there as from Linux. *Gap:* only 8 of 27 calls of `status` met its 0.3 s, and no quiet machine was at hand. In a pipe on Windows, `explain` shows its arrows as `\u2192`.
 
 **HTTP.** One key on three brokers at once gave one batch, which `submit --key` gave too, also for a sweep with a base, cases and tables in three folders. Three bad scenarios got the client's own words, and some 20 bad requests a clear error.
-Another company's ids looked like unknown ones. A token ended on time, when it or its maker was revoked, and in the middle of a download. A broker that was cut off gave 503. *Gap:* bug 1663.
+Another company's ids looked like unknown ones. A token ended on time, when it or its maker was revoked, and in the middle of a download. A broker that was cut off gave 503. Bug 1663 has since been fixed.
 
 **Replay and usage.** Six failures came again at their steps. 200,900 written inputs were the producers' saved rows, and FMPy ended the example's pack on the saved bits.
 Another supplier's reference was refused, and so was an audit entry that had been changed to name another's unit. Why a model is not on offer reached nobody else when one host had closed it, or was then killed, or when its policy was misspelt.
 *Gap:* `usage` gave an idle model half the CPU of a busy one in its group, as the manual says. `convoy models NAME` gives no reason for a missing model, though `check` does.
 
 **The dashboard,** in Chromium. Names stay as the table scrolls. A comparison's link shows its signal at its time. Constants, tables and parameters show values and units. All 14 long labels of an axis were drawn, and no page overflowed at 320 or 390 pixels.
-*Gap:* on a phone, a run's title and its download buttons are cut short. By its source, an axis names at most 24 labels.
+On a phone, a run's title and its download buttons were cut short, and now wrap. *Gap:* by its source, an axis names at most 24 labels.
 
-**Not tried:** real Windows, macOS, MATLAB, C++ exceptions or `shared_paths` under Wine, results near 512 MiB, and replay with arrays or of an archived run.
+**Not tried:** real Windows, macOS, MATLAB, C++ exceptions or `shared_paths` under Wine, and replay with arrays or of an archived run.
+
+**Later,** at a load average near 70, another tester's 21 calls of `status` took 0.21 to 0.33 s, and 20 met the 0.3 s. That was a full installation.
+`/v1` refused 8,500,001 rows and named the 8,388,608 that fit, which then came as Parquet in 1.6 s. A key beyond ASCII gave the batch of `submit --key`.

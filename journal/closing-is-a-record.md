@@ -37,20 +37,20 @@ None was a matter of speed. They were compared on paper, by the faults that each
 
 ## After an accepted loss
 
-A restored directory lacks the newer closings (bug 842). So each host stores the closings that it last heard, with their position and the names of its supplier's hosts, in both its folders.
-When a generation begins, the supplier runs nothing until every host that the directory or another host knows has answered. A memory that is later than the restored directory is put back (`lost_closings.py`).
-Revoking a host does not end the wait. `reopen` does, and first closes all that the supplier has, so that only what it names is open.
+A restored directory lacks the newer closings (bug 842). So when a generation begins, every model and build is on hold until `reopen` names it. Hosts do not offer it, and pause its copies, so its runs wait and do not fail.
+A subject that the directory learns of later is held too, if its host saw it saved in the lost time, or its model is still on hold. Only a model or build that an emptied host brings, and that the directory has never known, counts as a new file.
 
 | Option | Verdict |
 | --- | --- |
 | Keep closings beside the brokers' credentials | It fails when whole machines are restored, and needs the openings too. |
-| Close everything at every accepted loss | The only rule that holds when every copy of a closing is gone. But each restore would stop all runs until 14 companies had each run a command, with nothing to check it against. |
+| Close everything at every accepted loss | Chosen at last, as a hold. It is the only rule that needs no witness. Each accepted loss stops a supplier's runs until it has run a command. |
 | Wait only for the hosts' own statements | A host whose `data` was emptied has forgotten its replaced builds. |
 | Wait, as a closing that admits nobody | A queued run fails if its host refuses it, so the wait itself would fail runs. Hosts offer nothing instead. |
-| Hosts remember, and all are waited for | Chosen. With all hosts up it takes about a second and no command. |
+| Hosts remember, and all are waited for | Chosen first: with all hosts up it took a second and no command. But nobody can list the hosts of a lost time: see [1281](bugs/1281-a-loss-with-no-lasting-host.md) and [1601](bugs/1601-a-loss-opens-what-an-unknown-host-closed.md). |
 
-It costs a pause of the supplier's running copies, and a `reopen` if a host is dead. A closing that was made and lifted in the undone time can come back from a host that heard only the first.
-No rule but the second can keep a closing of which every trace is gone: the brokers, its host and all hosts that heard it were all put back, or its host is away and no other ever heard of that host.
+The rig's suppliers now reopen after each override. One record each of `write-off` (seed 173000) and `two-disks` (173001), made by the change's author at a load of 0.2, broke no rule in 764,647 rows.
+
+A hold was preferred to a closing that admits nobody: after `reopen` of one model, that would have failed the queued runs of all the others.
 
 ## The upgrade
 
@@ -96,8 +96,7 @@ To open the old build, put its file back on each host and run `reopen`. A file t
 
 - An edit while the agent is stopped opens nothing if `data` or `credentials` was emptied or restored too. Putting back an old `host.toml` alone is an edit.
 - Opening needs a majority of the brokers. Closing needs none.
-- If the operator [accepts a loss](../docs/operating.md) of the brokers' data, your hosts give back the closings that they last heard, and run nothing until all have. Repeat your newer openings.
-  If a host cannot come, `reopen` ends the wait, and closes every model and build that it does not name. Only if you restore all hosts that knew of a closing too, `credentials` included, must you repeat it.
+- If the operator [accepts a loss](../docs/operating.md) of the brokers' data, each model and build waits until you `reopen` it.
 - Of the builds and models that no host keeps any more, the brokers remember the newest 1,000, within 4 MiB. An older one is not served from the vault, and its file counts as new.
 
 To retire a host, drain it, stop it and run `convoy host leave`. If it is lost, have the operator `convoy revoke` it.

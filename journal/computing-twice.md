@@ -48,7 +48,7 @@ could report itself empty and be stopped before the second copy arrives.
 
 ## What it costs
 
-See [the cost of the fixes](../docs/performance.md#what-the-fixes-cost). Early copies are not moved to even out load, as they would begin afresh.
+See [the cost of the fixes](figures/in-full.md#what-the-fixes-cost). Early copies are not moved to even out load, as they would begin afresh.
 
 ## The rules in full
 

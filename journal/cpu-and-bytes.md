@@ -86,7 +86,7 @@ It costs pace, so it holds only while some answer waits longer for a core than i
 | Probing one block in 4, or in 12 | Nothing for `night` and `exported`. `hard` took 15.0 passes for 14.1. |
 | Groups with over 1.5 times the mean CPU rest for up to 3 rounds | On a fleet, scouts took 410 µs for 376. |
 | Rounds wait for every group that is not costly, and the window reaches less far | 414 for 409. |
-| [Those two together](experiments/heavy_groups_rest.patch), on `ba943aa2` | 350 for 409, and 346 for 376 on another seed. **It is the next thing to try.** It needs a better test for a costly group, and to be timed with the reach of `2dc813b5`. |
+| [Those two together](experiments/heavy_groups_rest.patch), on `ba943aa2` | 350 for 409, and 346 for 376 on another seed. With the reach of `2dc813b5` it [gains nothing](rounded-loops.md#giving-way). |
 | The agent talks to the scout, past the driver | Not built. The driver's polls, reads and writes are 2% of a `hard` run's CPU, and its packing would only move. |
 | The agent's part of an exchange in C | Not built. That Python is about a fifth of an agent, so 3% of a night. |
 | Fewer heartbeats on links that carry steps | Not built. By arithmetic it saves 1%, and leaves no margin before standby copies start. |
@@ -101,3 +101,25 @@ It costs pace, so it holds only while some answer waits longer for a core than i
 - That a seal or a runner might slow the models themselves.
 - That the first version of the code cost half as much again as the old. On a quiet core it cost three times as much, and a full-size batch showed it at a tenth of a broker.
 - That fewer passes are less CPU. The mean over groups hides which groups take them.
+
+## What scouts cost beyond their models
+
+By `perf` on all a fleet's host processes, with starts and idle time, once each on four busy cores, just after `905408a9`. Shares of the hosts' CPU, in %:
+
+| | `hard`, 6 runs of 8,000 steps | Tuned `exported`, 4 of 8,000 | `campaign`, 60 runs |
+| --- | --- | --- | --- |
+| Scouts: our own code, with its fits | 3.7 | 5.6 | 0.5 |
+| Scouts: `libc`, with checkpoints, rewinds and the models' own calls | 3.5 | 7.4 | 0.8 |
+| Scouts: the kernel, with faults and wake-ups | 2.5 | 2.3 | 1.6 |
+| Agents | about 23 | 14 | 13 |
+| Drivers | 17 | 13 | 9 |
+
+Nearly all the rest is the models' code and `libm`. So free rewinds and wake-ups would save a host 6% or so, and only fewer passes and exchanges can halve it.
+`bench exchange` gave the agent 332 µs, the driver 192 and the scout 1,229. In the agent, only writing to its links stood out, at a sixth to a quarter.
+
+**The trap on `cpuid` is dear in a virtual machine.** A call to a runner on the same core takes 16 µs, and 51 if the runner is watched; between idle cores, 59 and 67.
+The likely cause is that the kernel sets that trap by a register whose every write leaves the guest. Scouts now lift it, as no class rests on them. That should save 1 or 2% of `hard`, which is below a fleet's noise, and was not timed.
+Watched runners still pay it for each step in lockstep.
+
+**The reference** had become three times as slow as 0.5.0's on `chain`: 3.9 s of CPU for 30,000 steps, against 1.3 to 1.5. The [second computation](bugs/1644-addresses-repeat-in-runners.md) was blamed, but had only 0.5 s of it.
+Most was encoding each step's command in Python's loops. With a ready-made command for one step it takes 2.7 to 2.9 s, or 2.2 with `--once`. Drivers use that command in lockstep too.

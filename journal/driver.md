@@ -87,3 +87,23 @@ The small run again, on four cores of a machine whose load average was 60 to 200
 The profile is flat now. One life takes 5 ms even in a warm loop on one core, and the run has four. A fifth of all goes on waking other cores.
 **A wrong guess:** that the policy's checks mattered. They are a twentieth of the agent's samples, so they got no cache. Removing folders was a third.
 Only fewer lives would reach the aim: one group for both units, or a runner that is emptied and used again. Neither was built.
+
+## A third try
+
+Old and new ran at once on the same four busy cores, three turns of three batches. The small run went from 33 to 45 ms to **30 to 41**, which is 4 to 22% less in each pair, and mostly 9%. Alone, one version ranges from 29 to 41.
+Of 38 ms, the agent has 11, drivers 17.5, runners 8.7 and the fork server 0.8. The new side also had other changes to the agent and the brokers.
+
+| Change | By itself |
+| --- | --- |
+| The commands that build a group go together | 10 round trips a life, for 17. Each feed used to cost one, and each parameter of FMI 2.0 two. |
+| Whether a model imports a clock is found once for each build | 4.4 ms less for each second copy of an `exported` model; under 0.5 ms for the small one. |
+| A policy's terms are cached by its value | They were a tenth of the agent's Python, by `cProfile`. The second try had underrated them: a copy is checked five times. |
+| A script opens a library once for all its mappings | About 50 calls fewer; not timed. |
+
+| Option | Verdict |
+| --- | --- |
+| Keep a host's processes on one core | With the whole fleet on one, the run still took 31 to 35 ms. So wake-ups between cores are not the gap. |
+| Use a runner again | Not built. Starting and ending a blank one takes 1.4 ms, so four save 6 at most, and one customer's process would serve the next. |
+| One group for a supplier's cheap neighbours | Not built. It would halve this run, but spare a vehicle at most [a tenth of its groups](grouping.md#the-options). |
+
+**A trap in measuring.** The first comparison ran the new code on both sides, by a wrong path. One side still won by up to 20% in three turns of four.

@@ -71,6 +71,19 @@ So the host has its pace back, and a lone run with scouts has lost most of what 
 We had guessed that the core idled. It never did: 135 of 180 copies had a guess outstanding, one worked at a time, and their real steps waited behind the guesses.
 Why that CPU gave so few steps was not traced. Turns for scouts only while some account has few copies might serve both ends, but one long run would then slow a whole night. Not run.
 
+## Except on a host with a backlog
+
+Such a host [keeps few copies](starts-and-shares.md#enough-copies), so turns cost it little. `bench fair --steps 600`, on four cores of a busy machine. Alone, the colleague's run now takes 1.9 to 2.7 s.
+
+| Form | It starts; ends, s | Steps a second: one company; two, with shares 1 and 3 |
+| --- | --- | --- |
+| Scouts take turns, which end with any answer | 0.5; 7.7, 7.2, 9.1 | 1,059; 267 and 1,102 |
+| **A turn lasts until the scout answers** | 0.4; 2.2, 2.3, 2.2 | 1,027; 279 and 707 |
+| The same, on seed 1799 | 0.6; 2.4, 2.2, 2.4 | 804; 195 and 503 |
+| The same on every host, behind 100 runs of 5,001 steps that all start. Alone it takes 7.2 s | 1.1; 19, 28, 21 | 1,899; **796 and 37** |
+
+So behind long runs, scouts still take no turns.
+
 ## A pause
 
 A paused run is set aside like one that lacks memory. Its hosts report its copies as strays within 2 s, and are told to end them. That needs no new message, and works the same under a new master.
@@ -85,6 +98,6 @@ Keeping the instances would spare that replay, but would free neither memory nor
 
 ## Left open
 
-- [1711](bugs/1711-units-with-scouts-are-not-slowed-by-shares.md) and [1710](bugs/1710-a-cancel-in-a-pause-leaves-snapshots.md). A colleague's start, after up to 6.5 s, was not traced.
+- [1711](bugs/1711-units-with-scouts-are-not-slowed-by-shares.md) and [1710](bugs/1710-a-cancel-in-a-pause-leaves-snapshots.md).
 - Priority does not count for CPU, and a supplier's own `shares` do not count for seats.
 - The brokers' lines are shown by a test alone, as no broker was the limit on these fleets.

@@ -137,6 +137,27 @@ And a host's excess started afresh whenever a moving group, counted on two hosts
 
 We suspected that a host full of low-priority scouts would not report a lag, since real steps answer first. It does: `finwerk`'s hosts reported 70 to 100 ms, and idle ones 1 to 3.
 
+## A weak host was emptied and filled in turn
+
+With no fault, 3,029 units moved in [a full `hard` night](figures/at-full-size.md), some 15 times, and 6,478 in `exported`. We guessed at noise in the scouts' costs. But the count of each host's processes
+was level at most suppliers. Nearly all moves were at the few that had a host on a machine whose neighbours took half its cores. There the count had a period of 140 s.
+The host lagged, and lost a third of its groups a second, which is faster than a lag falls. Two minutes later it was the emptiest, was filled to the mean at once, and lagged again. Each time, all its runs crawled.
+
+- **The flight goes by how bad the lag is,** at full speed from 10 times the others'. So a host of half the speed keeps some groups.
+- **It goes on until the lag is 1.25 times the others'.** The night ends with its slowest run.
+- **After its two minutes a host counts with a growing part of its cores,** and starts from none again whenever it lags more than the others.
+
+`experiments/weak_host.py` has 24 loops on three hosts for 400 s, on a fake clock. These are seeds 7, 8 and 9, which were not used in tuning.
+
+| Load; the weak host's speed | Moves, before | After | The slowest run's steps a second, before | After |
+| --- | --- | --- | --- | --- |
+| 0.6; 0.3 | 38, 33, 42 | 13, 9, 11 | 4.33, 4.29, 4.37 | 4.46, **4.17**, 4.51 |
+| 0.75; 0.5 | 46, 23, 41 | 12, 11, 15 | 3.71, 3.71, 3.84 | 4.40, 4.33, 4.29 |
+| 0.85; 0.65 | 10, 17, 35 | 7, 5, 7 | 4.18, 3.96, 3.61 | 4.33, 4.12, 4.33 |
+
+With seed 1 of the second row, the old rules made 44 moves and 3.82 steps. A flight at a tenth of the speed with the third rule, but not the second, made only 6 moves, and 3.71 steps: **fewer moves alone gain nothing.**
+Full speed from 20 times made 15 and 4.32, but missed the deadline for emptying a host that is mostly stopped. From 10 times, it made 22 and 4.21. Reading the kernel's count of stolen time was not built, as it sees only one kind of weakness.
+
 ## What is still poor
 
 - Groups only move, and never swap. Hosts with two heavy groups, one heavy group and six light ones stay so, a third above the best.

@@ -21,6 +21,11 @@ It lives for one request, with 2 GiB and 100 s, and each company has one at a ti
 
 A key that was given twice in an address kept only its last value, so `signals=a&signals=b` would have dropped a column. That is refused, as are unknown keys.
 
+## Two limits that the client lacks
+
+Both stay in 0.6.0. Other formats wait for that confinement: a workbook too is parsed by libxml2, and models' confinement limits writing, not reading.
+A result is written whole to the broker's temporary folder before it is sent, so that a failure gives an error and never a short file. That is why it has a limit, and its refusal says how many rows fit.
+
 ## Figures
 
 By curl's own clock, once each, on a fleet that shared two cores of a busy machine.

@@ -1,13 +1,13 @@
 # The list of promises
 
-Every promise of the brief and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
+Every promise of the design and the manual as they stood at 0.4.0, and each that came later, with its latest result. Ids are stable: add rows, and never renumber or weaken one.
 A promise is **broken** if any user can make it fail, whether or not a page admits the exception. Numbers are those of [the bugs](bugs).
-The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 140 promises, 81 held, 30 held in part, 7 held by their authors' tests, 21 are broken in some part, and 1 is not checked yet.
-No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1480, 1644, 1661, 1663 and 1681.
+The checks were made by testers (models) who wrote none of the code, unless a row says otherwise. Of 145 promises, 84 held, 32 held in part, 8 held by their authors' tests, and 21 are broken in some part.
+No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1681 and 1950.
 
 | Evidence | Meaning |
 | --- | --- |
-| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`, or from seed 170200 `743a7bdb`. Y is from `dc0234ca` to `361f1fe3`. A row that names no later one was not checked again. |
+| A to N | The commit: A is `ecf05cf`, B is `bc8a82f`, C is `b45c2c2`, D is `3218cda`, E is `2b590b3`, F is `ccca5b5`, G is `0568a14`, H is from `63656bb` to `740d02f`, I is `ff12f18`, J is `fa5b708`, K is `86eff9d`, with scripts only, L is from `a9857f2` to `a72f22c`, M is `1596532`, N is `07ec8d4`, O is `dd07e3c` or `66920dc`, P is `040c837`, and Q is `efb38da`, whose fix of 728 was then taken out. R is `8e436efe`, and S is `9e641e6d`. T is `f43dcb98`. U is `1aebf62c`, or from seed 160012 `e5901e4f`, or from 160020 `6782ed9b`, which have the same source. V is `4bb1b436`, or from seed 170021 `e9d204f0` or a rig's commit just after it. W is `e4c7e904`, or a few commits before it, and X is `2bc46f03`, or from seed 170200 `743a7bdb`. Y is from `dc0234ca` to `361f1fe3`. Z is `7e8a7c8f`, or for seeds 1890020 to 1890029 `f5c604a1`, or for 189106 and 189107 a few commits later. A row that names no later one was not checked again. |
 | records | Every node is its own process. Concurrent clients write down each request and answer while nodes fail. A checker that shares no code with Convoy then judges the record, with rows from a plain FMPy loop. They are [listed below](#the-records). |
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
@@ -18,7 +18,7 @@ No row is counted as broken by the open bugs 115, 499, 760, 761, 901, 1320, 1480
 
 From R on the independent checker is [the rig](../docs/testing.md#the-rig), which lacks the plans that were new at O. The scripts are no part of the project.
 
-## The brief
+## The design
 
 | Id | Promise | Result | Evidence |
 | --- | --- | --- | --- |
@@ -32,7 +32,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | B8 | No model binary reaches a broker's or a customer's machine. | held in part | records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire. No record broke it at R or S |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | held in part | as B8. Brokers do get [linear models](../docs/security.md) of scouted units |
 | B10 | No connection is ever opened into a supplier's host, and no host listens. | held | test 234. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass. No record broke it at R or S |
-| B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` (J) and `audits` (J, N), runs stood during an audit or a replay. Script 113 passes (H) |
+| B11 | A host that dies late in a run does not force the run to restart from zero. | **broken**: 113 | test 113: with seats, or if the second copy's host dies. In records `restores` (G), `flawed` (J) and `audits` (J, N), runs stood during an audit or a replay. Script 113 passes (H). In a record `open-loops` (Z), with six kills of two hosts in a minute on starved cores, loops stood for up to 53 s |
 | B12 | Pipelining and batching of steps change no result. | held | records (A to N). No record broke it at R or S |
 | B13 | Snapshots do not swamp a supplier's link. | held | directed (G): at most 17.9 of the 20 Mbit/s allowed, as new bytes in a folder vault |
 | B14 | One crowded host does not stay the straggler of every run that uses it. | held | directed (G): a host whose agent ran a tenth of the time lost its units in 6 s |
@@ -52,7 +52,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | held | records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | held | records (A to N); script 7 (A). No record broke it at R or S |
 | G11 | No fault of a node, link, disk or vault fails a run. | **broken**: 158 | test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
-| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed. Three write-offs (Y) rebuilt no sound unit. A pause now rebuilds its batch's units, as the manual says |
+| G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | **broken**: 712 | Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed. Three write-offs (Y) rebuilt no sound unit. A pause now rebuilds its batch's units, as the manual says. Twice (Y, Z), a takeover listed as rebuilt a unit whose own step had already failed |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | held | records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | held | records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
 | G15 | `delete` removes only ended runs, and a colleague's only with `--not-mine`. | held | records (A to N); script 232 (C). No record broke it at R or S |
@@ -61,11 +61,12 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | held in part | the exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
 | G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | held | records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | held | records (submitter); chaos (C, D, E) |
-| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts |
+| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | held | directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts. So they did in `backlog` and `teams-campaign` (Z) |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | held in part | [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
 | G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | held by its author's tests | `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Three that shared their cores with no other record had none |
-| G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | **broken**: 1600, and 1711 for the CPU of units with scouts | [Directed](fair-shares.md#checked-with-faults): pauses with seats through brokers' kills, and a host's kill under two companies. `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md). Pauses held in records `shares` and `campaign` (Y), by statuses and hosts' audit logs. Directed: 3 runs got as much CPU as another company's 12, also with a broker dead, but [a new share missed them](bugs/1600-a-new-share-misses-runs-under-way.md) |
+| G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | **broken**: 1711, for the CPU of long runs' scouts | [Directed](fair-shares.md#checked-with-faults): pauses with seats through brokers' kills, and a host's kill under two companies. `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md). Pauses held in records `shares` and `campaign` (Y), by statuses and hosts' audit logs. Directed: 3 runs got as much CPU as another company's 12, also with a broker dead, but [a new share missed them](bugs/1600-a-new-share-misses-runs-under-way.md). That is fixed, by its author's test only |
 | G23b | Runs over their share slow down, but none is stopped. | held in part | Records `shares` and `pure` (Y), with shares of up to 4 to 1: "others go on" held for both companies |
+| G24 | Of over 1,000 runs, or many short ones, hosts start only enough to stay busy. No run is left queued beside idle hosts. | held in part | Records `backlog` (Z), with a second company. Directed (Z): 1,500 loops with scouts went on at once after a paused host, a dead supplier and a pause. Meanwhile the same person's batch that needed no dead supplier ended in 7 s, and so did one of higher priority. Of 1,100 runs that sleep for 8 s, those under way grew from 46 to 155. Other fleets kept the cores busy, so idle CPU was not measured |
 
 ## Faults
 
@@ -99,8 +100,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | **broken**: 279, 352 | By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
 | F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | held | `sim.operations` and tests on a fleet, by the project's own tests only |
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | held | `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
-| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows |
+| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | held | `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows. Records `teams` (Z), with 24 brokers: 4.5 s at worst |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | held in part | `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
+| F43 | A large cluster takes a log's replicas from one team, and F40 and F41 hold all the same. | held | Records `teams` and `teams-campaign` (Z), with 24 brokers in three sites. 20 seeds of `sim.sites` with its sizes raised to 24 brokers, drawn from (8, 8, 8) to (20, 2, 2) |
 | F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | held | `tests/host/workers/test_driver.py`, by the project's own tests only. A tester killed drivers on a fleet, and the rows were exact. Records `drivers`, `stopped-drivers` and `runners` (V): no run failed, and 13 runners' deaths cost 4 rebuilt units |
 
 ## What a run means
@@ -110,7 +112,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | held | 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | held | records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | held | directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: 1662 | 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660, which is fixed, and 1662, which is open |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | **broken**: the rest of 1662 and of 1930 | 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | held | records (B, M, N); scripts 27 and 35 (A). No record broke it at R or S |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | held | records (B, M, N). No record broke it at R or S |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | **broken**: 201, 438 | their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H). No record broke it at R or S |
@@ -125,11 +127,11 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | held | scripts 31 to 34 (A, K). An empty id passed for `last` at J, which is fixed (501) |
 | R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | held in part | script 114 (H), and script 50 (A, B) |
 | R18 | Every export, manifest and comparison of a run that has not finished says so. | held in part | its author's tests, in `tests/client`. Records (R, S), for the manifests of tables in Python only |
-| R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | not checked yet | only its author's `test_warning_count.py` and `test_unsound_models_fleet.py` |
+| R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | held in part | Directed (Z): through three kills of hosts and one of its master, a loop counted 4,186 warnings from step 700, as the reference did. Their text is in its author's `test_warning_count.py` and `test_unsound_models_fleet.py` only |
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | held in part | `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
 | R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | held | [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked). Records `coupling`, `images`, `images-loops` and `sites` (S), without widening or clocks |
 | R22 | A sample's values have the stated distributions, are the same for the same seed, and are stored with each run. | held by its author's tests | `tests/scenario/read/test_sampling.py`; `bench campaign` compares rows with those of the reported values |
-| R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. A refused tuning goes to `DIR/refused`, marked so, and what last bits alone move too far in those stretches is named. | held in part | `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#on-unseen-families) |
+| R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. One whose only excesses are within the twins' scatter goes to `DIR/within-scatter`, and any other to `DIR/refused`. Each lists its excesses, and can be submitted as it is. A refused one is marked so, and what last bits alone move too far in those stretches is named. | held in part | `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#what-it-wrote-for-unseen-families). Another tester ran seven small tunings. The one confirmed had the errors that the reference shows, and the six refused exited with 1 and wrote nothing to DIR itself. None ended within scatter. By its code at Z, only `--json` names what last bits move too far and the tuning does not |
 
 ## Scouts, snapshots and seats
 
@@ -138,9 +140,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S1 | Scouts change no bit, and a scout that dies, hangs or gives NaN never fails or stops a run. | **broken**: 118 | test 118: a fork that is kept waiting holds up real steps. No bit changed in records, in scripts 15 and 94 (A, B), or in [unseen vehicles](last-bits-foretold.md#checked) |
 | S2 | With `--no-scouts`, or without the owner's leave, no model code sees a guess. | held in part | records and chaos (C, D, E), by status only |
 | S3 | A scout can change nothing outside its own memory. | held in part | script 15 (B), for signals only |
-| S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M, N) and `audits` (J, L, M, N); scripts 7 (A, B). Such rows now count as saved only once confirmed |
+| S4 | Rows after a restore are withheld until a replay from step 0 confirms them, and the run does not finish before. | held | records `flawed` (B, J, L, M, N) and `audits` (J, L, M, N); scripts 7 (A, B). Such rows now count as saved only once confirmed. Records `open-loops` (Z), with 88 restores in loops |
 | S5 | A snapshot that restores wrongly never yields a served row, a verdict or an end that differs from a run with no fault. | held | scripts 7 (A, B); records `flawed` (G, J, L, M, N) |
-| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | **broken**: 1710 | records (A to N): no restore without `exact_state`. A cancel during a pause leaves snapshots |
+| S6 | Snapshots are used only for `exact_state` models, and are deleted when the run ends. | **broken**: 1890 | records (A to N): no restore without `exact_state`. A cancel during a pause left snapshots, which is fixed (1710). Directed (Z): none stayed then, also with all brokers killed meanwhile, but all did if no host of the supplier was up |
 | S7 | A model never has more instances than its `seats`, `instances` or `host_seats`, across all hosts and through faults. | **broken**: 109 | test 109: a host that is cut off. Held in records `seats` (B, D, H, J, L, M, N), chaos (G, J, L, M, N) and script 109 (H). No record broke it at R or S |
 | S8 | A run that waits for seats is `queued`, holds up no other, and starts once they are free; nothing deadlocks. | held | 525, 420, 422, 424, 527, 528, 533 and 654 are fixed. Held in records `seats` (H, J, L, M, N) and script 110 (H) |
 | S9 | Places go by priority and then by time of submission. | held | as S8 and F12. Held in chaos (C, D, E, J, L, M, N) |
@@ -149,12 +151,13 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S12 | Moves and lost second copies of a contained unit begin at an image, and the two computations share no ancestor. | held by its author's tests | `tests/master/test_images.py`, and an invariant of `tests/sim/system`. On a tester's fleet, all six moves began at an image. Records `deltas` (V, W) had exact rows, but do not judge where a copy began |
 | S13 | A large snapshot is sent as its changed words, in a bounded chain, and a damaged link costs only the steps after it. | held in part | `tests/vault/test_deltas.py`. Records `deltas` (V, W): with 12 MB of state and damaged or missing links, all rows were exact. The cost was not judged |
 | S14 | A run owns its seats through any failure, until it ends, is paused, or has been stalled for 60 s while others wait. | held; 1282 by its author's tests | Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows. "Is paused" was added with G23a: it is the customer's own wish |
-| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried. Records `resting` (V), with 12 brokers |
+| S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | held in part | Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried. Records `resting` (V), with 12 brokers. Since Z, links to the directory's members rest too, and a request [may wait 0.8 s](many-brokers.md#cost) for a silent master. Records `teams` (Z) |
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | held | `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
 | S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | held in part | `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed. A second tried 64 late habits, seven pairs of hosts, and eight runs with kills of hosts and masters. Signals, a removed file and a full disk passed, and are fixed (1640 to 1642). Late addresses differ from the reference (1644). Records `pure` and `shares` (Y): most pure groups were computed once under faults, with exact rows. No run finished whose model read a clock or a lot in one step |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | held | 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows. Records `nights` (V, W): the same names came again, unchanged, changed late and changed wholly, and the earlier batch was deleted meanwhile |
 | S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | held | `tests/host/test_windows_models.py`. A tester ran four loops with public FMUs through kills, and 60 instances, [on a fleet](checking-reach.md) |
 | S20 | An output that its owner does not publish may differ from run to run. | held by its author's tests | `tests/host/models/test_why_not_on_offer_fleet.py` |
+| S21 | Where addresses or unset memory give a model other rows than the reference's, its run or `convoy reference` says that it does not repeat itself. | **broken**: 1931 | `tests/host/snapshots/test_images_fleet.py`. [What remains](bugs/1644-addresses-repeat-in-runners.md). A tester broke it with a neighbour's leftovers (1931). Those of steps on the stack are fixed; those on the heap, and of instantiation, are not. Of 21 other runs through four kills, 18 had the reference's rows, and it refused the 3 that read unset memory. It raised no false alarm on 92 public FMUs and 24 sound models |
 
 ## Who sees and may do what
 
@@ -172,13 +175,14 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | held | directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | held in part | 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | held in part | directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss, while any host remembers the closing. | **broken**: 1601 | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen`. Test 1601: a host that joined after the backup, and that nobody else heard of |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss. | held by its author's tests | `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen`. Since 1601's fix, every supplier's runs do |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | held | Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
 | T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | **broken**: 1620 | `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation. Held in records `rotate` (Y), in which a rotation excuses nothing |
 | T16 | Only a model's customers learn why it is not on offer, and only the kind of problem. A supplier can fetch the saved inputs of its own units, and of no others. | held | `tests/host/models/test_why_not_on_offer_fleet.py`, `tests/host/commands/test_replay_fleet.py`. A tester tried closings, a misspelt policy and another supplier's unit, [on a fleet](checking-reach.md) |
 | T17 | A token for `/v1` does only what its scope and its maker may, and nothing once it has expired or is revoked. An uploaded scenario reads no file of the broker's. | held | `tests/web/test_v1.py` and `tests/broker/api/test_tokens.py`. A tester tried scopes, expiry, revocations, a broker that was cut off, and another company's ids, [on a fleet](checking-reach.md) |
 | T18 | A renewal makes a new key. A token ends when its maker is revoked or a loss is accepted. | held by its author's tests | `tests/wire/trust/test_renewal.py`, `tests/broker/api/test_tokens.py` |
 | T19 | Under `/v1`, the same key and files give the same batch, and 400 changes nothing. | held by its author's tests | `tests/web/test_v1.py` |
+| T20 | After an accepted loss, a supplier's runs wait, and say why, until it reopens its models. None fails for that. | held | Directed (Z): four loops and 1,050 runs of a large batch saved no step for 11 minutes, through an emptied host, a late one and a restart of every node. A `reopen` from before the override opened nothing, nor did another supplier's. Then all 1,104 runs finished with the right rows. Replaced builds were not tried |
 
 ## Upgrades
 
@@ -186,8 +190,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | --- | --- | --- | --- |
 | U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **broken**: 177 | Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | held | `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
-| U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed |
+| U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | held | `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed. Under eight loops, three short-lived hosts ended, four others left, and all brokers rebooted: they served after 2.6 s, and every row was right |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | held | `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
+| U5 | With sites, a new run is led near its slowest loop, up to 8 more than twice other brokers' runs. No run moves for that. | held | `tests/broker/upkeep/test_slowness.py`, and [a tester's fleets](near-masters.md#on-fleets), through the near site's loss |
 | U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | held | `sim.archive`, `tests/broker/archive`, and [a tester's fleets](archive.md#evidence). 1520 was fixed, by that tester. Records `archive` and `archive-*` (Y), with two folders |
 | U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | held | as U20 |
 | U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | held | as U20. A `keep` that came a second late said that the rows were gone |
@@ -211,6 +216,11 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T, U | No record had a wrong or lost row. Twice, a failing run rebuilt a sound reader of a lost unit after a takeover, as in 712. A review at T found 960 and 961, which give wrong rows and are open at least in part, and 962, which is fixed. |
 | V, W, X | No record had a wrong or lost row. 1200 and 1201, which are fixed. |
 | Y | No record had a wrong or lost row. Directed tests found 1600 and 1601. |
+| Z | No record had a wrong or lost row. A directed test found 1890. |
+
+At Z, 780 new seeds of `sim.system` passed, and 200 more with seldom reviews and resting links forced on. In `crowd`, brokers led 36 to 71 runs each for most of the faults.
+The judge now allows a run one more start for each new master. In `backlog`, a run was handed over as its second computation began, and that began again. A further start, or one with no new master, still broke a doctored record.
+The rig reopens models after an override. Done in turn, that took over a minute, which the judge excused, and only then were brokers added. It is now done together, while they are added, and the whole fault took 21 s.
 
 At Y the rig got archives, pauses of runs under way, a second company at work, pure models and new keys. Each new rule was seen to break on a doctored record.
 The judge no longer admits 1201. It excuses rebuilds in a batch that was paused, and two more starts for each pause, unless the run still waited after it.
@@ -565,6 +575,34 @@ Nearly all were made on five to twelve cores that other fleets shared, so they a
 | `shares` | 160108 | Y | 6 | 317,006 | None |
 | `archive-write-off` | 160109 | Y | 10 | 254,301 | None |
 | chaos, `--mixed`, 6 brokers in 3 sites | 160105 | Y | 7 | 165,262 | None |
+| `open-loops` | 189100 | Z | 21 | 847,063 | A run stands while a unit replays, 5 times: bug 113. The plan then got a third host, fewer faults and shorter runs, so that some finish |
+| `teams` | 189101 | Z | 2 | 513,261 | None |
+| `crowd` | 189102 | Z | 18 | 314,981 | None |
+| `backlog` | 189103 | Z | 12 | 33,901 | None |
+| `open-loops` | 189104 | Z | 13 | 3,218,829 | None |
+| `teams-campaign` | 189105 | Z | 6 | 6,984 | None |
+| `two-disks` | 189106 | Z | 10 | 710,213 | None |
+| chaos, 24 brokers in 3 sites | 189107 | Z | 21 | 179,863 | None |
+| `campaign` | 1890000 | Z | 16 | 6,575 | None |
+| `nights` | 1890001 | Z | 7 | 227,425 | None |
+| `drivers` | 1890002 | Z | 23 | 635,456 | None |
+| `deltas` | 1890003 | Z | 23 | 1,274,832 | None |
+| `archive-power` | 1890004 | Z | 20 | 201,143 | None |
+| chaos, `--mixed`, 6 brokers in 3 sites | 1890005 | Z | 10 | 243,037 | None |
+| `pure` | 1890006 | Z | 22 | 2,093,960 | None |
+| `rotate` | 1890007 | Z | 18 | 643,333 | None |
+| `shares` | 1890008 | Z | 10 | 601,833 | None |
+| `archive-write-off` | 1890009 | Z | 12 | 920,308 | None |
+| `backlog` | 1890020 | Z | 8 | 38,220 | None, once the judge knew of hand-overs |
+| `nights` | 1890021 | Z | 10 | 261,725 | None |
+| `drivers` | 1890022 | Z | 28 | 528,965 | None |
+| `crowd` | 1890023 | Z | 10 | 171,305 | None |
+| `archive-power` | 1890024 | Z | 19 | 398,484 | Only lost units are rebuilt, once: as in 160042, at a takeover |
+| chaos, `--mixed`, 6 brokers in 3 sites | 1890025 | Z | 15 | 276,766 | None |
+| `pure` | 1890026 | Z | 27 | 1,551,893 | None |
+| `rotate` | 1890027 | Z | 19 | 672,987 | None |
+| `teams` | 1890028 | Z | 1 | 233,028 | None |
+| `archive-write-off` | 1890029 | Z | 17 | 570,432 | None |
 
 The checker from O on was adapted anew from that of 0.4.0. Its new plans add read errors (`io`), wrong clocks, restores (`rollback`), replaced and lagging brokers, broken connections (`resets`), a lack of descriptors (`starve`),
 runs of a few steps (`tiny`), passing errors of models (`hiccups`), hosts that stay away (`sleepers`) and hosts' files that are cut short (`torn`).

@@ -76,7 +76,7 @@ Another model, which wrote none of it, tried 64 habits that begin only at step 1
 Eight gave other rows and stayed pure: three with signal handlers, two with a full disk, a removed file, `lsl` and `xbegin`. All are closed. The new rules on imports and bytes exclude none of 36 builds of `exported`; public FMUs were not counted again.
 
 On fleets, hosts that differed in `LC_ALL`, `MALLOC_PERTURB_`, `GLIBC_TUNABLES`, umask or stack limit took no sample. Where their rows differed, the further replay settled it as ever: the run has the rows of the host that got it.
-[Late addresses and unset variables](bugs/1644-addresses-repeat-in-runners.md) differ from the reference, whether computed once or twice.
+[Late addresses and unset variables](bugs/1644-addresses-repeat-in-runners.md) repeat in runners, whether computed once or twice. The reference now finds them.
 
 ## What is not shown
 

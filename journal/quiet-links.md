@@ -58,7 +58,7 @@ Any other broker gets 0.07, and 0.02 more for the hosts. The next step would be 
 - A silent host or broker that no run here needs is noticed up to 6 s or 1 s later. A killed one closes its link, and is noticed at once.
 - An idle broker's figures of a host's load are up to 5 s old.
 - A paused broker takes its share of the shared port's new connections, whose diallers try again after 5 s. Links that are up do not notice.
-- The directory's members still beat to every broker at the full rate.
+- The directory's members beat to every broker at the full rate, until [that was mended](many-brokers.md#idle-brokers).
 - A busy broker that has runs of every supplier hears every host as often as before.
 
 ## What failed

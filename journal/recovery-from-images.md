@@ -104,3 +104,25 @@ The open model took 8.0 and 7.8 s at steps 77,222 and 71,032, against 7.3 and 7.
 Only the first option above makes a restore never the slower. It was left, as it costs a further replay.
 
 Two traps in measuring: a folder as the vault is behind no link, and a host that joins early is given a move, which hides the recovery.
+
+## An open model's restore, again
+
+Traces showed that the fleet's gap was mostly noise: the step of the death varies by 10,000, which is 0.8 s of replay. The benchmark now prints it. Five turns of a run of 100,000 steps, with no loop:
+
+| | Saving again, s | Less 76.5 µs for each step | Finished, s |
+| --- | --- | --- | --- |
+| Restored | 8.0, 7.5, 7.9, 7.2, 7.3 | 2.39, 1.88, 1.72, 1.76, 1.64 | 9.9 to 10.7 |
+| Replayed | 7.6, 7.8, 7.4, 7.3, 7.4 | 1.87, 1.74, 1.80, 1.68, 1.84 | 17.4 to 17.9 |
+
+A loop did lose, whenever the replay was level by the death: the restored copy took one step, and the audit had to wait a second to repeat it.
+Now a restored copy in a loop leaves that step to a replay which is within a second of it, and a second copy that is about to audit no longer keeps 64 steps behind. On the fake clock, in seconds:
+
+| What is lost | By replay | Before | Always leave the step | **Only to a near replay** |
+| --- | --- | --- | --- | --- |
+| A host, with a short replay | 4.4 | 5.6 | 4.4 | 4.4 |
+| A host, with a long one | 7.6 | 7.6 to 7.8 | 7.8 to 8.2 | 7.6 to 7.8 |
+| A worker, with a short one | 2.8 to 3.0 | 3.0 to 3.4 | 3.2 | 3.0 to 3.4 |
+
+Leaving the step gained nothing while the second copy still kept behind. What is left is the audit's new turn, a tick, and the half second between two saves.
+
+**A wrong guess:** that the old test timed this. Its fake worker went twice as fast once it had been sent a second block, which favoured whichever side had.

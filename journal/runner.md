@@ -92,6 +92,18 @@ Four were also killed on a fleet, and recovered from one; two of these restore t
 The default uncovered three faults. A second probe of a contained model ran wholly in a runner, and so missed the libraries that it opens. A model that only looked into a shared path passed for contained.
 And a runner's first step runs cold, which made scouts' first windows a third as long.
 
+## Remeasured
+
+At `94582fb2`, on four cores of a machine whose load average was 85 to 190.
+
+| | Measured | Aim |
+| --- | --- | --- |
+| `bench images late`, `large` and `crowd`, once each; no unit began at step 0 | 5.0, 6.6 and 5.2 s | 7, 10 and 7 s |
+| The loop with no log; the first run was the fleet's first | 4.9, 1.4, 1.7 s | |
+| With a log; with one of 100 MB | 1.6, 1.5, 1.7 s; 1.7, 1.9, 1.3 s | Twice that without |
+| `pure_night.py night 2 once` | 1.78, 1.78, 1.90 times | 2 |
+| [Public FMUs](figures/public-fmus.md#recount-with-images) that recover from an image on a fleet | 97 of 98 | 95% |
+
 ## What is left
 
 - Open models still live in Python. What runners cost is in [the page on drivers](driver.md).

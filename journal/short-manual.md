@@ -1,4 +1,4 @@
-# A short manual, and the size of the source
+# A short manual
 
 **Problem.** The manual had 41,700 words (`cat docs/*.md | wc -w`), for an aim of 30,000. Each fix had added its exception to a page, so a rule that everyone needs stood between two that nobody meets.
 
@@ -15,7 +15,11 @@ It also replaced the list of known units by "the usual prefixes", which is false
 and a digest of [the checker's rules](checking-the-promises.md#the-rules). About a third of the gain came from small tables that became lists, as `wc` counts a table's bars.
 It also showed that an old table of keys had taken the place of the only example of an event. No test reads that page's examples.
 
-## The source
+**A third pass** began at 30,300 words, and read each page as a new user would. The worst riddles were table rows that stood for two keys, with two meanings around a semicolon, and pronouns far from their nouns.
+Splitting those cost words. They came from sentences that only said what a command itself prints, and from these details, which still hold:
 
-It has about 80,500 lines of Python, for an aim of 70,000. We hoped for dead or repeated code, and found neither. Every name that `vulture` reports is a command, a callback, public, or read by C or the dashboard's scripts.
-What was added since 0.5.0 repeats no more than a dozen lines in one place. So only dropping or moving a whole mechanism will reach the aim.
+- Moves use images too, and a second computation uses only its own. When a second copy serves as the audit, the restored copy becomes the second. The vault's objects are compressed with zstd, and named by hashes.
+- `host replay` leaves inputs at their start values if the run never began, and leaves out the failed step if an input has no delay. `host usage` gives a group's units equal shares.
+- Runs still try the scouts of a model that is listed as having none, as their parameters may make the difference.
+- The dashboard's process exits after 10 idle minutes, and a page dims when an answer is 3 s overdue. Its tests run in Chromium, and Firefox has been tried.
+- While histories have parted, each side lists the other's brokers as `down`.

@@ -41,6 +41,24 @@ the whole queue twice in each review, and took 147 s for the 2,000 runs.
 
 An agent and its workers spent about 50 ms on each group of such a run: the three cores' time, less the brokers'. Forecasts count that. They do not count the brokers' own 45 ms a run.
 
+## Enough copies
+
+The second rule came too late. Until the first copy ended, a host let in all that its places allowed, which was 340 `campaign` runs on two cores. They crawled, ended together, and [the next wave](bugs/1480-a-campaign-starts-in-waves.md) came.
+
+A host now keeps a number of copies that is **enough**. At a tick that is short of CPU it is 95% of those that it has, and at least 8 a core. At any other it grows by 10%, or by 2% within 10 s of a shortage.
+It binds only where waiting cannot make the batch much longer:
+
+| The host has a **backlog** | Why waiting is safe |
+| --- | --- |
+| Its queue has a run of a batch of over 1,000 | The host sees only the first few of many. |
+| Its places could not hold all that are queued | Some must wait anyway. |
+| Runs of up to 5,000 steps are queued, over three times enough | The last of them still start together. |
+
+It also binds under the second rule. A night's 400 long runs meet none of these, and all start at once.
+
+The directory's queue had 32 admitted runs for each broker. With 63 brokers that is half a minute of a campaign, which every host reads at each review, but for tiny runs it capped the pace.
+It is now two seconds of starts, from 8 to 96 a broker. That was not measured by itself. Tiny runs on four cores made 43 and 43 a second with the hosts' new rule, and 50 and 42 with the old.
+
 ## Shares
 
 Hosts that each sorted by their own view of fairness could deadlock, each granting to another run. So the order stays the same everywhere, and shares only add grants: a company or person below its part of the cores

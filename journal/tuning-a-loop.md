@@ -192,10 +192,10 @@ cut window is slow. So noise now counts only 96 rounds after a failure. That too
 | Echoes | A group that is costly, lies in a strong cycle or hunts between two levels is told how the rest of the loop answers its signals, and its scout makes up that answer at once. So that no supplier learns another's model, an echo must pass through at least two others. |
 | [Rounds](who-goes-when.md) | A round waits for the quick groups. A slow one joins later, and its model stands in meanwhile. Costly, crowded and weakly coupled groups sit some rounds out. |
 | Real steps | They follow a few times a second, or [once a second](cpu-and-bytes.md) in a long or crowded run. If a scout is late or has failed, its loop goes on in lockstep, as does a run of under 200 round trips until its scouts have gained. Beside a scout that is only queued for a core, it takes two steps a second. |
-| [The window](tuning-a-loop.md) | It starts at 30 rounds' worth of steps, or 16 if most of the loop's signals have resolutions. A long run spends at most 4% of its time trying other lengths. A loop that an adaptive solver's noise slows turns to plain relaxation. |
+| [The window](tuning-a-loop.md) | It starts at 30 rounds' worth of steps, or [fewer](rounded-loops.md) if most of the loop's signals have resolutions. A loop that last bits slow spends at most 4% of its time trying other lengths. A loop that an adaptive solver's noise slows turns to plain relaxation. |
 
 Windows shrink where cores or links are short. Where CPU is short, a run that needs
-under 70% of the time of its batch's last one also takes fewer rounds, unless it has a higher priority.
+under 85% of the time of its batch's last one also takes fewer rounds, unless it has a higher priority.
 
 | `scouts_off` | Tried again |
 | --- | --- |

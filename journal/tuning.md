@@ -190,3 +190,88 @@ The search also gains less than the rule by hand: it gave the pack 0.02 s and no
 The five vans of seed 90417 once more, at `361f1fe3`, on 14 busy cores. The search took under five minutes, and the check compared 1,200 to 1,700 s of three runs, which made **38 to 40 steps a round trip** by its own measure.
 Two stayed within 0.25 and 0.77%. **It refused the tuning** for the third, whose compressor moved by 5%, and rightly said that last bits alone move that by 2.7%.
 Pasting that `--except` line would not have been enough: the cabin's air was at 0.9%, and heading for 1%.
+
+## Scatter, and accepting it
+
+Four tries in four had been refused. The way out was a list of up to 45 `--except` options, another 15 minutes, and then perhaps another list. What was excepted was no longer judged at all.
+
+We compared rules in a plain loop, on eight icy runs of seed 1: the table made by hand, its stand-in and that one's twin, over 300 to 1,200 s. A *family* is any three of four runs.
+
+| An error above the tolerance counts as scatter if | Outcome |
+| --- | --- |
+| It is within 3 times the same run's twin's | This was our first choice. It passes only 3 of 8 runs at 900 s, and 2 at 1,200. Among 40 chaotic outputs, some rare event has always come in the tuned run and not in the twin. |
+| It is within 3 times the most of the family's twins | From 600 s on, it passes 6 families of 24. |
+| It is within 3 times the twins' worst output | Not counted. On ice that would allow any output 45%. |
+| **It is within 10 times the most of the family's twins, and most such errors are within 3 times** | From 600 s on it passes 21 of 24, but at 300 s only 4 of 8. The median ratio is 1.0 to 1.8, so on the whole the tuning adds little to what last bits do. |
+
+Those counts leave out one pump, which never moved in the stand-in, and so had no range. Twins must also break the tolerance themselves, in that run or for that output. Otherwise a finer tuning might keep it.
+
+**Figures need the same rule.** We had meant to hold them to 0.1% regardless, but on ice last bits move `speed_error` by up to 28%. Verdicts stay strict.
+
+| How is it accepted? | |
+| --- | --- |
+| An option, and a second search | Another 15 minutes, and another outcome. |
+| An option that reads the saved findings | A stored format, and a check that the files are still the same. |
+| **The files go to `DIR/within-scatter`, and the user submits that folder** | No state and no option. `convoy submit DIR` passes over it, so nothing is assumed. Each file lists what was accepted. |
+
+## The fourth search
+
+**Longer steps for thermal units gain little, and cost accuracy.** We had expected them to cut both CPU and wrong guesses. These are the cold plate, radiator, heat pump and cabin, beside the table made by hand.
+Pace and CPU are from `loop_world.py`, once, on three runs of 12,000 steps. Errors are from eight dry runs in a plain loop, at full length.
+
+| Their step | Steps a round trip | Scouts' CPU over the real units' | Runs with an output above 1% |
+| --- | --- | --- | --- |
+| 0.01 s | 38, 29, 36 | 8, 13, 9 | 1 |
+| 0.02 s | 43, 32, 38 | 7, 11, 8 | 1 |
+| 0.05 s | 42, 29, 39 | 7, 11, 8 | 3 |
+
+A second try, of 8,000 steps, had them about 8% slower, and not faster, on about 5% less CPU. Proofs stop at the chassis's signals, and seldom at theirs. Each fan stage then switches later, which is already the largest error.
+At 0.02 s the driver moves `speed_error` by 0.4 to 1%, the brakes by 0.08 to 0.2%, and the suspension its own outputs by 2.5 to 6.5%. So the costly suppliers' units keep their step, and only the pack's grows.
+
+Each row below is from a try that we stopped, on seeds 661403 and 730519, except the last.
+
+| What went wrong | Now |
+| --- | --- |
+| The recorded current allowed the pack 0.02 s at most, and on ice nothing. | Five and two times a costly unit's step are always tried. A step's gain counts the CPU that it saves in the costliest run. |
+| On ice, a good move was refused for an error of 46%, where its neighbour was kept with 21%. | Trials use the rule for scatter, and the best so far counts as a twin. |
+| The first move took one wheel load without the other. | It takes whole kinds of signals. |
+| Judged by the slower run alone, a motor speed of 8 bits gained 12% by chance, and was kept. | The rounds of both runs are added up, and a move must gain a fifth. |
+| The check backed off twice, late. It gave up the wheel loads for the compressor, and the pack's step for an energy that was 0.1% off after 170 s. The last check would have been too short to see the compressor's error again. | It backs off only if twice the time is left. In a part of a run, that takes three times the tolerance. |
+| Both choosing runs had mild weather. So the heat pump's current was rounded 10 times as finely as by hand, and stopped a third of the proofs of the third run's stand-in. | Four more runs are surveyed for ranges. |
+| Two of three runs had the costly pack, whose stand-ins took most of the CPU. | The third pick is the one that differs most for its CPU. |
+| Fan stages were off by 0.7, 0.9, 1.0 and 1.1% in four plain loops. | A unit that gives only whole numbers gets inputs 16 times as fine. Done by hand to both controllers, that gave 0.5, 0.7, 0.9 and under 0.3%, at the same pace. A steeper rule for all creeping signals gained nothing. |
+
+### What it wrote for unseen families
+
+Seed 845027 was drawn after the last change to the search. The stopped tries above had used other seeds' vans, coupes and taxis, so these designs were unseen, but their kinds no longer were.
+Each was tuned once, with the defaults, on a fleet at 60 ms with six cores. Neither is confirmed, as untuned runs reached only 115 s.
+
+| | 20 vans and coupes | 10 taxis |
+| --- | --- | --- |
+| Took | 14 min 59 s | 14 min 41 s |
+| Compared | 574 to 1,396 s | 514 to 907 s |
+| Outcome | **Within the tolerance:** outputs 0.56%, figures 0.014% | **Within scatter,** for 39 outputs and 4 figures; verdicts the same |
+| Wrote | 64 resolutions, and 0.05 s for the pack | 64 resolutions, and 0.02 s for the pack |
+
+The first left only a second to spare, so the check now ends 18 s sooner. That has not been timed again.
+
+Five later runs of those families, which were not among its files, then ran side by side on that fleet, once, at `3792174b`. The machine was busy.
+
+| | Van 85 | Van 93 | Coupe 86 | Coupe 94, costly pack | Taxi 87 |
+| --- | --- | --- | --- | --- | --- |
+| Steps a round trip, over 180,000 steps | 31.7 | 30.2 | **27.5** | 22.6 | **13.9** |
+| Steps a round | 49 | 46 | 42 | 35 | 19 |
+| Scout steps a step | 6.4 | 6.4 | 7.3 | 7.5 | 8.3 |
+
+**The median misses its 30.** The taxi meets its 12, though it fell to 1.4 for 20 s. All the fleet's processes, with brokers and relay, took 1,808 s of CPU. That is **8.1 times** the 224 s of the untuned plain loops,
+and flattered by the costly pack, which has over half of those. Their worst errors equalled the plain loop's. We did not run `convoy reference`.
+
+Errors at full length, in a plain loop, in %. Ten dry runs and three taxis are later runs of that seed. Six dry runs, one of each family, and a nordic one are of seed 377291, and reuse these tables.
+
+| Runs | Worst output | By last bits alone | Worst figure |
+| --- | --- | --- | --- |
+| 12 dry | 0.44 to 0.85 | | Under 0.02 |
+| 4 dry, whose compressors hunt | **1.8 to 2.1** | 1.5 to 3.2 | 0.02 |
+| 4 icy | **16 to 21,** and 34 to 42 outputs above 1 | 16 to 22, and 32 to 42 | **0.5 to 1.6;** by last bits 0.75 to 1.6 |
+
+**One excess is not explained by scatter.** Taxi 87's fan stage moved by 20%, and in five changes of last bits by under 9%. Scatter in three runs says little of a fourth.

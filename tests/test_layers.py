@@ -12,10 +12,10 @@ import pytest
 import convoy
 
 ROOT = Path(convoy.__file__).parent
-BASE = {"capabilities", "errors", "shares", "text", "scenario", "wire"}
+BASE = {"capabilities", "errors", "file_io", "shares", "text", "scenario", "wire"}
 MAY_IMPORT = {
     "scenario": {"capabilities", "errors", "text"},
-    "wire": {"capabilities", "errors", "text", "scenario"},
+    "wire": {"capabilities", "errors", "file_io", "text", "scenario"},
     "fmi": BASE,
     "objects": {"text"},
     "vault": BASE | {"objects"},

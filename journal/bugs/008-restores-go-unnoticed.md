@@ -31,7 +31,7 @@ the hosts up it is about as long as the old fixed wait.
 
 ## Tests
 
-`tests/promises/test_restores.py` (real fleets), `tests/broker/restore/test_probation.py` and `tests/log/test_restores.py`.
+`tests/promises/test_restores.py` (real fleets), `tests/broker/restore/test_startup_check.py` and `tests/log/test_restores.py`.
 
 ## What failed on the way
 

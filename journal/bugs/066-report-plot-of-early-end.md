@@ -10,4 +10,4 @@ Found by the directed tests of 0.4.0.
 **Cost.** Such a run's rows are read once more for each plotted check.
 
 **Test.** `test_the_html_report_draws_the_curve_of_a_run_that_ended_early` in `tests/web/test_answers.py`, in a browser.
-The property test in `tests/judge/test_hearing.py` now checks every plot.
+The property test in `tests/judge/test_evaluation.py` now checks every plot.

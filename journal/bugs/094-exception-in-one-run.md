@@ -8,7 +8,7 @@ Whoever awaited a coroutine that had crashed waited for ever. Found by the direc
 that, nothing dealt with the run that an exception had passed through.
 
 **Fix.** `Masters` drops such a run without calling any more of its code. Once its last record is saved, it is built again from its
-log, as by a new master (`master/tenure.py`), and without scouts if they raised or it is the second time. After three faults with
+log, as by a new master (`master/leadership.py`), and without scouts if they raised or it is the second time. After three faults with
 no rows between them, or ten in all, it fails. A crashed coroutine raises `Crashed` in those that await it. Empty arrays are no
 signals, and a loop that only they close has no scouts; that case raised too.
 

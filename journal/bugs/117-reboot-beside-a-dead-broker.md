@@ -19,4 +19,4 @@ In the second case one broker lacks data, which is within the promises, and the 
 
 An operator who knows that no disk was restored ends the wait with `convoy broker override`, and five replicas do not help, as after a power cut every member must answer.
 
-**Test.** `test_two_whole_brokers_go_on_after_a_power_cut` in `tests/broker/restore/test_probation.py` is expected to fail. The test beside it shows the second case.
+**Test.** `test_two_whole_brokers_go_on_after_a_power_cut` in `tests/broker/restore/test_startup_check.py` is expected to fail. The test beside it shows the second case.

@@ -6,6 +6,8 @@ Found by a tester (a model). Both tries that ran to their end were refused, with
 
 **Fix.** Pace is counted in steps a round, the suspension follows the chassis, and a refused tuning is kept. The [journal](../tuning.md#why-the-errors-arise) has the figures.
 
-**Open.** A family with a run on ice or in mild weather is still refused without `--except`, and rightly. In mild weather a short check blames the tuning, as the twin has not yet moved by 1%.
+A tuning that exceeds the tolerance only about as last bits do can now be [accepted in one step](../tuning.md#scatter-and-accepting-it). Both tries of the fourth search gave a tuning.
 
-**Test.** `tests/cli/customer/test_tune.py` has the pace, the twin and the refused tuning. What is open has none, as it takes a fleet, OpenModelica and minutes.
+**Open.** In a short check a twin may not yet have strayed, and the tuning is then blamed and refused. In plain loops on ice, that was so for 3 of 24 families from 600 s on, and for half at 300 s.
+
+**Test.** `tests/cli/customer/test_tune.py` has the pace, the twin and the acceptance. What is open has none, as it takes a fleet, OpenModelica and minutes.

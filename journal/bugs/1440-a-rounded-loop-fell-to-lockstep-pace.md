@@ -9,3 +9,5 @@ The same floor for exactly wired vehicles cost them 15%, so they do not get it.
 **Why it stays open.** That cause is not confirmed. On the fake clock and without the floor, the same taxi dipped to 14 there and recovered. Two other icy vehicles fell to 2 or 3 for 10 to 20 s at a time.
 
 **Test.** `tests/master/test_window.py` has the trap, in a loop that is a formula. The fleet's case was seen once, after ten minutes, and has none.
+
+Bug 1790 had the same signs, and is fixed. Since then one tuned taxi has made 1.4 for 20 s on a fleet. On the fake clock it made 3 over the same 1,000 steps, and 18 over its first 66,000.

@@ -9,4 +9,4 @@
 
 **Cost.** One more write at a start.
 
-**Test.** `test_restarting_restored_brokers_does_not_end_their_doubt` in `tests/broker/restore/test_probation.py`.
+**Test.** `test_restarting_restored_brokers_does_not_end_their_doubt` in `tests/broker/restore/test_startup_check.py`.

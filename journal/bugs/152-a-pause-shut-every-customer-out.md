@@ -10,4 +10,4 @@ run lacks its brokers, as those without a majority do.
 
 **Cost.** A written-off broker that is cut off together with some host serves on once it has a majority. So did a majority that was never parted.
 
-**Tests.** `test_a_broker_that_was_alone_but_for_a_host_vouches_for_one_that_was_away` in `tests/broker/restore/test_probation.py`, and that of bug 119.
+**Tests.** `test_a_broker_that_was_alone_but_for_a_host_vouches_for_one_that_was_away` in `tests/broker/restore/test_startup_check.py`, and that of bug 119.

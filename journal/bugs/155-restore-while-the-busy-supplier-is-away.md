@@ -11,4 +11,4 @@
 
 **Cost.** A supplier can tell that other runs are being saved, and how many records a few of them have, but not whose they are.
 
-**Test.** `test_a_restore_shows_though_the_suppliers_that_were_at_work_are_away` in `tests/broker/restore/test_probation.py`.
+**Test.** `test_a_restore_shows_though_the_suppliers_that_were_at_work_are_away` in `tests/broker/restore/test_startup_check.py`.

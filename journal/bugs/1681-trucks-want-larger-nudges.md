@@ -8,3 +8,5 @@ For number 27, at 43 to 49, status says `integer` of `speedometer.seen`. With a 
 **Cause.** Not known. We suspect the fit of the gear selector, whose integer seldom answers a small nudge. As in [bug 1320](1320-nudges-jump-a-gears-backlash.md), which wants smaller nudges, status has no cause for a model that fits badly.
 
 **Open,** with no test. A pin might choose its own nudge, or a loop might try both as it tries depths.
+
+Since nudges are [always a share of a pin's range](../rounded-loops.md#why-the-pace-stays-near-40), twenty trucks make 55, and 61 with 0.3%. That would cost a geared drive 40% of its pace.

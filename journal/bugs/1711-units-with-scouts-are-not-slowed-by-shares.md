@@ -1,9 +1,10 @@
 # 1711: Units with scouts are not slowed by shares
 
-**Open.** Behind 500 runs with scouts, a colleague's run took 29 to 105 s, against 13 s alone.
+**Open for batches of long runs.** Behind 500 short runs with scouts, a colleague's run took up to eight times as long as alone. It now [takes no longer](../fair-shares.md#except-on-a-host-with-a-backlog).
+What is left is a batch of up to 1,000 runs of over 5,000 steps, all of which have places.
 
-**Cause.** Such copies [take no turns](../fair-shares.md#copies-with-scouts-take-no-turns), so the kernel divides the CPU among their processes.
+**Cause.** Its copies [take no turns](../fair-shares.md#copies-with-scouts-take-no-turns), so the kernel divides the CPU among their processes. Turns there halved the host's steps.
 
 **A fix would** weigh accounts in the kernel, with a cgroup for each.
 
-**Test.** None, as it is a matter of speed: `python -m bench fair --steps 600`.
+**Test.** `test_on_a_host_with_a_backlog_scouts_go_one_at_a_time_and_a_newcomers_waits_for_none`. None for the rest, which is a matter of speed: `python -m bench fair --runs 100 --steps 5001`.

@@ -12,5 +12,5 @@ deleted the batch within 10 s. Found by a tester (a model) of operating.
 
 **Cost.** After any override, disks fill until an operator sets the retention again.
 
-**Test.** `test_an_accepted_loss_suspends_the_retention_until_it_is_set_again` in `tests/broker/restore/test_probation.py`.
+**Test.** `test_an_accepted_loss_suspends_the_retention_until_it_is_set_again` in `tests/broker/restore/test_startup_check.py`.
 The system's simulator also requires that an override suspends an earlier setting, and catches the bug when it is planted.

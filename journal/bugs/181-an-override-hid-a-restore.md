@@ -12,7 +12,7 @@ may rightly be gone. It says that it gives up what a restore has lost, too.
 
 **Cost.** A field in the ledger, in envelopes and in receipts.
 
-**Test.** `test_an_override_that_risks_no_log_hides_no_restore` in `tests/broker/restore/test_probation.py`.
+**Test.** `test_an_override_that_risks_no_log_hides_no_restore` in `tests/broker/restore/test_startup_check.py`.
 
 **What remained.** An override that put only some runs at risk voided the receipts for the directory and all other runs too. It now stores the unended logs
 that no broker found to be at risk (`model.Spared`), and their receipts stand. Only those can show a restore: a log that rests on the restored disks has lost no step.

@@ -7,7 +7,7 @@ times in a minute, with no step saved. The same find's long delay is [162](162-h
 **Cause.** The new master read the whole stay back in one call, and threw the work away with each loss of the log. It read through
 a sheet, so a run with any stop also loaded its delays' history in one go.
 
-**Fix.** `master/exact/hindsight.py` reads only the records of the stay, 16 MiB at each tick, before the run is built.
+**Fix.** `master/exact/stop_history.py` reads only the records of the stay, 16 MiB at each tick, before the run is built.
 
 **Cost.** The same case now has no freeze, and had saved again when asked 2.4 s after the kill. A slice has at most 512 records, so
 a narrow run that has been outside its limit for an hour of wall time takes about a second longer to take over (by calculation).

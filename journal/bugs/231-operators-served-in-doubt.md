@@ -12,4 +12,4 @@ and asks for that with a field that no command sets. It works for hosts only.
 
 **Not taken.** Letting the fleet vouch: that would end the doubt before its other hosts had shown their receipts. Allowing every revocation of a host: the same bug, for hosts.
 
-**Test.** `tests/broker/restore/test_probation.py`: `test_brokers_in_doubt_grant_an_operator_no_change_and_list_no_members`.
+**Test.** `tests/broker/restore/test_startup_check.py`: `test_brokers_in_doubt_grant_an_operator_no_change_and_list_no_members`.

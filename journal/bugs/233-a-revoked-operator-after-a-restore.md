@@ -15,5 +15,5 @@ retiring of hosts, which would end the doubt too. A client on the broker's machi
 
 **Cost.** One more step for an operator who works from another machine, and 17 bytes in each beat.
 
-**Tests.** `tests/broker/restore/test_probation.py`: that of bug 231, and `test_an_operator_who_was_revoked_since_the_backup_cannot_vouch`.
+**Tests.** `tests/broker/restore/test_startup_check.py`: that of bug 231, and `test_an_operator_who_was_revoked_since_the_backup_cannot_vouch`.
 `test_an_override_after_a_restore_needs_access_to_a_brokers_machine` in `tests/promises/test_restores.py`.

@@ -10,4 +10,4 @@
 
 **Not taken.** Keeping withdrawals beside the credentials: it covers neither uses nor restored machines.
 
-**Test.** `tests/broker/restore/test_probation.py`: `test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back`.
+**Test.** `tests/broker/restore/test_startup_check.py`: `test_an_accepted_loss_brings_no_withdrawn_or_spent_invitation_back`.

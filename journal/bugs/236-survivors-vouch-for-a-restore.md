@@ -26,4 +26,4 @@ Whole machines that were backed up one after another now halt when they are rest
 
 **Limit.** If all brokers die within a second of the first commit that the backup lacks, only receipts show it.
 
-**Tests.** `tests/broker/restore/test_probation.py`: `test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it`, and the three after it.
+**Tests.** `tests/broker/restore/test_startup_check.py`: `test_the_restore_of_a_runs_machines_shows_to_the_brokers_that_do_not_hold_it`, and the three after it.

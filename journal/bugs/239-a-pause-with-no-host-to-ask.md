@@ -18,5 +18,5 @@ that the real cluster never has. Only an outsider can tell the cases apart.
 
 Two brokers that are cut off together and never pause do serve on, as [guarantees.md](../../docs/guarantees.md) says. That is no reason to add cases.
 
-**Tests.** In `tests/broker/restore/test_probation.py`, `test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away` is expected to fail.
+**Tests.** In `tests/broker/restore/test_startup_check.py`, `test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away` is expected to fail.
 `test_brokers_that_were_written_off_during_such_a_pause_accept_no_batch` is its twin, which any fix must keep passing.

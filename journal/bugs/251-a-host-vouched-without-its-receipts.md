@@ -21,6 +21,6 @@ Its terms are saved again once the doubt is over, and from then on it is waited 
 
 **Cost.** If most brokers reboot while half the hosts have a gap or no receipts, an operator must vouch. At the upgrade that holds only if all hosts have lost them. A host writes the file once more at its start.
 
-**Tests.** `test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore` in `tests/promises/test_restores.py`, and in `tests/broker/restore/test_probation.py`
+**Tests.** `test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore` in `tests/promises/test_restores.py`, and in `tests/broker/restore/test_startup_check.py`
 `test_hosts_that_have_lost_their_receipts_do_not_vouch_however_often_they_dial` and the four after it.
 `test_hosts_of_an_earlier_release_that_have_lost_their_receipts_hide_no_restore` is in `tests/broker/restore/test_timelines.py`.

@@ -20,4 +20,6 @@ shows what remains, and is expected to fail.
 **Narrowed in 0.6.0,** by [stated inputs](../stated-inputs.md). Titles are not read for columns' units. One that names a unit of time above a plain `time` still needs `time_unit`, by rule.
 The test is now in `tests/scenario/read/tables/test_column_units.py`.
 
-**Still open.** A title such as "Duration: 30 min", which 0.5.0 passed over, now needs `time_unit`. That has a test which is expected to fail.
+**Closed by rule.** A title such as "Duration: 30 min" above a plain `time` needs `time_unit`. It has the form of "Time: 10 ms", which 0.5.0 refused, and must not be misread. The test asserts that refusal.
+
+That leaves two of 0.5.0's three examples refused, `Cycle time [ms],10` and `Light: day`. So the known issues list it as a limit.

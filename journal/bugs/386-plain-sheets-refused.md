@@ -20,4 +20,4 @@ that feeds metres.
 **Changed in 0.6.0,** by [stated inputs](../stated-inputs.md). Every constant states its unit, so no name is treated otherwise than the rest. A `cpu_time` before a used column, or settings beyond an empty column, need `time` or `range` again.
 The test is now in `tests/scenario/read/tables/test_column_units.py`.
 
-**Still open.** A `cpu_time` column, which 0.5.0 passed over, needs a line again. That has a test which is expected to fail.
+**Closed,** with [1661](1661-sound-tables-look-like-sums-or-two-tables.md). A simulator's `cpu_time` starts no table, and needs no line.

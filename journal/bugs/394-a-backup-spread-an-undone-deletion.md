@@ -13,6 +13,6 @@ That broker also showed an undone cancellation.
 
 **Cost.** None while no such disk starts.
 
-**Test.** `test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither` in `tests/broker/restore/test_probation.py`.
+**Test.** `test_a_backup_with_deletions_and_ends_that_an_override_undid_spreads_neither` in `tests/broker/restore/test_startup_check.py`.
 
 **Since 0.6.0,** [generations](../generations.md) have replaced this fix.

@@ -19,5 +19,5 @@ of the directory it would erase, and is refused once unless that broker has just
 
 **Cost.** One more write of the head of each log that was written to in doubt. An override asks each broker one more question. A broker with such records that missed the halt waits for all brokers too, as the halted ones do.
 
-**Tests.** `test_a_newer_disk_that_turns_up_outranks_the_masters_that_restored_brokers_elected` in `tests/broker/restore/test_probation.py`. In `tests/broker/restore/test_timelines.py`,
+**Tests.** `test_a_newer_disk_that_turns_up_outranks_the_masters_that_restored_brokers_elected` in `tests/broker/restore/test_startup_check.py`. In `tests/broker/restore/test_timelines.py`,
 `test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt` and the one after it.

@@ -16,4 +16,4 @@ input's would pass over `rpm` and `rad/s` before a wheel's radius, or `%` before
 **Narrowed in 0.6.0,** by [stated inputs](../stated-inputs.md). Titles no longer matter to a factor. A plain `time` beside a clock that disagrees stays refused until it has `time_unit`, by rule: the file is ambiguous.
 The test is now in `tests/scenario/read/tables/test_column_units.py`.
 
-**Still open.** A plain `time` beside a simulator's wall clock needs `time_unit`. That has a test which is expected to fail.
+**Closed.** A `wall_time` or `cpu_time` has a pace of its own. It casts doubt on a plain `time` only if, within a factor of two, that pace is another unit's, as in 384. Then the file is ambiguous, and needs `time_unit`.

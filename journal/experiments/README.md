@@ -3,3 +3,41 @@
 Finished measurements and designs that lost. They are not kept running: the first line of each names the commit at
 which it runs, and its place there. To repeat one, check that commit out, run `make install`, and start it as its
 first lines say. The journal's pages cite some by that old place, as `bench/NAME.py`.
+
+| Cited by | Files |
+| --- | --- |
+| [broker-path](../broker-path.md) | [broker_batching.py](broker_batching.py), [changes-in-vectors.patch](changes-in-vectors.patch) |
+| [client-failover](../client-failover.md) | [client.py](client.py) |
+| [cpu-and-bytes](../cpu-and-bytes.md) | [heavy_groups_rest.patch](heavy_groups_rest.patch) |
+| [csv-reading](../csv-reading.md) | [csv_decoding.py](csv_decoding.py) |
+| [dashboard](../dashboard.md) | [dashboard.py](dashboard.py) |
+| [driver](../driver.md) | [driver_figures.py](driver_figures.py) |
+| [exported-vehicles](../exported-vehicles.md) | [exported_costs.py](exported_costs.py) |
+| [figures/commands](../figures/commands.md) | [scenarios.py](scenarios.py) |
+| [figures/forecasts](../figures/forecasts.md) | [follow_advice.py](follow_advice.py), [forecast.py](forecast.py) |
+| [figures/one-machine](../figures/one-machine.md) | [recovery_fleets.py](recovery_fleets.py) |
+| [figures/scouts](../figures/scouts.md) | [scout_runs.py](scout_runs.py) |
+| [forecast](../forecast.md) | [forecast_score.py](forecast_score.py), [forecast_trace.py](forecast_trace.py) |
+| [grouping](../grouping.md) | [grouping.py](grouping.py), [newton_world.py](newton_world.py) |
+| [last-bits-foretold](../last-bits-foretold.md) | [dither.patch](dither.patch), [impulses.patch](impulses.patch), [loop_world.py](loop_world.py), [nearest_pass.patch](nearest_pass.patch), [other_vehicles.py](other_vehicles.py) |
+| [log-elections](../log-elections.md) | [log_failover.py](log_failover.py) |
+| [log-store](../log-store.md) | [log_store.py](log_store.py) |
+| [models-that-foretell](../models-that-foretell.md) | [odd_loops.py](odd_loops.py), [other_plants.py](other_plants.py) |
+| [native-loop](../native-loop.md) | [scout_mechanisms.py](scout_mechanisms.py) |
+| [placement-and-moves](../placement-and-moves.md) | [move_rules.py](move_rules.py), [move_world.py](move_world.py), [weak_host.py](weak_host.py) |
+| [pure](../pure.md) | [pure_night.py](pure_night.py) |
+| [relay](../relay.md) | [relay.py](relay.py) |
+| [runner](../runner.md) | [public_images.py](public_images.py), [runner_figures.py](runner_figures.py) |
+| [scout-mechanisms](../scout-mechanisms.md) | [scout_rounds.py](scout_rounds.py), [state_rewind.c](state_rewind.c) |
+| [scout-rounds](../scout-rounds.md) | [scout_path.py](scout_path.py), [scout_world.py](scout_world.py) |
+| [scout-window](../scout-window.md) | [night_world.py](night_world.py) |
+| [snapshots-and-vault](../snapshots-and-vault.md) | [chunking.py](chunking.py), [replay_trace.py](replay_trace.py), [vault.py](vault.py) |
+| [spreading](../spreading.md) | [handover.py](handover.py) |
+| [ssp-import](../ssp-import.md) | [ssp_peers.py](ssp_peers.py) |
+| [status](../status.md) | [saturated.py](saturated.py), [submission.py](submission.py) |
+| [takeover](../takeover.md) | [nice_hosts.patch](nice_hosts.patch), [one_session.patch](one_session.patch), [takeover_trace.py](takeover_trace.py) |
+| [tolerances](../tolerances.md) | [against_funnel.py](against_funnel.py) |
+| [transport](../transport.md) | [links.py](links.py) |
+| [who-goes-when](../who-goes-when.md) | [cadence_rules.py](cadence_rules.py) |
+| [windows-models](../windows-models.md) | [public_windows.py](public_windows.py), [wine_costs.py](wine_costs.py) |
+| No page, by name | [advice_world.py](advice_world.py), [giving_way.py](giving_way.py), [takeover_probe.py](takeover_probe.py) |

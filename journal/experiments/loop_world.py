@@ -188,6 +188,7 @@ def measure(file, scheme, steps, limit_s, hook):
         totals["bytes"] / steps / 1000,
         1000 * totals["master_s"] / rounds,
         1e6 * (status.scout_cpu_s + totals["real_s"]) / steps,
+        sum(member.number for member in loop._all) / steps,
     )
     limit = status.limit and (status.limit.cause, status.limit.stop and status.limit.stop.signal)
     notes = f"{steps / rounds:.0f} a round, window {status.mean_window_steps}, {status.method}, {limit}"
@@ -223,6 +224,7 @@ def main():
                 "  mean {:.1f}, CPU x{:.1f}, {:.1f} passes, {:.2f} kB, {:.2f} ms a round, {:.0f} µs;".format(
                     *means
                 ),
+                f"{means[-1]:.3f} exchanges a step;",
                 f"median {median(paces):.1f}, slowest {min(paces):.1f}",
                 flush=True,
             )

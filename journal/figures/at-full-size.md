@@ -15,6 +15,13 @@ Each was written before its machines were started.
 | 6. The check of 2 ran out of time. Are a campaign's rows right through the loss of a site, and which request was slow? | Rows were right when brokers were killed. | 34 |
 | 7. It did not. With 56 hosts, what does one of 96 idle brokers cost, and how do runs a second grow from 12? | The directory admits all runs, and nobody has measured its limit. | The same 212 |
 | 8. Every broker proposes every new host's terms. Do 96 hold 1,008 hosts once they share that work? | In a simulated cluster of three, it cuts 256 entries for 60 hosts to under 90. | The same 212 |
+| 9. With cores [shared out by the new rule](../sharing-out-cores.md), and fewer moves, how long does `exported` take to its last run's end, and are all its rows right? | A pilot's step takes 2.1 ms of CPU: 10 minutes of 256 such cores. It shows neither the slowest run nor weak machines. | 256, and 112 for the references |
+| 10. How long do `hard` and `night` take now? | Their pilots' steps take 0.83 and 0.64 ms: 3.9 and 3.0 minutes. | 256 each |
+| 11. Does `campaign` keep its pace over all four studies, through the loss of a site, with its rows right? | Starts and scouts have changed. Three cores hold too few runs to show waves. | 256 |
+| 12. Do 96 brokers scale better, now that a run troubles only a few of them? | Counts in a simulated cluster no longer grow with the brokers. | The same 212 |
+| 13. Does `night` end within 5 minutes once [bug 1831](../bugs/1831-a-late-move-costs-a-second-computation.md) is fixed? | Nothing: one machine has no unlike hosts. | The same 256 |
+
+The sections from here on are of builds in development. [The last](#the-release) has the release's figures.
 
 ## The machines
 
@@ -120,3 +127,34 @@ The likely cause: with 95 peers, few messages share a frame, and each frame brin
 | **Each broker takes hosts' terms in its own order, and skips those that are saved meanwhile** | All were up after 2 minutes, and at rest after 2.5. Before, each of 96 brokers proposed every entry of a stale list, and each entry went to all 96. |
 
 The last was not tried without the second, nor with all hosts starting at once. About half the links were still lost once on the way.
+
+## The release
+
+These answer questions 9 to 13, at `49b32670`, cold, once each. Cores were [shared out by the rule](../sharing-out-cores.md). `exported` had [two tables by `convoy tune`](../tuning.md#what-it-wrote-for-unseen-families) for its eight families.
+Neither is confirmed, and the icy one is outside 1%. Its `voltcell` got about 30% more cores than the rule gave. `campaign`'s shares came from a fleet on one machine.
+Delays were 25 to 90 ms, and no longer rounded up, so not all the gain is the code's. `finwerk` was over 90% busy in `hard` and `night`.
+
+| 400 runs of 180,000 steps | `exported`, tuned | `hard` | `night`, with [1831](../bugs/1831-a-late-move-costs-a-second-computation.md) fixed |
+| --- | --- | --- | --- |
+| The batch; the median run; the slowest 1%, s | 1,219; 960; 1,136 | 374; 329; 362 | 298; 226; 279 |
+| The batch over the pilots' CPU on 256 full cores | 2.1 | 1.6 | 1.7 |
+| The longest pause, s | 5.6 | 2.5 | 3.9 |
+| Steps a round trip; scout steps a step | 18; 5.2 | 49; 14 | 72; 8.8 |
+| Suppliers' CPU in real steps; in scouts, h | 3.6; 17.0 | 1.1; 9.4 | 2.9; 7.0 |
+| Units moved | 1,594 | 741 | 523 |
+| Checked, and equal to the reference | 400 | 400 | 380 |
+
+`exported` was 98% saved after 1,000 s, and icy runs then ended it. Its submission took 23 s, mostly in reading tables. Wired exactly, it made 4,600 steps a second after its first 30 s, which comes to 4.4 hours.
+Before the fix, on another seed, `night` took 440 s. Its 20 runs with a 1 ms model were not checked.
+
+**`campaign`** was accepted in 21 s, and kept about 66 runs a second through the loss of a site. After 1,533 s all but 120 of the 100,000 had finished, and after 1,627 s all, each once. Its studies were shuffled.
+The median run took 11 s, and the longest 148. All 120 that were checked equalled the reference, with the 40 slowest and 40 that were under way at the loss. `report` took 38 s.
+
+| Tiny runs a second; 20 to 23 of each batch were checked, and right | 56 hosts | 1,008 hosts |
+| --- | --- | --- |
+| 12 brokers | 600 | 570 |
+| 96 brokers | 700 | 590 |
+
+Twelve brokers have become much faster, and 96 hardly. With 56 hosts, the 96 and their hosts were 45% busy, with about 650 runs under way. So something seems to cap the runs in flight, and we have not found what.
+An idle one of those took 0.09 cores, and at most 0.11. With 1,008 hosts it took 0.10, and at most 0.145.
+Those hosts were 84% busy under load, and so probably the limit. They took 161 s to connect, and one broker reached 1.4 GB.

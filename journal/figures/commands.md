@@ -1,6 +1,6 @@
 # Figures: commands and the dashboard
 
-A record up to release 0.3.0, which is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
+A record up to release 0.3.0, with a last section on 0.6.0. It is not kept current. Scripts are named as they are today. [Today's figures](../../docs/performance.md).
 
 ## Commands
 
@@ -157,3 +157,41 @@ The full night's loops are opened, so its rows lie in larger records than a real
 
 On a busier machine, at `ce295a8`, the two `--checks` reports without a new `minus` took 4.1 and **5.3 s**. Noting a night without
 checks took the judges 30 CPU-seconds.
+
+## Release 0.6.0, by command line, Python and HTTP
+
+Median seconds of three tries, or both of two, at `29f082f4` and `35fd0d46`. The batches are the `campaign` example's `derating` study: 5 units, 100 steps, five Sobol draws,
+and a new seed each time. Three brokers, five hosts and the client shared **two cores of a busy machine,** with no added delay, so compare along a row only.
+Python's client is open already, and HTTP is one `curl`, which cannot pause, resume or cancel.
+
+| Request | Runs | Command line | Python | HTTP |
+| --- | --- | --- | --- | --- |
+| Submit a sampled sweep | 10 | **3.3** | 0.14 | 1.6 |
+| | 100,000 | 19 | 20 | 16, 18 |
+| Pause, just after that | 10 | 0.61 | 0.08 | |
+| | 100,000 | 3.1; once 6.6 | 0.58 | |
+| Resume | 10 | 0.28 | 0.06 | |
+| | 100,000 | 0.58 | 0.28 | |
+| Cancel | 10 | 0.35 | 0.16 | |
+| | 100,000 | 6.9 | 5.4 | |
+| Status | 10 finished | 0.25 | 0.003 | 0.03 |
+| | 1,000 finished | 0.22 | 0.003 | 0.02 |
+| | 100,000 paused | 0.43 | 0.10 | **4.1, and now 0.11** |
+| Every run's full status | 10 finished | 0.29 | 0.004 | 0.03 |
+| | 1,000 finished | 0.27 | 0.03 | 0.06 |
+| | 100,000 paused | 6.1 | 4.9 | 6.2 |
+| Report | 10 finished | 0.36 | 0.014 | 0.04 |
+| | 1,000 finished | 0.39 | 0.07 | 0.13 |
+| | 100,000 paused | 4.3 | 5.2 | 5.1 |
+| A result as Parquet | 1, of 101 rows | 0.44 | 0.03 | 0.10 |
+| | 1, of 180,001 rows | 0.83 | 0.26 | 0.41 |
+| A result as CSV | 1, of 101 rows | 0.53 | 0.02 | 0.09 |
+| | 1, of 180,001 rows | 1.3 | 0.56 | 0.83 |
+| A batch as one table | 10 | 0.78 | 0.11 | |
+| | 1,000 | 5.7, 5.8 | 5.1, 5.2 | |
+
+Ten short runs and the long one equalled `convoy reference`, and all three ways gave the same bits. The large batches' rows were not checked.
+
+- **The worst gap was HTTP's status,** at 40 times Python's. Even with `brief` it listed every run, to a program that only polls for `ended`. `summary=true` now counts them, as the client does.
+- **A small sampled sweep pays for importing `scipy.stats`,** 1.8 s here. That stays: avoiding it would mean writing Sobol sequences and distributions ourselves.
+- The commands' pause of 100,000 runs is slower than Python's. Its cause was not measured; the command starts on the cores on which the first runs are starting.

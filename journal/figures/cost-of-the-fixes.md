@@ -1,7 +1,7 @@
 # Figures: what the fixes of 0.5.0 cost
 
 `86f7b32`, from before the fixes, against `ecf05cf`, on seeds never used before. Every result equalled `convoy reference`, bit for bit, and no run is left out.
-Cells list the three turns in order. Later fixes are [timed below](#with-the-later-fixes). [The docs](../../docs/performance.md#what-the-fixes-cost) have the ratios of [the last timing](#the-last-timing).
+Cells list the three turns in order. Later fixes are [timed below](#with-the-later-fixes). [The full figures](in-full.md#what-the-fixes-cost) have the ratios of [the last timing](#the-last-timing).
 
 The machine was virtual, with 32 AMD EPYC cores (family 25), and ran nothing else. Each commit was built by `make install`, and ran its own `python -m bench`.
 They took turns, the older first, with no warm-up. A turn ran the four batches one after another, and then both recoveries at once, each on 16 cores of its own.

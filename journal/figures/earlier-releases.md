@@ -35,7 +35,7 @@ The night of 20 runs at 1 Mbit/s took 21 s at `c69487d`. It took 37 s at
 
 ## An earlier timing of the fixes of 0.5.0
 
-On one machine, [the fixes](../../docs/performance.md#what-the-fixes-cost) made a small `night` take 1.18 times
+On one machine, [the fixes](in-full.md#what-the-fixes-cost) made a small `night` take 1.18 times
 as long and `hard` 1.13, on about 1.25 times the workers' CPU.
 
 ## Chaos runs

@@ -269,3 +269,17 @@ other transients from a system that has such a loop.
 At `040c837`, a tester (a model) ran 155 FMUs from the same five repositories and 14 coupled systems by `convoy reference`, for at most 500 steps. As at `dd07e3c`, 39 were refused and 4 failed.
 The other 112 and the systems had that commit's bits, and so they had on fleets as root, with and without namespaces. No host was killed. Seven of Maestro's files were not at hand.
 On crowded cores, `reference` lost the closing lines of Wheel's log in about half of all tries, at both commits. That was not traced.
+
+## Recount with images
+
+At `12a5c637`, `alone` ran 129 files from the test data of OMSimulator, libcosim, Ecos and Maestro, six fleets at once on four overloaded cores. Wine was off.
+
+| | FMUs |
+| --- | --- |
+| Ran, and recovered from a killed host | 98 |
+| ...from an image | 97, all within 7 s but for one that took 13.6. KnuckleBoomCrane replayed, though its probe finds it contained. Neither was traced. |
+| ...with FMPy's bits | 83. None differed: 7 have no outputs, and FMPy failed on 8. |
+| Fail in FMPy too | 2: GATestController fails its run. LFRController's Java program does not start, so FMPy hangs and its run stalls. |
+| Refused by name | 29 |
+
+For 500 steps of each alone, `convoy reference` gave 0.5.0's digest for 97 of the 98; 0.5.0 refuses periodic_clock. None was taken for a model that does not repeat itself.

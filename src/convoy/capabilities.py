@@ -14,7 +14,7 @@ from msgspec import Meta, Struct, inspect, structs
 from convoy.errors import Refused
 from convoy.text import listed
 
-VERSION = "0.5.0"
+VERSION = "0.6.0"
 CAPABILITIES: frozenset[str] = frozenset()  # none may ever be taken out
 
 _Word = Annotated[str, Meta(pattern=r"\A[\w.+-]{0,32}\Z")]

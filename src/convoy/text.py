@@ -28,7 +28,7 @@ def quoted(value: object) -> str:
 
 def printable(text: str) -> str:
     """The text, with whatever a terminal would not show spelled as an escape."""
-    return "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
+    return text if text.isprintable() else "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
 
 
 def listed(names: Iterable[str], shown: int = _LISTED_NAMES) -> str:

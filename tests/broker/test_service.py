@@ -6,13 +6,14 @@ import json
 import os
 import signal
 import ssl
-import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 from support.fleets import convoy, running
+from support.losses import reopen_all
 from support.net import Recorder
+from support.waiting import until
 
 from convoy.broker.links import ClientLinks, HostLinks
 from convoy.broker.service import Service
@@ -21,6 +22,7 @@ from convoy.client.api import Client
 from convoy.errors import ConvoyError, Unavailable
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import Ask, Propose
 from convoy.wire.trust.authority import Authority
@@ -56,13 +58,6 @@ def get(night, broker, path, token=None):
     return response.status, response.read().decode()
 
 
-def until(condition):
-    deadline_s = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.05)
-
-
 def test_the_port_answers_each_party_only_within_its_role(night, tmp_path):
     assert get(night, "broker-2", "/health") == (200, "up\n")
     assert get(night, "broker-2", "/metrics")[0] == 401
@@ -93,8 +88,8 @@ def test_the_port_answers_each_party_only_within_its_role(night, tmp_path):
 
     night.client.hosts()
     with Client(night.fleet.operator_profile) as operator:
-        operator.request(rq.Revoke("korvath"))
-        operator.request(rq.Revoke("eastwork", "eastwork-1"))
+        operator.request(admin.Revoke("korvath"))
+        operator.request(admin.Revoke("eastwork", "eastwork-1"))
         until(lambda: not next(host for host in operator.hosts() if host.name == "eastwork-1").connected)
     with pytest.raises(ConvoyError, match="revoked"):
         until(lambda: not night.client.hosts())
@@ -146,6 +141,7 @@ def test_written_off_brokers_that_reach_no_survivor_get_no_hosts_and_no_clients(
     night.fleet.kill(*lost)
     until(lambda: operate(night, "list").stdout.count("down") == 2)
     operate(night, "override", *lost, "--accept-loss")
+    reopen_all(night.fleet.folder)
     night.client.wait(batch)
     hosts = [node.name for node in night.fleet.status() if node.role == "host"]
     night.fleet.kill("broker-3", *hosts)
@@ -163,6 +159,7 @@ def test_written_off_brokers_that_come_back_do_not_form_a_second_cluster(night):
     night.fleet.kill(*lost)
     until(lambda: operate(night, "list").stdout.count("down") == 2)
     operate(night, "override", *lost, "--accept-loss")
+    reopen_all(night.fleet.folder)
     night.fleet.start(*lost)
     for name in lost:
         until(lambda name=name: "was removed from the cluster" in open_log(night.fleet.status(name)[0]))

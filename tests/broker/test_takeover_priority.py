@@ -2,14 +2,14 @@
 
 import pytest
 
-from convoy.broker.takeover_priority import LEAST_HOLD_S, MOST_HOLD_S, RightOfWay
+from convoy.broker.takeover_priority import LEAST_HOLD_S, MOST_HOLD_S, TakeoverPriority
 
 BOTH, ONE = {"a", "b"}, {"a"}
 
 
 def after_a_loss(busy=True):
     passed = []
-    way = RightOfWay(passed.append)
+    way = TakeoverPriority(passed.append)
     way.tick(9.0, BOTH, busy, inheriting=False)
     assert not way.holding  # a peer that arrives is no reason
     way.tick(10.0, ONE, busy, inheriting=False)
@@ -32,7 +32,7 @@ def test_all_that_was_held_goes_on_in_order_even_if_a_run_never_saves(inheriting
 
 
 def test_a_peer_that_comes_and_goes_holds_the_runs_for_half_the_time_at_most():
-    way, held = RightOfWay(print), 0
+    way, held = TakeoverPriority(print), 0
     for tick in range(1600):
         way.tick(tick / 16, BOTH if tick % 2 else ONE, True, inheriting=True)
         held += way.holding

@@ -13,6 +13,7 @@ import tomli_w
 from support.fleets import convoy, running
 from support.lab import Y
 from support.supplier import BUCKET, NO_WEED, WEED, seaweedfs
+from support.waiting import find
 
 from convoy.client.api import Client
 from convoy.errors import ConvoyError, Refused, Unavailable
@@ -62,7 +63,7 @@ def test_every_verb_of_the_contract(tmp_path):
             ("eastwork-1", "host"),
         ]
         assert first["westwork-2"]["company"] == "westwork" and len(first["westwork-2"]["pids"]) > 1
-        assert not any(path for node in first.values() for path in Path(node["data"]).rglob("*.pem"))
+        assert not any(path for node in first.values() for path in find(Path(node["data"]), "*.pem"))
         convoy("submit", *scenarios, "--wait", profile=api.profile)
 
         assert 'did you mean "eastwork"' in fleet("kill", "broker-1", "eastwrok", expect=2).stderr

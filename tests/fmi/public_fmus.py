@@ -26,7 +26,8 @@ import fmpy
 from msgspec import structs
 from support import fmus, plain_fmpy
 from support.plain_fmpy import Link
-from support.trust import fleet_of, scenario, wait_for
+from support.trust import fleet_of, scenario
+from support.waiting import until
 
 from convoy.errors import Refused
 from convoy.fmi.probe import qualify
@@ -141,7 +142,7 @@ def recovery(run, unit: str) -> str:
     found = [each for each in run.recoveries if each.unit == unit]
     if not found:
         return UNHARMED if run.state == "finished" else ""
-    how = "snapshot" if found[-1].from_step else "replay"
+    how = "image" if found[-1].from_image else "snapshot" if found[-1].from_step else "replay"
     if any(unit in note.partition(":")[0].split(", ") and "unfaithful" in note for note in run.notes):
         how += " after an unfaithful snapshot"
     return f"{how}, {found[-1].seconds:.1f} s"
@@ -159,7 +160,7 @@ def examine(system: System, pace: int, source: Path, folder: Path):
     with fleet_of(folder, dict.fromkeys("ab", HOSTS | KEEN), brokers=3) as night:
         for drain in drain_files(night):
             drain.touch()
-        wait_for(lambda: sum(host.draining for host in night.client.hosts()) == 2)
+        until(lambda: sum(host.draining for host in night.client.hosts()) == 2)
         time.sleep(1)  # for the other brokers to hear it too
         verdicts, gain = set(), ["", ""]
         if not system.paced:
@@ -191,7 +192,7 @@ def examine_until_hit(system: System, source: Path, restores: bool = False):
         elif run.state == "finished" and (
             not run.recoveries
             or (system.paced and recovery(run, "fmu") == UNHARMED)
-            or (restores and not recovery(run, "fmu").startswith("snapshot"))
+            or (restores and not recovery(run, "fmu").startswith(("image", "snapshot")))
         ):
             pace *= 5
         else:

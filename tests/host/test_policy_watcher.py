@@ -13,11 +13,11 @@ def test_brokers_that_agree_cost_one_update_and_a_lone_closing_counts_while_its_
     closing = Shared("toy", PolicyHost("h2", Mock(), "a").config.terms_of("toy"), ("h2",))
     host.hear_files = updates = Mock(return_value=False)
     for broker in brokers:
-        host.rulebook.hear(broker, Elsewhere([], None), brokers)
+        host.watcher.hear(broker, Elsewhere([], None), brokers)
     assert updates.call_count == 1
-    host.rulebook.hear("b0", Elsewhere([], None, unsaved=[closing]), brokers)
+    host.watcher.hear("b0", Elsewhere([], None, unsaved=[closing]), brokers)
     for broker in brokers[1:]:
-        host.rulebook.hear(broker, Elsewhere([], None), brokers)
+        host.watcher.hear(broker, Elsewhere([], None), brokers)
         assert host.serves() == "a"
-    host.rulebook.hear("b1", Elsewhere([], None), brokers[1:])
+    host.watcher.hear("b1", Elsewhere([], None), brokers[1:])
     assert host.serves() == "ab"

@@ -71,7 +71,7 @@ def test_the_loop_touches_no_file_for_heartbeats_workers_or_snapshots(tmp_path, 
         while not await asyncio.to_thread((events.worker.folder / OUTPUT).exists):
             await asyncio.sleep(0.01)
         await asyncio.to_thread((events.worker.folder / OUTPUT).write_text, "last words")
-        service._nursery.kill(1)
+        service._supervisor.kill(1)
         while await asyncio.to_thread(events.worker.folder.exists):
             await asyncio.sleep(0.01)
         assert await outcome(service.store, "run", 0, 5, stored)

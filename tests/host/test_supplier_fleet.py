@@ -4,7 +4,6 @@ import json
 import shutil
 import subprocess
 import sys
-import time
 import tomllib
 import zipfile
 from contextlib import contextmanager
@@ -12,6 +11,7 @@ from pathlib import Path
 
 import tomli_w
 from support.fleets import Night, convoy
+from support.waiting import until
 
 from convoy.client.api import Client
 from convoy.examples.layout import Scenario, Unit
@@ -27,13 +27,6 @@ def running(folder, example, **eastwork):
     (folder / "fleet.toml").write_text(tomli_w.dumps(document))
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
         yield Night(folder, scenarios, fleet, client)
-
-
-def until(condition, timeout_s=120):
-    deadline_s = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.05)
 
 
 def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):

@@ -3,6 +3,7 @@
 import json
 
 from support.lab import U, Y, var
+from support.waiting import find
 
 # The lab's own Instantiate drops the logger, so this one stands in for it.
 LOGGER = """static void (*say)(void *, char *, int, char *, char *, ...);
@@ -15,7 +16,7 @@ void *fmi2Instantiate(char *name, int kind, char *guid, char *resources, void **
 
 
 def audit(lab, run, event):
-    done = lab.convoy("host", "audit", run, "--json", "--config", next(lab.dir.rglob("host.toml")))
+    done = lab.convoy("host", "audit", run, "--json", "--config", next(find(lab.dir, "host.toml")))
     return [each for each in json.loads(done.stdout)["entries"] if each["event"] == event]
 
 

@@ -5,12 +5,15 @@ import math
 import pytest
 from support import windows
 from support.lab import GAIN, U, Y, var
+from support.waiting import until
 
+from convoy import Client
 from convoy.errors import Refused
+from convoy.fleet.fleet import Fleet
 from convoy.fmi.package import windows as installed
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
-from convoy.host.models import unpacked
+from convoy.host.base import checked_file
 from convoy.host.models.preparer import prepare
 from convoy.host.models.unpacked import Order, Prepared
 from convoy.scenario.model import platforms
@@ -38,9 +41,10 @@ def test_a_loop_with_windows_models_has_scouts_and_keeps_every_bit_through_a_kil
     units = {"a": ("old", "parameters = { gain = -0.5 }"), "b": "t/new", "c": "u/linux"}
     scenario = lab.scenario("run", units, LOOP, step=0.01, stop=60)
     assert not lab.convoy("check", scenario).returncode
-    run = lab.submit(scenario)
-    status = lab.wait(run, lambda status: (status["saved_step"] or 0) > 100)
-    lab.fleet("kill", status["units"]["a"]["host"])
+    with Client(lab.dir / "profile.toml") as client:  # on busy cores, a command's kill comes too late
+        run = client.submit(lab.folder / scenario).runs[0].id
+        until(lambda: (client.run(run).saved_step or 0) > 100)
+        Fleet(lab.dir).kill(client.run(run).units["a"].host)
     columns = lab.columns(run)
     assert [columns[f"{unit}.y"] for unit in "abc"] == ring([-0.5, 1, 1], 6000, 0.01)
     assert columns == lab.reference()
@@ -144,13 +148,15 @@ def test_wines_libraries_are_part_of_the_platform_and_a_host_can_turn_wine_off_a
     assert any(path.endswith("/ucrtbase.dll") for path in installed.deciding_files())
     maths = lab.write("ucrtbase.dll", "one build")
     monkeypatch.setattr(installed, "deciding_files", lambda: [str(maths)])
-    (shelf := lab.folder / "shelf").mkdir()
-    order = Order(str(windows.fmu(lab, "m", [U, Y, GAIN], step=LAG)), 256, str(shelf), 0, 60, wine=True)
-    record = shelf / prepare(order).sha256 / "prepared-256"
-    before = unpacked.read(record, Prepared).footing
+    (store := lab.folder / "store").mkdir()
+    order = Order(str(windows.fmu(lab, "m", [U, Y, GAIN], step=LAG)), 256, str(store), 0, 60, wine=True)
+    record = store / prepare(order).sha256 / "prepared-256"
+    before = checked_file.read(record, Prepared).from_host
     assert before.holds("") and "/wine-" in before.stem
     maths.write_text("another build")
     assert not before.holds("") and not prepare(order).problem
-    assert not platforms.agree(before.platform("y"), unpacked.read(record, Prepared).footing.platform("y"))
+    assert not platforms.agree(
+        before.platform("y"), checked_file.read(record, Prepared).from_host.platform("y")
+    )
     order.wine = False
     assert "wine = true" in prepare(order).problem

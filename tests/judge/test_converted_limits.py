@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from support.scenario import interface
 
 from convoy.errors import Refused
-from convoy.judge.hearing import judge
+from convoy.judge.evaluation import judge
 from convoy.judge.notes import Notes
 from convoy.scenario.model.definition import Scenario, Unit
 from convoy.scenario.model.interface import Variable
@@ -15,7 +15,7 @@ from convoy.scenario.model.parameters import scalar
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
-from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.scenario.semantics.stop_watch import StopWatcher
 from convoy.wire.messages.verdicts import Case
 
 
@@ -35,9 +35,9 @@ def is_outside(unit, value, limit):
     """By a check, by crossings and by a stop."""
     (plan, _), rows = planned(unit, limit), struct.pack("<d", value) * 2
     found = judge(Case("b-1", 1), plan, lambda step, cells: [(0, 2, rows)], Notes())
-    (lookout := Lookout(plan)).take(rows)
+    (stop_watcher := StopWatcher(plan)).take(rows)
     crossed = any(each.value is not None for each in found.figures)
-    return {not found.checks[0].passed, crossed, lookout.stop is not None}
+    return {not found.checks[0].passed, crossed, stop_watcher.stop is not None}
 
 
 @pytest.mark.parametrize(

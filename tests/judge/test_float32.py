@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 from support.scenario import interface
 
-from convoy.judge.hearing import judge
+from convoy.judge.evaluation import judge
 from convoy.judge.notes import Notes
 from convoy.scenario.model.definition import Scenario, Series, Unit
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
-from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.scenario.semantics.stop_watch import StopWatcher
 from convoy.wire.messages.verdicts import Case
 
 MODEL = interface("s/m", outputs=(Variable("duty", "Float32"),))
@@ -35,9 +35,9 @@ def outcome(value, limit):
     )
     plan, rows = resolve(scenario, [MODEL]), struct.pack("<f4x", value) * 2
     found = judge(Case("b-1", 1), plan, lambda step, cells: [(0, 2, rows)], Notes())
-    (lookout := Lookout(plan)).take(rows)
+    (stop_watcher := StopWatcher(plan)).take(rows)
     crossed = any(each.value is not None for each in found.figures)
-    return {*(not each.passed for each in found.checks), crossed, lookout.stop is not None}
+    return {*(not each.passed for each in found.checks), crossed, stop_watcher.stop is not None}
 
 
 @pytest.mark.parametrize("limit", [0.8, 0.7, -0.1, 318.15])

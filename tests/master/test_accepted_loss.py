@@ -1,7 +1,9 @@
-"""What runs under way pay while their hosts give back their closings."""
+"""What runs under way pay until their models are reopened."""
 
 from support import toys
 from support.front import SUPPLIERS, Cluster
+from support.lab import Y
+from support.waiting import until
 
 
 def test_waiting_for_closings_holds_every_unit_and_rebuilds_none():  # bug 1201
@@ -11,7 +13,7 @@ def test_waiting_for_closings_holds_every_unit_and_rebuilds_none():  # bug 1201
 
     def wait(awaits):  # as a host's policy watcher does after an accepted loss
         for host in cluster.hosts.values():
-            host.agent.awaits_closings = awaits
+            host.agent.on_hold = {each.interface.name for each in host.agent.library.offers() if awaits}
             host.agent.policy_changed(host.agent.config)
         cluster.run(2)
         return cluster.status(runs)[0]
@@ -20,7 +22,25 @@ def test_waiting_for_closings_holds_every_unit_and_rebuilds_none():  # bug 1201
     cluster.run(100)
     held = wait(True)
     assert (held.state, held.computed_step) == ("stalled", first.computed_step)
-    assert held.notes and all("given back their closings" in note for note in held.notes)
+    assert held.notes and all("convoy host reopen" in note for note in held.notes)
     wait(False)
     (run,) = cluster.finish(runs)
     assert (run.state, run.recoveries) == ("finished", [])
+
+
+def test_the_runs_of_a_model_that_is_not_reopened_yet_wait_and_do_not_fail(lab):  # bug 1601
+    for model in "first", "second":
+        lab.fmu(model, [Y], step="R[2] = t;")
+    lab.up(brokers=3)
+    lab.fleet("kill", *(gone := ("broker-2", "broker-3")))
+    override = "broker", "override", *gone, "--accept-loss", "--profile", lab.dir / "operator.toml"
+    until(lambda: not lab.convoy(*override).returncode)
+    until(lambda: "convoy host reopen" in (lab.dir / "nodes/s-1/log.txt").read_text())
+    first, second = (lab.submit(lab.scenario(model, {"a": model})) for model in ("first", "second"))
+    host = "--config", lab.dir / "nodes/s-1/host.toml"
+    lab.convoy("host", "reopen", "first", *host).check_returncode()
+    assert lab.wait(first)["state"] == "finished"
+    waiting = lab.wait(second, lambda status: status["state"] != "queued")
+    assert (waiting["state"], waiting["saved_step"]) == ("stalled", -1)
+    lab.convoy("host", "reopen", "--all", *host).check_returncode()
+    assert lab.wait(second)["state"] == "finished"

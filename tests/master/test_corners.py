@@ -114,7 +114,7 @@ def test_a_run_pauses_for_an_unreachable_supplier_whose_unit_has_taken_its_last_
     host = world.hosts["cedar-1"]
     host.agent.draining = drained
     world.run(2)
-    assert host.agent.tenants  # no other host could compute it again
+    assert host.agent.copies  # no other host could compute it again
     host.cut = True
     host.hang_up()
     world.run(4)
@@ -135,7 +135,7 @@ def test_a_group_that_has_taken_its_last_step_does_not_hold_up_a_drain():
     world.until(lambda: log.status().saved_step > 20)
     host = host_of(world, log, "early")
     host.agent.draining = True
-    world.until(lambda: not host.agent.tenants, limit_s=5)
+    world.until(lambda: not host.agent.copies, limit_s=5)
     world.fail_over()
     world.finish()
     assert log.rows() == toys.lockstep(scenario)

@@ -81,7 +81,7 @@ def test_a_wrong_fingerprint_counts_even_if_its_copy_is_lost_before_it_shows_the
     while world.traffic["Attach"] == attaches:
         world.run(0.01)
     home = log.status().units["u1"].host
-    (target,) = (h for h in world.hosts.values() if h.name[0] == "b" and h.name != home and h.agent.tenants)
+    (target,) = (h for h in world.hosts.values() if h.name[0] == "b" and h.name != home and h.agent.copies)
     target.kill()
     world.flaw = lambda what, step: step == 70
     world.finish()
@@ -89,7 +89,7 @@ def test_a_wrong_fingerprint_counts_even_if_its_copy_is_lost_before_it_shows_the
 
 
 def test_a_standby_from_a_snapshot_that_gives_other_rows_has_the_snapshot_judged(monkeypatch):
-    monkeypatch.setattr("convoy.master.copies.crew._STANDBY_FROM_S", 0.0)
+    monkeypatch.setattr("convoy.master.copies.supervisor._STANDBY_FROM_S", 0.0)
     world, restores = World(), []
     for name in SUPPLIERS:
         world.supplier(name)

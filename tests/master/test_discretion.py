@@ -10,7 +10,7 @@ from support import toys
 
 from convoy.master.exact.run import ExactRun
 from convoy.master.scouts import layout
-from convoy.master.scouts.discretion import allowed_echoes
+from convoy.master.scouts.echo_privacy import allowed_echoes
 from convoy.scenario.model.definition import Wire
 from convoy.scenario.resolve.resolver import resolve
 

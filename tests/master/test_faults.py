@@ -77,7 +77,7 @@ def test_a_run_that_keeps_raising_fails_with_its_saved_rows_and_frees_its_hosts(
     assert status.state == "failed" and "internal error 3 times" in status.error and len(bugs) == 3
     assert status.saved_step >= 50 and faulty.rows() == toys.lockstep(scenario)[: status.saved_step + 1]
     assert sound.rows() == toys.lockstep(scenario)
-    world.until(lambda: not any(host.agent.tenants for host in world.hosts.values()))
+    world.until(lambda: not any(host.agent.copies for host in world.hosts.values()))
 
 
 def test_a_run_can_be_cancelled_while_it_waits_to_be_rebuilt(monkeypatch):

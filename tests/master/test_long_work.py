@@ -7,7 +7,7 @@ import pytest
 from support import front, toys
 from support.stepping import Host, World
 
-from convoy.master.exact import hindsight, sheet
+from convoy.master.exact import sheet, stop_history
 from convoy.master.placement import host as placed
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.model.rules import Check
@@ -80,7 +80,11 @@ def test_a_long_delays_history_is_loaded_in_slices(fault, monkeypatch):
 
 @pytest.mark.parametrize(("start", "delay_steps"), [(0, 1), (437, 1), (1150, 900)])
 def test_a_long_stay_outside_a_stops_limit_is_read_back_in_slices(start, delay_steps, monkeypatch):
-    for module, name in (sheet, "_SLICE_BYTES"), (hindsight, "_SLICE_BYTES"), (hindsight, "_FIRST_BYTES"):
+    for module, name in (
+        (sheet, "_SLICE_BYTES"),
+        (stop_history, "_SLICE_BYTES"),
+        (stop_history, "_FIRST_BYTES"),
+    ):
         monkeypatch.setattr(module, name, 1000)
     world, scenario = world_of(), wired(toys.ring(SUPPLIERS, 1500), Wire("u0.x", "u1.b", delay_steps))
     stop = Check(signal="u0.switch", min=2, start=start, longer_than=1400 - start)

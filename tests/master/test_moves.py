@@ -119,9 +119,20 @@ def test_every_group_has_left_a_slow_host_by_a_deadline(seed):
     world = loaded(runs=30, cost_s=0.0005, seed=seed)
     host = world.ash[0]
     host.slow("stopped")
-    assert world.until(lambda: not host.agent.tenants) < 14
+    assert world.until(lambda: not host.agent.copies) < 14
     world.run(5)
-    assert not host.agent.tenants and not any(log.status().recoveries for log in world.logs)
+    assert not host.agent.copies and not any(log.status().recoveries for log in world.logs)
+    world.check_rows()
+
+
+def test_a_weak_host_of_a_busy_supplier_loses_some_groups_and_not_all():  # bug 1830
+    world = Loaded(masters=1, round_trip_s=0.2, exact_state=False)
+    world.most_replayed = 10
+    for _ in range(24):
+        world.loop(ENDLESS, world.random.uniform(0.01, 0.03))
+    world.ash[0].cores.count = 0.5
+    world.run(50)
+    assert 0 < len(runs_on(world, world.ash[0])) < 6
     world.check_rows()
 
 
@@ -130,7 +141,7 @@ def test_groups_go_to_another_host_if_the_emptiest_cannot_run_them():
     full, joiner = world.add_host(), world.add_host()
     full.seats = 0
     world.until(lambda: runs_on(world, joiner), 30)
-    assert not full.agent.tenants
+    assert not full.agent.copies
 
 
 # The parts
@@ -163,6 +174,22 @@ def test_a_host_that_lags_now_and_then_is_not_slow():
         hosts[0].load.lag_s = 0.05 if now_s % 4 else 0.0
         moves.review(hosts, now_s)
     assert hosts[0].slow_until_s < 0
+
+
+def test_a_host_that_was_slow_is_filled_by_degrees_and_only_while_it_keeps_up():  # bug 1830
+    weak, busy = host("a", 0.2, lag_s=0.02), host("b", 0.8, lag_s=0.02)
+    weak.slow_until_s = 0.0
+
+    def offered_cores(now_s):
+        return sum(
+            each.cores for level in moves.review([weak, busy], now_s).values() for each in level.takers
+        )
+
+    assert 0 < offered_cores(6) < offered_cores(30) < 0.3
+    weak.load.lag_s = 0.025
+    assert offered_cores(31) == 0
+    weak.load.lag_s = 0.02
+    assert offered_cores(32) < 0.01 and offered_cores(200) == 1
 
 
 def test_each_emptier_host_is_dealt_to_one_busier_host_that_shares_a_model_with_it():

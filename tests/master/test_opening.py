@@ -102,7 +102,7 @@ def test_an_answer_to_an_earlier_master_is_none_to_this_one():  # bug 655
     world.run(1)
     world.fail_over()
     for host in world.hosts.values():
-        for copy in host.agent.tenants:
+        for copy in host.agent.copies:
             world.masters.host_connected(host.name, host.config.supplier, world.now_s)
             world.masters.receive(host.name, Reading(copy, b"", False), world.now_s)
     finishes(world, log, scenario)

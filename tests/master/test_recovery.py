@@ -100,7 +100,7 @@ def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so():
     other.agent.offer()
     host.kill()
     world.run(20)
-    assert (log.status().waiting_for, other.agent.tenants) == (["birch"], {})
+    assert (log.status().waiting_for, other.agent.copies) == (["birch"], {})
     assert "platform" in log.status().notes[0]
     host.start()
     world.finish()
@@ -127,7 +127,7 @@ def test_an_unreachable_supplier_stalls_its_runs_and_they_resume_in_place():
     other = world.submit(toys.ring(["ash", "cedar"], 100))
     world.run(30)
     assert (log.status().waiting_for, other.status().state) == (["birch"], "finished")
-    for host in sorted(birch, key=lambda host: bool(host.agent.tenants)):
+    for host in sorted(birch, key=lambda host: bool(host.agent.copies)):
         host.cut = False
         world.run(1)
     world.finish()
@@ -141,7 +141,7 @@ def test_a_host_that_returns_after_its_successor_started_gives_up_its_copy():
     host.hang_up()
     world.until(lambda: log.status().recoveries)
     host.cut = False
-    world.until(lambda: not host.agent.tenants, limit_s=4)
+    world.until(lambda: not host.agent.copies, limit_s=4)
     world.finish()
     assert log.rows() == rows
 
@@ -168,7 +168,7 @@ def test_a_model_that_does_not_repeat_itself_fails_its_run():
 def test_draining_moves_groups_without_a_recovery():
     world, log, host, rows = running()
     host.agent.draining = True
-    world.until(lambda: not host.agent.tenants, limit_s=5)
+    world.until(lambda: not host.agent.copies, limit_s=5)
     world.finish()
     assert log.rows() == rows
     assert ([move.unit for move in log.status().moves], log.status().recoveries) == (["u1"], [])
@@ -254,7 +254,7 @@ def test_random_faults_change_no_row(seed):
         assert log.status().state == "finished", log.status().error
         assert log.rows() == toys.lockstep(scenario)
     world.run(15)
-    assert not any(host.agent.tenants for host in world.hosts.values())
+    assert not any(host.agent.copies for host in world.hosts.values())
 
 
 @pytest.mark.parametrize("edition, is_rerun", [(0, False), (0, True), (1, False)])

@@ -30,7 +30,7 @@ def world_of(**settings):
 def seconds(world, supplier="birch"):
     """The hosts that hold second copies."""
     hosts = [host for host in world.hosts.values() if host.agent and host.name.startswith(supplier)]
-    return [host for host in hosts for tenant in host.agent.tenants.values() if tenant.burden.second]
+    return [host for host in hosts for hosted in host.agent.copies.values() if hosted.burden.second]
 
 
 def test_an_early_copy_takes_no_step_within_a_second_of_the_first():  # bug 702
@@ -91,7 +91,8 @@ def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 71
     world.hosts[log.status().units[f"u{len(suppliers) - 1}"].host].kill()
     assert world.finish() < 15, "a loop does not wait a second in each round"
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
-    assert log.status().recoveries[0].from_step and len(world.times_s[1]) == 2
+    assert log.status().recoveries and len(world.times_s[1]) == 2, "one computation went on from a snapshot"
+    assert log.status().recoveries[0].from_step or delay_steps > 1  # with slack, the replay is level first
     assert not hasty_steps(world)
 
 
@@ -301,8 +302,8 @@ def test_early_copies_give_up_their_licences_before_another_units_error_is_belie
 
     def make_group(spec):
         def flaw(what, step):
-            tenants = [t for host in seconds(world) for t in host.agent.tenants.values() if t.burden.second]
-            if step == 999 and any(tenant.place.spec.units[0].name == "u1" for tenant in tenants):
+            copies = [t for host in seconds(world) for t in host.agent.copies.values() if t.burden.second]
+            if step == 999 and any(hosted.place.spec.units[0].name == "u1" for hosted in copies):
                 group.toys[0].parameters = {**group.toys[0].parameters, "error_at": 1000}
             return False
 

@@ -4,10 +4,12 @@ from collections import Counter
 
 import pytest
 from master.test_repeats import LONG, seconds, world_of
+from msgspec.structs import replace
 from support import toys
 from support.stepping import Host
 
 from convoy.master.copies import samples
+from convoy.master.placement import moves
 from convoy.wire.formats.records import Kind
 
 STEPS = 1500
@@ -46,7 +48,7 @@ def finish(world, log):
 
 def groups(world):
     hosts = (host for name, host in world.hosts.items() if name.startswith("birch") and host.agent)
-    return [tenant._worker.stepper.group for host in hosts for tenant in host.agent.tenants.values()]
+    return [hosted._worker.stepper.group for host in hosts for hosted in host.agent.copies.values()]
 
 
 def test_only_the_stretch_is_taken_again(start):
@@ -107,3 +109,17 @@ def test_a_model_whose_sample_gives_other_rows_fails_its_run_if_it_does_not_repe
     world.flaw = lambda what, step: what == "step" and log.status().saved_step == STEPS
     world.until(lambda: log.last(Kind.END), 2000)
     assert log.status().state == "failed" and "does not repeat itself" in log.status().error
+
+
+@pytest.mark.parametrize("unlike", [0, 1])
+def test_late_in_its_run_a_costly_group_moves_only_to_a_like_host(start, monkeypatch, unlike):  # bug 1831
+    world, log = start(hosts=3)
+    world.until(lambda: log.status().computed_step >= STEPS - 250)
+    here = log.status().units["u1"].host
+    others = sorted(name for name in world.hosts if name.startswith("birch") and name != here)
+    odd = world.masters.hosts[others.pop(unlike)]
+    odd.models = {key: replace(each, likeness=each.likeness + 1) for key, each in odd.models.items()}
+    monkeypatch.setattr(moves, "is_due", lambda copy, host, outlook: host.name == here)
+    world.until(lambda: log.status().moves)
+    assert [log.status().units["u1"].host] == others
+    assert finish(world, log) < TWICE

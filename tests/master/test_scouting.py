@@ -9,7 +9,7 @@ from support.stepping import Host, World
 
 from convoy.master.copies.feeder import Feeder
 from convoy.master.exact.proof import Trial
-from convoy.master.scouts import scouting
+from convoy.master.scouts import scouting, thrift
 from convoy.scenario.model.definition import Wire
 from convoy.wire.messages.stepping import Guess, Inputs
 
@@ -94,6 +94,46 @@ def test_a_large_batch_takes_its_dear_scouts_up_again_once_cpu_is_free(short_win
         assert log.status().loops[0].scouts_off == scouting.TOO_DEAR and not world.traffic["Guess"]
     assert world.finish() < 3000 * 0.06 / 2
     assert log.rows() == toys.lockstep(scenario) and log.status().loops[0].scouts_off is None
+
+
+def passes_of_the_first_group(log, world):
+    world.until(lambda: log.status().loops)
+    (loop,) = world.masters._runs[log.job.id]._dataflow.loops.values()
+    world.finish()
+    return loop._all[0].number
+
+
+def test_in_a_large_batch_on_crowded_machines_a_costly_group_waits_for_the_cheap_ones(
+    short_windows, monkeypatch
+):
+    monkeypatch.setattr(scouting.Scouting, "_is_crowded", lambda *_: True)
+    monkeypatch.setattr(thrift, "_step_cost_s", lambda member: 1e-6 if member.index else 2e-4)
+    scenario, passes = toys.ring(SUPPLIERS, 1000, memory=4), []
+    for batch_runs in 400, 5000:
+        world = world_of([0.06] * 4)
+        log = world.submit(scenario, batch_runs=batch_runs)
+        passes.append(passes_of_the_first_group(log, world))
+        assert log.rows() == toys.lockstep(scenario) and log.status().loops[0].scouts_off is None
+    assert passes[1] < 0.6 * passes[0]
+
+
+def test_a_group_whose_inputs_stay_is_asked_again_for_the_rows_that_a_cut_window_lost(
+    monkeypatch,
+):  # bug 1790
+    monkeypatch.setattr(toys.Toy, "read", lambda toy: {"x": toy.x, "switch": 0})
+    world, ring = world_of([0.06] * 4), toys.ring(SUPPLIERS, 600)
+    scenario = replace(ring, connections=(*ring.connections[:-1], Wire("u3.switch", "u0.a")))
+
+    def cut_once(loop, solver, whole=scouting.Scouting._round):
+        if loop._rounds == 1:
+            loop._most_end = 100
+        whole(loop, solver)
+
+    monkeypatch.setattr(scouting.Scouting, "_round", cut_once)
+    monkeypatch.setattr(scouting.Window, "reach", lambda *_: 600)
+    log = world.submit(scenario)
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario) and world.traffic["Guess"] < 60
 
 
 def delay_scouts(monkeypatch, world, hosts, seconds):

@@ -15,7 +15,7 @@ from convoy.fmi.run.group import ModelError
 from convoy.host import probe_seats
 from convoy.host.admission.seats import _foremost
 from convoy.host.owner.config import Policy
-from convoy.host.policy_watcher import Rulebook
+from convoy.host.policy_watcher import PolicyWatcher
 from convoy.master.placement.seat_queue import SeatQueue, Wish
 from convoy.scenario.model.definition import Scenario, Unit, Wire
 from convoy.scenario.resolve.resolver import resolve
@@ -342,7 +342,7 @@ def test_a_run_gives_up_its_seat_to_the_probe_that_its_second_computation_waits_
     world.until(lambda: log.status().saved_step > 20)
     host.offers = list  # as after a library's update
     host.agent.offer()
-    world.until(lambda: not host.agent.tenants, 60)
+    world.until(lambda: not host.agent.copies, 60)
     del host.offers
     host.agent.offer()
     world.finish()
@@ -390,7 +390,7 @@ def test_a_run_keeps_its_seat_through_a_fault_just_before_its_second_computation
     host.goodbye_s = 1.0
     world.run(4)
     first, later = (world.submit(toys.ring(["ash", "birch"], steps), scouts=False) for steps in (30, 1000))
-    world.until(lambda: first.status().saved_step == 30 and not host.agent.tenants)
+    world.until(lambda: first.status().saved_step == 30 and not host.agent.copies)
     if fault == "link":
         host.hang_up()
     else:
@@ -411,7 +411,7 @@ def test_a_run_keeps_its_seat_for_a_minute_without_a_master_and_loses_it_once_it
     world = world_of(hosts=1, seats=1)
     world.hosts["ash-0"].goodbye_s = 1.0
     first, later = (world.submit(toys.ring(["ash", "birch"], 30), scouts=False) for _ in range(2))
-    world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.tenants)
+    world.until(lambda: first.status().saved_step == 30 and not world.hosts["ash-0"].agent.copies)
     world.masters.depose(first.job.id, world.now_s)
     world.run(55)
     assert states([later]) == ["queued"]
@@ -427,7 +427,7 @@ def test_a_seat_is_not_kept_for_ever_for_a_run_that_has_no_master(limit):  # bug
     world.until(lambda: first.status().saved_step > 10)
     world.masters.depose(first.job.id, world.now_s)
     world.run(100)
-    assert world.hosts["ash-1"].agent.tenants and first.job.id in world.seats, "nobody waits"
+    assert world.hosts["ash-1"].agent.copies and first.job.id in world.seats, "nobody waits"
     later = world.submit(scenario, scouts=False)
     world.until(lambda: later.status().saved_step > 10, limit_s=10)
     world.masters.lead(first.job, first.epoch + 1, first, world.now_s)
@@ -449,17 +449,15 @@ def test_seats_go_by_shares_and_not_by_age(other, least, most):
     assert least < later / earlier < most
 
 
-@pytest.mark.parametrize(
-    "is_late", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bug 1600"))]
-)
-def test_hosts_learn_a_companys_share(is_late):
+@pytest.mark.parametrize("is_late", [False, True])
+def test_hosts_learn_a_companys_share(is_late):  # bug 1600
     world = limited(LIMITS[0], {})
     run = world.submit(toys.ring(["ash", "birch"], 20000), scouts=False)
     if is_late:
         world.until(lambda: run.status().saved_step > 10)
     world.masters.shares[run.job.customer] = 3.0
     world.run(15)
-    assert {each.place.share for each in world.hosts["birch-1"].agent.tenants.values()} == {3.0}
+    assert {each.place.share for each in world.hosts["birch-1"].agent.copies.values()} == {3.0}
 
 
 @pytest.mark.parametrize("limit", LIMITS)
@@ -469,7 +467,7 @@ def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_nex
     world.until(lambda: first.status().saved_step > 20)
     world.hosts["birch-1"].kill()
     world.run(200)
-    assert world.hosts["ash-1"].agent.tenants, "nobody waits"
+    assert world.hosts["ash-1"].agent.copies, "nobody waits"
     second, third = (world.submit(toys.ring(["ash", "cedar"], 1500), scouts=False) for _ in range(2))
     assert 60 < world.until(lambda: states([second]) == ["running"]) < 65
     world.hosts["birch-1"].start()
@@ -516,7 +514,7 @@ def start_emptied(host, brokers_know_it=True):
     host.start()
     host.held, host.hear_files, host.overruled = lambda: None, lambda files: False, set()
     earlier = Statement(1, {}) if brokers_know_it else None
-    Rulebook(host.agent).hear("broker", Elsewhere([], earlier), ["broker"])
+    PolicyWatcher(host.agent).hear("broker", Elsewhere([], earlier), ["broker"])
 
 
 @pytest.mark.parametrize(
@@ -545,10 +543,10 @@ def test_a_host_that_starts_again_keeps_its_seat_for_the_run_that_had_it(room, s
 
 def test_a_host_that_hears_its_own_statement_back_has_not_restarted():  # bug 525
     agent = Mock(config=Mock(elsewhere={}), library=Mock(held=lambda: None), statement=None)
-    agent.has_restarted, rulebook = False, Rulebook(agent)
-    rulebook._update = Mock()
-    rulebook.hear("b1", Elsewhere([], None), ["b1"])
-    rulebook.hear("b2", Elsewhere([], Statement(1, {})), ["b2"])
+    agent.has_restarted, watcher = False, PolicyWatcher(agent)
+    watcher._update = Mock()
+    watcher.hear("b1", Elsewhere([], None), ["b1"])
+    watcher.hear("b2", Elsewhere([], Statement(1, {})), ["b2"])
     assert not agent.has_restarted
 
 
@@ -710,9 +708,9 @@ def probe_beside_a_dead_host(hosts, offered):
     first, later = (world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False) for _ in "12")
     world.until(lambda: first.status().saved_step > 0)
     of_ash = (host for name, host in world.hosts.items() if name.startswith("ash"))
-    dead, left, *_ = sorted(of_ash, key=lambda host: not host.agent.tenants)
-    (tenant,), (offer,) = dead.agent.tenants.values(), left.offers()
-    probe = replace(tenant.place, copy="probe", run="", customer="", rank=(probe_seats._RANK, 0.0, "probe"))
+    dead, left, *_ = sorted(of_ash, key=lambda host: not host.agent.copies)
+    (hosted,), (offer,) = dead.agent.copies.values(), left.offers()
+    probe = replace(hosted.place, copy="probe", run="", customer="", rank=(probe_seats._RANK, 0.0, "probe"))
     left.offers = lambda: [replace(offer, interface=replace(offer.interface, sha256=sha)) for sha in offered]
     left.agent.offer()
     dead.kill()
@@ -775,8 +773,8 @@ def test_a_worker_that_is_killed_again_and_again_keeps_no_other_seat():  # bug 6
     world.until(lambda: first.status().saved_step > 0)
     host = world.hosts[first.status().units["u0"].host]
     for kills in range(8):
-        for tenant in [each for each in host.agent.tenants.values() if each.place.run == first.status().id]:
-            tenant.ended(-9)
+        for hosted in [each for each in host.agent.copies.values() if each.place.run == first.status().id]:
+            hosted.ended(-9)
         if not kills:
             later = world.submit(toys.ring(["birch", "cedar"], 100_000), scouts=False)
         world.run(3)
@@ -794,7 +792,7 @@ def test_a_host_that_was_cut_off_keeps_its_own_seat_for_the_run_that_had_it(cut_
     world.until(lambda: first.status().saved_step > 0)
     host, later = world.hosts[first.status().units["u0"].host], world.submit(long, scouts=False)
     if in_second:
-        world.until(lambda: any(tenant.place.second for tenant in host.agent.tenants.values()))
+        world.until(lambda: any(hosted.place.second for hosted in host.agent.copies.values()))
     else:
         world.run(1)
     host.cut = True

@@ -1,8 +1,10 @@
 """A costly group's rebuild begins while its silent host still has time to come back."""
 
+from itertools import count
+
 import pytest
 from support import toys
-from support.stepping import Host, World
+from support.stepping import Host, Worker, World
 
 from convoy.host.owner.config import Policy
 from convoy.master.placement.host import DEAD_S
@@ -37,33 +39,33 @@ def cut(host):
 def test_the_standby_has_caught_up_when_the_host_is_given_up(running):
     world, log, home, heir = running
     home.kill()
-    assert world.until(lambda: heir.agent.tenants) < DEAD_S / 2
-    (standby,) = heir.agent.tenants
+    assert world.until(lambda: heir.agent.copies) < DEAD_S / 2
+    (standby,) = heir.agent.copies
     world.run(1)
     assert (log.status().units["u1"].host, log.status().recoveries) == (home.name, [])
     world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
-    assert ([each.unit for each in log.status().recoveries], list(heir.agent.tenants)) == (["u1"], [standby])
+    assert ([each.unit for each in log.status().recoveries], list(heir.agent.copies)) == (["u1"], [standby])
 
 
 def test_a_host_that_comes_back_keeps_its_copy(running):
     world, log, home, heir = running
-    copies = list(home.agent.tenants)
+    copies = list(home.agent.copies)
     cut(home)
-    world.until(lambda: heir.agent.tenants)
+    world.until(lambda: heir.agent.copies)
     world.run(1)
     home.cut = False
-    world.until(lambda: not heir.agent.tenants, limit_s=2)
-    assert (list(home.agent.tenants), log.status().recoveries) == (copies, [])
+    world.until(lambda: not heir.agent.copies, limit_s=2)
+    assert (list(home.agent.copies), log.status().recoveries) == (copies, [])
 
 
 def test_a_host_that_comes_back_empty_leaves_its_group_to_the_standby(running):
     world, log, home, heir = running
     home.kill()
-    world.until(lambda: heir.agent.tenants)
-    copies = list(heir.agent.tenants)
+    world.until(lambda: heir.agent.copies)
+    copies = list(heir.agent.copies)
     home.start()
     world.until(lambda: log.status().recoveries)
-    assert list(heir.agent.tenants) == copies
+    assert list(heir.agent.copies) == copies
 
 
 def test_a_supplier_that_is_cut_off_as_a_whole_gets_no_standby(running):
@@ -86,26 +88,43 @@ def test_a_host_that_declines_the_standby_is_asked_again_at_the_death(running):
     world.until(lambda: log.status().recoveries, limit_s=DEAD_S)
 
 
+class SteadyWorker(Worker):
+    """It takes one slice at a time, however many messages wake it."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.free_s, self.cpu = 0.0, count(step=self.host.slice_s)
+
+    def _work(self):
+        if self.host.now_s() >= self.free_s:
+            if not self.stepper.idle:
+                self.free_s = self.host.now_s() + 0.99 * self.host.slice_s
+                self.host.after(self.host.slice_s, self._attempt, self._work)
+            super()._work()
+
+
+@pytest.mark.parametrize("lost_step", [STEPS // 5, STEPS // 2])
 @pytest.mark.parametrize("seats", [None, 1, 9])
 @pytest.mark.parametrize("lost", ["host", "worker"])
-def test_the_audit_of_a_models_own_state_begins_as_soon_as_a_replay_would(monkeypatch, lost, seats):
+def test_a_loop_with_a_models_own_state_saves_again_as_soon_as_by_replay(monkeypatch, lost, seats, lost_step):
     def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
         return advance(group, inputs, min(count, 4), *more)
 
     monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     monkeypatch.setattr(Host, "slice_s", 0.04)
+    monkeypatch.setattr(Host, "worker_type", SteadyWorker)
 
     def pause_s(exact_state):
         world = World()
         for name in SUPPLIERS:
             world.supplier(name, exact_state=exact_state, defaults=Policy(seats=seats))
         log = world.submit(toys.ring(SUPPLIERS, STEPS), scouts=False)
-        world.until(lambda: log.status().saved_step >= STEPS // 2)
+        world.until(lambda: log.status().saved_step >= lost_step)
         assert bool(world.vault) == exact_state
         home = world.hosts[log.status().units["u1"].host]
         home.kill() if lost == "host" else home.workers[-1].events.ended(None)
         step = log.status().computed_step + 1
         return world.until(lambda: log.status().saved_step > step)
 
-    # An audit that serves as the second computation too keeps a second behind, once.
-    assert pause_s(exact_state=True) <= pause_s(exact_state=False) + (0.1 if seats == 1 else 1.6)
+    slack_s = 0.1 if seats == 1 else 0.3 if lost == "host" else 0.7  # a tick, or the time between two saves
+    assert pause_s(exact_state=True) <= pause_s(exact_state=False) + slack_s

@@ -1,6 +1,8 @@
 """Masters and hosts together: an overload is a queue, and others pass it."""
 
+import pytest
 from support import toys
+from support.loaded import Loaded
 from support.stepping import World
 
 from convoy.wire.formats.records import Kind
@@ -30,6 +32,24 @@ def test_many_short_runs_start_a_few_at_a_time_and_the_others_say_what_they_wait
     assert 8 <= most <= 20 and states == {"queued", "running", "finished"}
     assert "It waits for its turn on the hosts of ash, birch." in notes
     assert all(log.rows() == toys.lockstep(scenario) for log in logs)
+
+
+@pytest.mark.parametrize("batch_runs", [200, 5000])
+def test_a_large_batch_or_many_short_runs_keep_a_level_few_under_way(monkeypatch, batch_runs):  # bug 1480
+    if batch_runs > 1000:
+        monkeypatch.setattr("convoy.master.copies.roster._SHORT_STEPS", 0)
+    world, scenario, copies = Loaded(hosts=1), toys.ring(["ash", "elm"], 100), []
+    (host,) = world.ash
+    for number in range(200):
+        world.costs_s[f"run{number}"] = 0.002
+        world.submit(scenario, scouts=False, batch_runs=batch_runs)
+    world.run(15)
+    before_s = host.cores.busy_s
+    for _ in range(25):
+        world.run(1)
+        copies.append(len(host.agent.copies))
+    assert max(copies) < 2 * min(copies) < 50 and host.cores.busy_s - before_s > 0.85 * 25
+    assert world.logs[0].rows() == toys.lockstep(scenario) and world.logs[-1].status().state == "queued"
 
 
 def test_a_run_that_has_queued_for_long_is_not_held_up_once_it_starts():  # bug 1240

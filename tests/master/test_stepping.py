@@ -133,4 +133,4 @@ def test_cancelling_frees_every_place():
     world.run(1)
     assert log.status().state == "cancelled"
     assert log.status().saved_step == len(log.rows()) - 1
-    assert not any(host.agent.tenants for host in world.hosts.values())
+    assert not any(host.agent.copies for host in world.hosts.values())

@@ -1,6 +1,8 @@
 """How far scouts run, and when they give way or stop."""
 
+from itertools import count
 from math import inf
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -8,6 +10,7 @@ from support import stepping, toys
 
 from convoy.master.scouts import scouting
 from convoy.master.scouts.account import Timing
+from convoy.master.scouts.progress import Progress
 from convoy.master.scouts.standings import Standings
 from convoy.master.scouts.tuning import Setting
 from convoy.master.scouts.window import Round, Window
@@ -31,9 +34,8 @@ def window_after(
     rounded=False,
 ):
     """A loop that proves `gain(window, newton)` steps a round. Gives its window, and its steps."""
-    window, now_s, total = Window(160, 10_000, 1.0, None), 0.0, 0
-    if rounded:
-        window.tuning.expect_resolutions()
+    window, now_s, total = Window(160, 10_000, 1.0, None, rounded), 0.0, 0
+    window.rounded_bits = 28
     while now_s < seconds:
         size = window.steps
         steps = max(round(gain(size, window.tuning.setting.newton)), 1) if size else 1
@@ -104,6 +106,27 @@ def test_a_rounded_loop_whose_models_are_stale_keeps_a_window_in_which_new_ones_
         return min(size / 10, 30) if next(rounds) > 500 and newton and size >= 128 else 2
 
     assert window_after(200, gain, rounded=True)[0].steps_a_round > 20
+
+
+@pytest.mark.parametrize(
+    ("bits", "rounds", "reach"), [(8, 8.5, 90), (14, 8.5, 90), (32, 18, 116), (80, 30, 116)]
+)
+def test_a_rounded_loops_window_is_as_deep_as_its_bits_need(bits, rounds, reach):
+    window, answer = Window(160, 10_000, 1.0, None, is_rounded=True), Timing(TRIP_S, 1e-3, 1e-3)
+    window.tick(0, 10**5, TRIP_S, 3e-6)
+    window.rounded_bits = bits
+    for _ in range(300):
+        window.note_round(Round(40, TRIP_S, window.steps, answer, answer))
+    assert window.steps == pytest.approx(40 * rounds, rel=0.02) and window.reach(1.0) == reach
+
+
+@pytest.mark.parametrize(("most_steps", "rounded"), [(60, False), (5, True)])
+def test_a_loop_that_last_bits_do_not_slow_adopts_no_setting_by_chance(most_steps, rounded):
+    for seed in range(6):
+        random = Random(seed)
+        paces = (pace for _ in count() for pace in [random.uniform(0.4, 2) * most_steps] * 100)
+        window, _ = window_after(300, lambda size, newton, paces=paces: next(paces), rounded=rounded)
+        assert window.tuning._best == Setting()
 
 
 def test_a_slow_loop_whose_rows_need_many_rounds_gets_them():
@@ -218,6 +241,16 @@ def test_only_the_few_runs_that_are_clearly_last_keep_their_cpu():
     assert last_runs([100, 100, 100], priorities={2: 5}) == [2]
 
 
+def test_a_slow_run_has_no_time_to_spare_in_a_quick_stretch():
+    standings, steps = Standings(), [0, 0]
+    runs = [Progress(standings, SimpleNamespace(id=n, batch="night", priority=0), 0, 0.0) for n in (0, 1)]
+    for now_s in range(1, 1006):
+        steps = [steps[0] + 100, steps[1] + (100 if now_s < 1000 else 500)]
+        for run, step in zip(runs, steps, strict=True):
+            run.tick(step, 128, now_s)
+            assert run.urgency(180_000 - step, True) > 0.9
+
+
 # The signals, from the real master and agents.
 
 
@@ -270,6 +303,20 @@ def test_a_late_broker_slows_the_run_with_time_to_spare_and_not_the_last(monkeyp
     punctual, late = steps_of_a_long_run_and_two_short(0.05), steps_of_a_long_run_and_two_short(0.09)
     assert punctual[1] > 0.8 * punctual[0]
     assert late[0] > 0.8 * punctual[0] and late[1] < 0.5 * punctual[1]
+
+
+def test_a_run_that_gives_way_rests_its_groups_and_reaches_less_far(monkeypatch, short_windows):
+    world, asked = World(), []
+    log = world.submit(toys.ring(SUPPLIERS, 10**7))
+    monkeypatch.setattr(scouting.Cadence, "rests", lambda cadence, member: asked.append(cadence.is_queued))
+    world.run(4)
+    [loop] = world.masters._runs[log.job.id]._dataflow.loops.values()
+    free_reach = loop.window.reach(0.0)
+    assert asked and not any(asked)
+    loop.window.give_way(10.0, 0.3, True)
+    assert loop.window.reach(0.0) < free_reach
+    world.run(1)
+    assert asked[-1]
 
 
 def test_scouts_beat_lockstep_on_a_short_link_and_are_soon_back_at_their_pace(short_windows):

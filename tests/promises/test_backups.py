@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from support.fleets import convoy, running
+from support.losses import reopen_all
 
 from convoy.broker.restore.receipts import is_genuine, sign
 from convoy.wire.trust.authority import Authority
@@ -49,6 +50,7 @@ def test_two_emptied_disks_and_a_lagging_third(tmp_path):
         assert "saved data may be missing" in night.convoy("status", later, expect=1).stderr
         assert "broker-1 and broker-2 came back" in operate(night, "broker", "override", "--accept-loss")
         await_states(night, "up")
+        reopen_all(night.fleet.folder)
         night.until(batch, lambda run: (run.saved_step or 0) > lagging_step)
         night.client.cancel(batch)
 

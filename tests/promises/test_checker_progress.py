@@ -55,7 +55,7 @@ def test_a_paused_worker_excuses_one_run_of_its_host(tmp_path):
     assert halted(tmp_path, ["ash-2", "ash-1", "ash-1"], [paused_worker()]) == ["run0", "run2"]
 
 
-def test_a_paused_nursery_excuses_the_runs_of_its_host(tmp_path):
+def test_a_paused_fork_server_excuses_the_runs_of_its_host(tmp_path):
     assert halted(tmp_path, ["ash-2", "ash-1", "ash-1"], [paused_worker(shared=True)]) == ["run0"]
 
 

@@ -8,8 +8,11 @@ import sqlite3
 import pytest
 from msgspec import msgpack
 from support.brokers import Cluster, until
+from support.losses import reopen_all
+from support.waiting import find
 
 from convoy.log.model import Ledger
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 BROKERS = ["broker-1", "broker-2", "broker-3"]
@@ -77,7 +80,7 @@ def test_restored_machines_wait_for_a_host_which_knows_even_with_its_data_emptie
     ).returncode
     assert not lab.convoy("results", run, "-o", "before.csv", "--profile", "leaver.toml").returncode
     back_up(cluster, "data", "credentials")
-    cluster.ask(rq.Revoke("korvath", "leaver"))
+    cluster.ask(admin.Revoke("korvath", "leaver"))
     cluster.finish(stop=100)
     (file,) = lab.dir.glob("nodes/s-1/credentials/receipts-*")
     written = file.stat().st_mtime_ns
@@ -113,6 +116,7 @@ def test_written_off_brokers_that_start_again_accept_no_batch(lab, hosts):
     idle = other_machine(lab)
     cluster.fleet.kill(*BROKERS[:2])
     assert until(lambda: not cluster.operator("override", *BROKERS[:2], "--accept-loss").returncode, 60)
+    reopen_all(lab.dir)
     cluster.finish()
     cluster.fleet.cut("broker-3", *["s"] * (hosts == "are away"))
     cluster.fleet.start(*BROKERS[:2])
@@ -124,7 +128,7 @@ def test_written_off_brokers_that_start_again_accept_no_batch(lab, hosts):
 def test_hosts_learn_of_a_broker_that_is_added_after_a_restore(lab):
     cluster = Cluster(lab)
     back_up(cluster, "data")
-    cluster.ask(*map(rq.SetRetention, range(100, 150)))
+    cluster.ask(*map(admin.SetRetention, range(100, 150)))
     lost = cluster.fleet.add_broker()
     assert until(lambda: "host connected" in cluster.log(lost), 60)
     cluster.fleet.kill(lost)
@@ -221,17 +225,18 @@ def test_a_backup_with_an_undone_removal_shuts_no_broker_out(lab, replaced):  # 
     replacements = []
     for name in replaced:
         replacements.append(cluster.fleet.add_broker())
-        cluster.ask(rq.RemoveBroker(name))
+        cluster.ask(admin.RemoveBroker(name))
         assert until(lambda name=name: name not in cluster.brokers(), 60)
         cluster.fleet.kill(name)
     cluster.fleet.kill(replacements.pop())
-    cluster.ask(rq.SetRetention(100))  # so that broker-3 has saved the removal
+    cluster.ask(admin.SetRetention(100))  # so that broker-3 has saved the removal
     cluster.fleet.kill(*BROKERS, *replacements)
     shutil.copytree(cluster.data("broker-3"), lab.folder / "later/broker-3/data")
     restore(cluster)
     assert halts(cluster)
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
     assert until(all_are_up, 60)
+    reopen_all(lab.dir)
     cluster.finish()
     assert until(lambda: ledger(cluster, "broker-1").lineage.closed, 60)
     restore(cluster, ["broker-3"], "later")
@@ -248,7 +253,7 @@ def test_moved_brokers_that_go_back_to_their_old_machines_find_each_other(lab): 
     with socket.socket() as first, socket.socket() as second:  # the new machines, which answer nobody
         for name, dead in ("broker-1", first), ("broker-2", second):
             dead.bind(("127.0.0.1", 0))
-            cluster.ask(rq.AddBroker(name, f"127.0.0.1:{dead.getsockname()[1]}", name))
+            cluster.ask(admin.AddBroker(name, f"127.0.0.1:{dead.getsockname()[1]}", name))
         _, (run,) = cluster.finish()
         restore(cluster, BROKERS[:2])
         assert until(lambda: not cluster.operator("override", "--accept-loss", timeout=60).returncode, 60)
@@ -259,7 +264,7 @@ def test_an_override_names_the_stores_of_an_undone_time_before_it_gives_their_ba
     cluster = Cluster(lab)
     back_up(cluster, "data")
     added = cluster.fleet.add_broker()
-    cluster.ask(rq.RemoveBroker("broker-2"))
+    cluster.ask(admin.RemoveBroker("broker-2"))
     assert until(lambda: "broker-2" not in cluster.brokers(), 60)
     cluster.finish()
     cluster.fleet.kill(*BROKERS, added)
@@ -268,6 +273,7 @@ def test_an_override_names_the_stores_of_an_undone_time_before_it_gives_their_ba
     restore(cluster)
     assert halts(cluster)
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+    reopen_all(lab.dir)
     cluster.finish()
     assert until(lambda: ledger(cluster, "broker-2").lineage.closed, 60)
     restore(cluster, later, "later")  # broker-2 runs on, and has never heard of the added one
@@ -294,13 +300,14 @@ def test_a_restore_brings_a_removed_broker_back_though_a_loss_was_accepted_in_be
     cluster = Cluster(lab)
     back_up(cluster, "data")
     added = cluster.fleet.add_broker()
-    cluster.ask(rq.RemoveBroker("broker-3"))
+    cluster.ask(admin.RemoveBroker("broker-3"))
     assert until(lambda: "broker-3" not in cluster.brokers(), 60)
     for stopped, restored in ("broker-3", BROKERS[:2]), (added, BROKERS):
         cluster.fleet.kill(stopped)
         restore(cluster, restored)
         assert until(lambda: "data lost" in cluster.broker_states().values(), 60)
         assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+        reopen_all(lab.dir)
         cluster.finish()
     assert until(lambda: cluster.broker_states() == dict.fromkeys(BROKERS, "up"), 60)
-    assert not list(lab.dir.rglob("written-off")), "such a notice has broker-3 turn callers away"
+    assert not list(find(lab.dir, "written-off")), "such a notice has broker-3 turn callers away"

@@ -2,6 +2,7 @@
 
 from support import snippets
 from support.fleets import Night
+from support.waiting import find
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
@@ -36,7 +37,7 @@ y += 1 + (restored && gain == 2 && y + 1 >= {WRONG_STEP});
 
 
 def has_restorable_snapshot(folder, saved_step):
-    steps = [int(file.name.partition("-")[0]) for file in folder.glob("vault*/**/snapshots/*/*.whole")]
+    steps = [int(file.name.partition("-")[0]) for file in find(folder, "snapshots/*/*.whole")]
     return steps and min(steps) + SNAPSHOT_MARGIN_STEPS <= saved_step
 
 

@@ -23,13 +23,14 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 from support import fmus
 from support.fleets import Night, convoy
+from support.waiting import find
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
 from convoy.fmi.package.platform import platform_id
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
-from convoy.wire.messages import requests
+from convoy.wire.messages import admin
 from convoy.wire.trust import authority, identity
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import token_sha256
@@ -96,7 +97,7 @@ def write_inputs(folder: Path) -> None:
 def invite(fleet: Fleet, operator: Client, company: str, name: str | None) -> str:
     """An invitation for one customer, which `name` uses up."""
     token, expires_unix_s = enrolment.new_token(), time.time() + 100 * 365 * 86_400
-    operator.request(requests.Invite(token_sha256(token), "customer", company, expires_unix_s))
+    operator.request(admin.Invite(token_sha256(token), "customer", company, expires_unix_s))
     ca_der = Authority.load(fleet.folder / "authority").ca.public_bytes(Encoding.DER)
     invitation = enrolment.Invitation(
         "customer", company, token, expires_unix_s, fleet.layout.brokers, ca_der
@@ -110,8 +111,8 @@ def fill_directory(fleet: Fleet) -> dict[str, object]:
     with Client(fleet.operator_profile) as operator:
         names = {"open": None, "used": "ann", "revoked": "bob"}
         invitations = {state: invite(fleet, operator, state, name) for state, name in names.items()}
-        operator.request(requests.Revoke("revoked", "bob"))
-        operator.request(requests.SetRetention(100 * 365))
+        operator.request(admin.Revoke("revoked", "bob"))
+        operator.request(admin.SetRetention(100 * 365))
     convoy("broker", "remove", fleet.add_broker(), "--wait", profile=fleet.operator_profile)
     metrics_token = convoy("broker", "metrics-token", profile=fleet.operator_profile).stdout.strip()
     return {"invitations": invitations, "metrics_token": metrics_token}
@@ -129,14 +130,14 @@ def make_runs(night: Night) -> list[dict[str, object]]:
     unfinished = client.submit(folder / "unfinished.toml", priority=1)
     night.until(unfinished, lambda run: run.saved_step > 10)
     client.submit(folder / "queued.toml")
-    night.until(unfinished, lambda run: run.saved_step > 4000 and any(folder.rglob("snapshots/*/*.whole")))
+    night.until(unfinished, lambda run: run.saved_step > 4000 and any(find(folder, "snapshots/*/*.whole")))
     night.fleet.pause("birch")
     return night.json("status")["runs"]
 
 
 def pack(folder: Path, archive: Path) -> None:
     with tarfile.open(archive, "w:xz") as tar:
-        for path in sorted(folder.rglob("*")):
+        for path in sorted(find(folder)):
             name = path.relative_to(folder)
             left_out = any(map(path.match, LEFT_OUT)) or re.search("/unpacked-|/work/|/broker-4/", str(name))
             if path.is_file() and not left_out:

@@ -15,7 +15,7 @@ from convoy import capabilities
 from convoy.broker.directory.entries import AnyEntry
 from convoy.wire import formats, messages
 from convoy.wire.formats.records import Kind
-from convoy.wire.messages import peers, requests, stepping
+from convoy.wire.messages import admin, peers, stepping
 from convoy.wire.trust.handshake import PROTOCOL
 
 FILE = Path(__file__).with_name("schema.txt")
@@ -35,8 +35,8 @@ SKIPPED_IF_UNKNOWN = {
     "ToHost": stepping.ToHost,
     "FromHost": stepping.FromHost,
     "PeerMessage": peers.PeerMessage,
-    "AnyRequest": requests.AnyRequest,
-    "AnyReply": requests.AnyReply,
+    "AnyRequest": admin.AnyRequest,
+    "AnyReply": admin.AnyReply,
 }
 
 

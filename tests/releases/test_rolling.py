@@ -8,7 +8,7 @@ import sys
 
 from releases import next_build
 from support.lab import GAIN, U, Y
-from support.solvers import until
+from support.waiting import until
 
 import convoy.capabilities
 from convoy.fleet.fleet import Fleet

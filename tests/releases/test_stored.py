@@ -36,7 +36,7 @@ from convoy.host.owner import access_log
 from convoy.host.owner import config as host_config
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
-from convoy.wire.messages import requests
+from convoy.wire.messages import admin
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import Certificate, Credentials, Identity
 from convoy.wire.trust.key_files import write_key
@@ -207,7 +207,7 @@ def test_credentials_still_work_unless_they_were_revoked(night, stored):
 def test_the_removed_broker_and_the_metrics_token_are_remembered(night, facts):
     address = night.fleet.layout.brokers["broker-1"]
     with Client(night.fleet.operator_profile) as operator, pytest.raises(Refused, match="was removed"):
-        operator.request(requests.AddBroker("broker-4", address, "broker-4"))
+        operator.request(admin.AddBroker("broker-4", address, "broker-4"))
     tls = ssl.create_default_context(cafile=night.fleet.folder / "authority/ca.pem")
     connection = HTTPSConnection(address, context=tls)
     connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {facts['metrics_token']}"})

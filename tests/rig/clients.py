@@ -320,9 +320,10 @@ class Clients:
         """Submits large batches, in which each run notes its number when it starts. The first two only
         crowd the brokers, so that most runs of the others wait. Those are paused now and then."""
         if len(self.large) < self.plan.large_batches:
-            tag, scenarios = self._draw(rng, 600)
+            is_last = len(self.large) == self.plan.large_batches - 1
+            tag, scenarios = self._draw(rng, self.plan.last_batch_runs if is_last else 600)
             for i, each in enumerate(scenarios):
-                unit = replace(each.units["marked"], parameters={"at": 1000.0 * int(tag[1:]) + i})
+                unit = replace(each.units["marked"], parameters={"at": 1e4 * int(tag[1:]) + i})
                 scenarios[i] = replace(each, units=each.units | {"marked": unit})
             self.large.append(self._insist(who, tag, scenarios)["batch"])
             return 0.1

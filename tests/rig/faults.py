@@ -14,9 +14,11 @@ import shutil
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec import structs
+from support.waiting import find
 
 from convoy.wire.formats.packed_batch import pack_scenarios
 from convoy.wire.messages import requests
@@ -329,6 +331,8 @@ class Nemesis:
                             status=done.returncode,
                             text=(done.stdout + done.stderr)[-600:],
                         )
+                        if not done.returncode:
+                            self.fleet.reopen()
                     time.sleep(1)
 
             self.fault("two disks empty or old", "partial", list(self.members), begin, 0, lift, whole=whole)
@@ -352,11 +356,15 @@ class Nemesis:
             self.record.add(
                 "override", t0=now(), status=done.returncode, text=(done.stdout + done.stderr)[-600:]
             )
-            for _ in range(2):
-                time.sleep(rng.uniform(0, 4))
-                known = set(self.fleet.nodes)
-                self.fleet.convoy("fleet", "add-broker", "--dir", self.fleet.dir, timeout=25)
-                self.members.extend(sorted(set(self.fleet.refresh()) - known))
+            with ThreadPoolExecutor() as pool:  # so that brokers still join just after the override
+                reopened = None if done.returncode else pool.submit(self.fleet.reopen)
+                for _ in range(2):
+                    time.sleep(rng.uniform(0, 4))
+                    known = set(self.fleet.nodes)
+                    self.fleet.convoy("fleet", "add-broker", "--dir", self.fleet.dir, timeout=25)
+                    self.members.extend(sorted(set(self.fleet.refresh()) - known))
+            if reopened:
+                reopened.result()
             self.record.add(
                 "fault",
                 kind="two brokers written off",
@@ -454,11 +462,11 @@ class Nemesis:
         """A broker's judge is killed, or its notes are damaged."""
 
         def begin():
-            notes = [path for path in (self.fleet.data(name) / "notes").rglob("*") if path.is_file()]
+            notes = [path for path in find(self.fleet.data(name) / "notes") if path.is_file()]
             for path in notes if what == "notes emptied" else ():
                 path.unlink(missing_ok=True)
             flip(notes * (what == "notes flipped"), rng, len(notes))
-            for pid in self.fleet.tree(name)["nursery"] if what == "judge kill" else ():
+            for pid in self.fleet.tree(name)["fork server"] if what == "judge kill" else ():
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
 
@@ -755,7 +763,7 @@ class Nemesis:
     def host_disk(self, rng):
         def change():
             if what == "flipped":
-                flip(list(data.rglob("*")), rng, 25)
+                flip(list(find(data)), rng, 25)
             elif what == "old":
                 shutil.rmtree(data)
                 shutil.copytree(self.fleet.folder / "first-disks" / name, data)
@@ -783,8 +791,8 @@ class Nemesis:
                 if (found := stat(pid)) and found[1] == parent:
                     os.kill(pid, number)
 
-        role = self.pick(rng, ["worker"] * 5 + ["scout", "scout", "nursery"])
-        how = "kill" if role == "nursery" else self.pick(rng, ["kill", "kill", "stop"])
+        role = self.pick(rng, ["worker"] * 5 + ["scout", "scout", "fork server"])
+        how = "kill" if role == "fork server" else self.pick(rng, ["kill", "kill", "stop"])
         with self.claim([name := self.some_host(rng)]):
             pids = self.fleet.tree(name)[role]
             if not pids or not (found := stat(pid := rng.choice(pids))):
@@ -852,7 +860,7 @@ class Nemesis:
 
         def begin():
             with contextlib.suppress(OSError):
-                files = [path for path in folder.rglob("*") if path.is_file()]
+                files = [path for path in find(folder) if path.is_file()]
                 if what == "flipped":
                     flip(files, rng, len(files) // rng.choice([1, 1, 20]) + 1)
                 for path in files if what != "flipped" else ():

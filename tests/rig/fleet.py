@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import http.client
+import itertools
 import json
 import os
 import re
@@ -10,8 +11,10 @@ import shutil
 import ssl
 import subprocess
 import sys
+import time
 import tomllib
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
@@ -149,6 +152,21 @@ class Fleet:
     def admin(self, *words, timeout=60):
         return self.convoy("broker", *words, "--profile", self.operator, timeout=timeout)
 
+    def reopen(self):
+        """As each supplier must after an accepted loss, on whichever of its hosts is up."""
+        hosts, deadline_s = [self.nodes[name] for name in self.named("host")], time.monotonic() + 300
+
+        def insist(company):
+            for host in itertools.cycle(each for each in hosts if each["company"] == company):
+                said = self.convoy("host", "reopen", "--all", "--config", host["config"], timeout=30)
+                if not said.returncode:
+                    return
+                if time.monotonic() > deadline_s:
+                    raise RuntimeError(f"convoy host reopen: {said.stderr.strip()[-400:]}")
+
+        with ThreadPoolExecutor(len(hosts)) as pool:  # together, as the judge excuses all this time
+            list(pool.map(insist, {host["company"] for host in hosts}))
+
     def refresh(self):
         self.nodes = {node["name"]: node for node in json.loads(self.do("status", "--json"))["nodes"]}
         return self.nodes
@@ -189,17 +207,19 @@ class Fleet:
         return path
 
     def tree(self, host):
-        """A host's nursery, workers and scouts, by their names and parents. Runners count as workers."""
+        """A host's fork server, workers and scouts, by their names and parents. Runners count as workers."""
         pids = json.loads(self.do("status", "--json"))["nodes"]
         pids = next(node["pids"] for node in pids if node["name"] == host)
         parents = {pid: found[1] for pid in pids if (found := stat(pid))}
-        roles = {"nursery": [], "worker": [], "scout": [], "driver": []}
+        roles = {"fork server": [], "worker": [], "scout": [], "driver": []}
         for pid in parents.keys() - pids[:1]:
             with contextlib.suppress(OSError):
                 name = Path(f"/proc/{pid}/comm").read_text().strip()
                 roles["driver"] += [pid] * (name == "convoy-driver")
                 is_scout = name == "convoy-scout"
-                roles["scout" if is_scout else "nursery" if parents[pid] == pids[0] else "worker"].append(pid)
+                roles["scout" if is_scout else "fork server" if parents[pid] == pids[0] else "worker"].append(
+                    pid
+                )
         return roles
 
     def listeners(self):

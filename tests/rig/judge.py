@@ -66,7 +66,7 @@ class Judge:
             run: Floor([(s[1], s[8].get("confirmed_step", s[3])) for s in seen if s[3] is not None])
             for run, seen in self.seen.items()
         }
-        self.admitted = Counter()  # what breaks a promise of the brief, though a document admits it
+        self.admitted = Counter()  # what breaks a promise of the design, though a document admits it
         self.acks = [e for op in ("submit", "rerun") for e in self.ops[op] if e["outcome"] == "ok"]
 
     def broke(self, rule, t, text):
@@ -508,7 +508,7 @@ class Judge:
             if not self.plan.get("large_batches"):
                 continue
             tag, index, _ = self.names[run].split("~")
-            starts = noted[1000 * int(tag[1:]) + int(index)]
+            starts = noted[10_000 * int(tag[1:]) + int(index)]
             waits = [
                 s for s in seen if s[2] == "queued" and s[5] is None and WAITS.search(str(s[8].get("notes")))
             ]
@@ -533,10 +533,12 @@ class Judge:
                 and min(starts) < each["t1"] + SETTLE_S
                 for each in (self.ops["pause"] if starts else ())
             )
+            # Each may begin a copy again, if the last had not saved its place.
+            new_masters = max(len({s[5] for s in seen if s[5] and s[2] not in ENDED}) - 1, 0)
             if ends and (
                 any(t > ends[0][1] + 2 * SETTLE_S for t in starts)
                 or (ends[0][2] == "finished" and not starts)
-                or (len(starts) > 2 * (1 + pauses) and not lost)  # it is computed twice
+                or (len(starts) > 2 * (1 + pauses) + new_masters and not lost)  # it is computed twice
             ):
                 self.broke(
                     "a run starts and ends once",

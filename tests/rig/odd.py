@@ -169,6 +169,8 @@ def build_models(folder, extras):
             step=burn
             + f"if (R[3]) m->hidden += {build + 1}e-7; if (R[3] && m->s.k >= R[3]) R[2] += m->hidden;",
         )
+    for supplier in SUPPLIERS:
+        model("echo", supplier, step="R[2] = 0.01 * R[1] + sin(0.01 * m->s.k);")
     stamps = [*PASS, var("tick", 4, "input", 0), var("tock", 5, "output")]
     for supplier in SUPPLIERS:  # `at` is the delay with which it must hear its twin's step number
         model(

@@ -29,7 +29,8 @@ class Plan:
     extras: dict = dataclasses.field(default_factory=dict)  # oddity: its share of the scenarios. See odd.py
     others: bool = False  # a colleague and a second customer
     patience_s: float = 20.0  # after the faults, until runs that still go on are cancelled
-    large_batches: int = 0  # of 600 runs each, which are paused, resumed and cancelled
+    large_batches: int = 0  # which are paused, resumed and cancelled
+    last_batch_runs: int = 600  # the others have 600
     same_names: bool = False  # each batch has the names of the last, changed or not
     burst_gap_s: float = 0.0  # submissions come only this often, so that links rest between
     archives: bool = False  # two folders
@@ -402,6 +403,65 @@ PLANS = {
             open_runs=12,
             gap_s=7,
             extras={"checks": 0.5},
+        ),
+        Plan(
+            "teams",
+            {"tiny": (4, 1500), "open": (3, 2000)},
+            ("sites in turn",),
+            brokers=24,
+            sites=3,
+            hosts=1,
+            open_runs=24,
+            gap_s=8,
+            solo=True,
+        ),
+        Plan(
+            "teams-campaign",
+            {"tiny": (3, 8)},
+            ("sites",),
+            brokers=24,
+            sites=3,
+            hosts=1,
+            gap_s=8,
+            extras={"marked": 1},
+            large_batches=3,
+        ),
+        Plan(
+            "crowd",  # of 32 runs or more on each broker
+            {"pair": (4, 500)},
+            ("outages", "hosts", "hosts"),
+            hosts=2,
+            open_runs=260,
+            gap_s=9,
+            scoutless=0.8,
+            settings={"cores": 32},
+            extras={"checks": 0.3},
+            patience_s=60,
+        ),
+        Plan(
+            "backlog",  # hosts hold runs back, and scouts take turns
+            {"pair": (3, 60)},
+            ("any broker", "hosts"),
+            gap_s=10,
+            hosts=2,
+            settings={"cores": 1},
+            extras={"marked": 1},
+            large_batches=3,
+            last_batch_runs=1100,
+            competitor=True,
+        ),
+        Plan(
+            "open-loops",  # their models' own states are restored, and then audited
+            {"pair": (10, 5000)},
+            ("costly", "hosts+outages"),
+            hosts=3,
+            open_runs=8,
+            gap_s=12,
+            cancels=False,
+            scoutless=0,
+            settings=SNAPSHOTS,
+            extras={"costly": 0.7, "flawed": 0.5, "checks": 0.5},
+            patience_s=60,
         ),
         Plan("storm", NIGHT, STORM),
         Plan("defaults", LOCKSTEP, STORM, tuned=False, open_runs=40),

@@ -49,6 +49,19 @@ def add_example(folder, name, runs, steps, seed, suppliers, loops):
             }
             (folder / "scenarios" / f"{name}-{index:02}.toml").write_text(odd.text_of(spec))
         return
+    if name == "pair":  # a cheap loop of two suppliers. It needs a plan with `extras`
+        for index in range(runs):
+            spec = {
+                "step": 0.01,
+                "stop": (steps + index) / 100,
+                "units": {each: {"model": f"{each}/echo"} for each in odd.SUPPLIERS},
+                "connections": [
+                    {"from": "osprey.y", "to": "petrel.u"},
+                    {"from": "petrel.y", "to": "osprey.u"},
+                ],
+            }
+            (folder / "scenarios" / f"{name}-{index:02}.toml").write_text(odd.text_of(spec))
+        return
     part = folder / "part"
     subprocess.run(
         [

@@ -7,7 +7,7 @@ from msgspec import structs
 from convoy.broker.cluster.idempotency import Tickets
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.runs import replica_survey
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.host.agent import Agent
 from convoy.log.engine import Engine
 from convoy.log.follow import on_append
@@ -175,11 +175,11 @@ def a_run_starts_once_it_is_admitted(patch):
     class Early:
         ADMITTED = OPEN = Stage.ADMITTED
 
-    advance = Held._advance
+    advance = LocalRuns._advance
 
     def advance_early(held, run):
         with patch.context() as inner:
             inner.setattr("convoy.broker.runs.local_runs.Stage", Early)
             advance(held, run)
 
-    patch.setattr(Held, "_advance", advance_early)
+    patch.setattr(LocalRuns, "_advance", advance_early)

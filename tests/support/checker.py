@@ -1,6 +1,6 @@
 """For tests that make chosen faults on a loaded fleet, and leave the judging to the checker."""
 
-import time
+from support import waiting
 
 from convoy.checker.record import Record
 from convoy.checker.verdict import judge
@@ -8,11 +8,7 @@ from convoy.fleet.chaos import RECORD_FOLDER
 
 
 def until(condition, timeout_s=240):
-    deadline_s = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline_s
-        time.sleep(0.02)
-    return value
+    return waiting.until(condition, timeout_s, gap_s=0.02)
 
 
 def under_way(faults, from_step=1, unit="east"):

@@ -1,18 +1,17 @@
-"""A supplier's host, as far as its policy goes: the real rulebook, with no FMU, disk or link."""
+"""A supplier's host, as far as its policy goes: the real watcher, with no FMU, disk or link."""
 
 from pathlib import Path
 
 from convoy.host.owner.config import HostConfig, Policy
-from convoy.host.owner.heard_closings import HeardClosings
 from convoy.host.owner.statement import OwnStatement
-from convoy.host.policy_watcher import Rulebook
+from convoy.host.policy_watcher import PolicyWatcher
 
 
 class PolicyHost:
-    """It is the rulebook's agent and library. Its one model is `toy`, and a customer's name is one letter."""
+    """It is the watcher's agent and library. Its one model is `toy`, and a customer's name is one letter."""
 
     has_looked = True
-    awaits_closings = False
+    on_hold = frozenset()
 
     def __init__(self, name, send, customers, build="1"):
         self.name, self._send = name, send
@@ -21,11 +20,8 @@ class PolicyHost:
 
     def start(self):
         self.config, self.library, self.statement, self.overruled = self._file(), self, None, set()
-        self.rulebook = Rulebook(self)
-        stated, heard = zip(
-            *(self.disk[each] or (None, None) for each in ("credentials", "data")), strict=True
-        )
-        self.rulebook._own, self.rulebook._closings = OwnStatement(stated), HeardClosings(heard)
+        self.watcher = PolicyWatcher(self)
+        self.watcher._own = OwnStatement([self.disk["credentials"], self.disk["data"]])
         self._look()
 
     def _file(self):
@@ -35,18 +31,18 @@ class PolicyHost:
 
     def _look(self):
         self.disk["shelf"] = self.disk["shelf"] | {self.label: self.config.terms_of("toy")}
-        self.rulebook.offer()
+        self.watcher.offer()
 
     @property
     def label(self):
         return f"toy/{self.disk['build']}"
 
     def store(self):
-        self.disk["credentials"] = self.disk["data"] = tuple(self.rulebook._memory.values())
+        self.disk["credentials"] = self.disk["data"] = self.watcher._own.memory
 
     def edit(self, customers):
         self.disk["customers"] = customers
-        self.rulebook._take(self._file())
+        self.watcher._take(self._file())
         self._look()
 
     def install(self, build):
@@ -54,12 +50,12 @@ class PolicyHost:
         self._look()
 
     def reopen(self):
-        self.rulebook.reopen([self.label])
+        self.watcher.reopen([self.label])
 
     def serves(self):
         """The customers to whom it offers the build in its folder."""
         terms = *self.config.rules_of("toy").terms, *self.config.elsewhere.get(self.label, ())
-        return "" if "toy" in self.overruled else admitted(terms)
+        return "" if "toy" in self.overruled or self.label in self.on_hold else admitted(terms)
 
     def held(self):
         return {"toy"}
@@ -88,5 +84,5 @@ def admitted(terms):
 
 def recorded(directory, build=None):
     """The customers to whom the directory leaves the model open, or one of its builds."""
-    closings = directory.closings["ash"]
+    closings = directory.suppliers.closings["ash"]
     return admitted(closings.terms_of("toy") + closings.terms_of(f"toy/{build}"))

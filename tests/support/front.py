@@ -25,6 +25,7 @@ from convoy.log.messages import Envelope
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats import blocks
 from convoy.wire.formats.packed_batch import pack_scenarios
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import PeerMessage
 from convoy.wire.messages.receipts import Receipt
@@ -279,14 +280,14 @@ class Cluster:
     def begin(self, request, at, who=CUSTOMER):
         """As a session does, it gets a ticket for a change that has none. OPERATOR can read the code."""
         broker, reply = self[at].broker, Future()
-        if who == OPERATOR and isinstance(request, rq.Override | rq.Revoke) and not request.code:
+        if who == OPERATOR and isinstance(request, admin.Override | admin.Revoke) and not request.code:
             request = structs.replace(request, code=broker.operators.code)
 
         def send(request):
-            return broker.ask(who, msgpack.decode(msgpack.encode(request), type=rq.AnyRequest))
+            return broker.ask(who, msgpack.decode(msgpack.encode(request), type=admin.AnyRequest))
 
         def get_ticket():
-            send(rq.GetTicket(isinstance(request, rq.Override))).then(use_ticket)
+            send(rq.GetTicket(isinstance(request, admin.Override))).then(use_ticket)
 
         def use_ticket(issued):
             if isinstance(issued, rq.Failure):
@@ -306,7 +307,7 @@ class Cluster:
         assert self.clock.run_until(lambda: reply.done or logs is not self[at].logs, 100, 0.002)
         if not reply.done:
             return rq.Failure("the broker has closed the connection", refused=False)
-        return msgpack.decode(msgpack.encode(reply.value), type=rq.AnyReply)
+        return msgpack.decode(msgpack.encode(reply.value), type=admin.AnyReply)
 
     def demand(self, request, at=None, who=CUSTOMER):
         reply = self.ask(request, at, who)

@@ -66,7 +66,11 @@ class Worker(stepping.Worker):
         host = self.host
         if isinstance(message, Create):
             group = CostlyGroup(message.spec, host.files)
-            group.cost_s = lambda: host.cost_s(message.start.copy.partition(".")[0])
+            run, free = (
+                message.start.copy.partition(".")[0],
+                message.start.held_step - host.world.most_replayed,
+            )
+            group.cost_s = lambda: 1e-5 if group.step < free else host.cost_s(run)
             self.stepper = Stepper(message, lambda: group, self.answers.append, lambda: group.busy_s)
         else:
             self.stepper.receive(message)
@@ -168,6 +172,8 @@ class Brokers:
 
 
 class Loaded(stepping.World):
+    most_replayed = float("inf")  # a new copy's earlier steps cost next to nothing, as if it had an image
+
     def __init__(self, seed=0, masters=3, hosts=3, cores=1.0, round_trip_s=0.06, exact_state=True):
         super().__init__(seed)
         self.masters, self.costs_s, self.scenarios, self.ash = Brokers(self, masters), {}, {}, []

@@ -1,7 +1,6 @@
 """Models whose solver listens at a fixed address."""
 
 import socket
-import time
 
 import pytest
 from support.lab import GAIN, Y
@@ -50,14 +49,6 @@ static int ask(double *x) {
     int c = socket(AF_INET, SOCK_STREAM, 0), ok = !connect(c, &at, sizeof at) && read(c, x, 8) == 8;
     return close(c), ok;
 }"""
-
-
-def until(holds, seconds=120):
-    deadline_s = time.monotonic() + seconds
-    while not holds():
-        if time.monotonic() > deadline_s:
-            raise TimeoutError
-        time.sleep(0.05)
 
 
 @pytest.fixture

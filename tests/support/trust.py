@@ -1,13 +1,13 @@
 """Parties with real credentials that tests play themselves, and fleets of the test FMUs."""
 
 import asyncio
-import time
 from contextlib import asynccontextmanager, contextmanager
 
 import tomli_w
 from msgspec import structs
 from support.fleets import Night
 from support.net import Recorder
+from support.waiting import until
 
 from convoy.client.api import Client
 from convoy.fleet import configs
@@ -24,15 +24,6 @@ from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import Identity
 
 STEP_S = 0.01
-
-
-def wait_for(condition, timeout_s=120):
-    """The condition's first true value."""
-    deadline_s = time.monotonic() + timeout_s
-    while not (value := condition()):
-        assert time.monotonic() < deadline_s
-        time.sleep(0.05)
-    return value
 
 
 @contextmanager
@@ -145,4 +136,4 @@ async def playing(night, supplier, alter=lambda message: message, number=1):
 
 
 async def offered(night, model):
-    await asyncio.to_thread(wait_for, lambda: night.client.models().hosts.get(model))
+    await asyncio.to_thread(until, lambda: night.client.models().hosts.get(model))

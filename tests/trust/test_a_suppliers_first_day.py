@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 from support import fmus
 from support.fleets import convoy
-from support.trust import fleet_of, scenario, wait_for
+from support.trust import fleet_of, scenario
+from support.waiting import until
 from wire.link.test_proxies import USER, mitmproxy, squid  # noqa: F401
 
 from convoy.scenario.model.definition import Unit
@@ -51,7 +52,7 @@ def test_it_joins_serves_changes_a_model_and_is_revoked(night, tmp_path, kind, r
     command = [sys.executable, "-m", "convoy", "host", "--config", config, "--name", "ash-1", *options]
     with subprocess.Popen([*command, "--invitation", invitation, "--models", fmu.parent]) as agent:
         try:
-            (first,) = wait_for(lambda: agent.poll() or versions())
+            (first,) = until(lambda: agent.poll() or versions())
             assert invitation not in psutil.Process(agent.pid).cmdline()
             said = convoy("host", "check", "--config", config, expect=1).stdout
             problems = [line for line in said.splitlines() if line.startswith("problem")]
@@ -60,11 +61,11 @@ def test_it_joins_serves_changes_a_model_and_is_revoked(night, tmp_path, kind, r
             assert outcome(None) == "finished"
 
             fmus.build("error", fmu.parent, file_name="lag")
-            wait_for(lambda: versions()[0] != first)
+            until(lambda: versions()[0] != first)
             assert (outcome(None), outcome(first[:12])) == ("failed", "finished")
 
             convoy("revoke", "ash", "ash-1", profile=operator)
-            wait_for(lambda: "were revoked" in convoy("host", "status", "--config", config).stdout)
+            until(lambda: "were revoked" in convoy("host", "status", "--config", config).stdout)
         finally:
             agent.terminate()
     config.write_text(config.read_text().replace("p%40ss", "guess"))

@@ -8,7 +8,8 @@ import mdfreader
 import pyarrow.parquet
 import pytest
 from support import fmus, plain_fmpy
-from support.trust import STEP_S, fleet_of, scenario, wait_for
+from support.trust import STEP_S, fleet_of, scenario
+from support.waiting import until
 
 from convoy.errors import Refused
 
@@ -107,7 +108,7 @@ def test_they_give_what_fmpy_gives_in_every_format(tmp_path, monkeypatch, capfd)
         for ending in "parquet", "csv", "mf4":
             night.convoy("results", run.id, "-o", tmp_path / f"result.{ending}")
         (host,) = night.fleet.status("ash")
-        wait_for(lambda: not list(Path(host.data, "work").iterdir()))  # even the worker that blocks has gone
+        until(lambda: not list(Path(host.data, "work").iterdir()))  # even the worker that blocks has gone
 
     monkeypatch.chdir(tmp_path)
     expected |= from_fmpy(models)

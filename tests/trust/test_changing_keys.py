@@ -8,7 +8,7 @@ from http.client import HTTPSConnection
 
 import pytest
 from support.lab import GAIN, U, Y
-from support.solvers import until
+from support.waiting import until
 
 from convoy.client.api import Client
 from convoy.errors import Refused, Unavailable

@@ -7,7 +7,8 @@ import tomli_w
 from msgspec.structs import replace
 from support import fmus
 from support.fleets import convoy
-from support.trust import fleet_of, scenario, wait_for
+from support.trust import fleet_of, scenario
+from support.waiting import until
 
 from convoy.client.api import Client
 from convoy.errors import Refused
@@ -44,7 +45,7 @@ def test_the_stricter_host_decides_even_while_it_is_down_or_revoked_until_anothe
         assert seen(night.client).scouts and not seen(rival)
         edit(night, "ash-1", defaults={"customers": ["*"], "parameters": ["*"]})
         edit(night, "ash-2", defaults={"customers": ["korvath"], "parameters": []}, scouts=False)
-        wait_for(lambda: not seen(night.client).scouts)
+        until(lambda: not seen(night.client).scouts)
 
         def holds():
             assert not seen(rival) and not seen(night.client).parameters
@@ -58,20 +59,20 @@ def test_the_stricter_host_decides_even_while_it_is_down_or_revoked_until_anothe
             return "limited by ash-2: customers is [*] here and [korvath] there" in said and said
 
         holds()
-        assert "open to korvath" in wait_for(check)
+        assert "open to korvath" in until(check)
         night.fleet.kill("ash", "broker-1")
         night.fleet.start("broker-1")
-        wait_for(lambda: seen(night.client))
+        until(lambda: seen(night.client))
         assert check()  # with no agent, it asks the brokers
         night.fleet.start("ash-1")
         holds()
 
         convoy("revoke", "ash", "ash-2", "--force", profile=night.fleet.operator_profile)
-        wait_for(lambda: seen(night.client))
+        until(lambda: seen(night.client))
         holds()
         assert check()
         convoy("host", "reopen", "plain", "--config", host_file(night, "ash-1"))
-        wait_for(lambda: seen(rival) and seen(rival).parameters)
+        until(lambda: seen(rival) and seen(rival).parameters)
         assert rival.wait(rival.submit(with_gain).batch)[0].state == "finished"
 
 
@@ -83,13 +84,13 @@ def test_a_change_needs_no_restart_and_ends_the_units_that_it_forbids(tmp_path):
         other = "ash-2" if run.units["a"].host == "ash-1" else "ash-1"
         edit(night, other, policy={"slow": {"customers": []}})
         run = night.until(batch, lambda run: run.state == "stalled")
-        wait_for(lambda: not seen(night.client, "ash/slow"))
+        until(lambda: not seen(night.client, "ash/slow"))
 
         path = host_file(night, other)
         good = path.read_text()
         path.write_text(good.replace("customers = []", "costumers = []"))
         status = night.fleet.folder / "nodes" / other / "data" / "status.json"
-        wait_for(lambda: "The policy from before this change still holds" in status.read_text())
+        until(lambda: "The policy from before this change still holds" in status.read_text())
         assert not seen(night.client, "ash/slow")
 
         path.write_text(good.replace("customers = []", "seats = 1"))
@@ -106,13 +107,13 @@ def test_a_host_that_starts_again_with_a_laxer_file_replaces_what_it_stated(tmp_
     fmus.build("plain", tmp_path / "models" / "ash")
     with fleet_of(tmp_path, {"ash": {}}) as night:
         edit(night, "ash-1", defaults={})
-        wait_for(lambda: not seen(night.client))
+        until(lambda: not seen(night.client))
         said = convoy("host", "check", "--config", host_file(night, "ash-1"), expect=1).stdout
         assert "nobody may use it" in said
         night.fleet.kill("ash-1")
         edit(night, "ash-1", defaults={"customers": ["korvath"]})
         night.fleet.start("ash-1")
-        wait_for(lambda: seen(night.client))
+        until(lambda: seen(night.client))
 
 
 def test_a_misspelt_policy_closes_the_model_that_it_seems_meant_for(tmp_path):
@@ -123,14 +124,14 @@ def test_a_misspelt_policy_closes_the_model_that_it_seems_meant_for(tmp_path):
         said = convoy("host", "check", "--config", host_file(night, "ash-1"), expect=1).stdout
         assert "did you mean" in said and "open to nobody" in said
         edit(night, "ash-1", policy={"plain": {"outputs": ["y"]}})
-        assert len(wait_for(lambda: seen(night.client)).outputs) == 1
+        assert len(until(lambda: seen(night.client)).outputs) == 1
 
 
 def test_more_room_for_text_needs_no_restart(tmp_path):
     fmus.build("echo", tmp_path / "models" / "ash", version=3)
     with fleet_of(tmp_path, {"ash": {}}) as night:
         edit(night, "ash-1", policy={"echo": {"text_bytes": 800}})
-        wait_for(lambda: 101 in [each.cells for each in seen(night.client, "ash/echo").outputs])
+        until(lambda: 101 in [each.cells for each in seen(night.client, "ash/echo").outputs])
         assert (
             night.client.wait(night.client.submit(scenario("s", 5, {"a": "ash/echo"})).batch)[0].state
             == "finished"

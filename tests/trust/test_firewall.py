@@ -18,7 +18,7 @@ import pytest
 import zstandard
 from support import fmus
 from support.net import Keys
-from support.trust import wait_for
+from support.waiting import find, until
 
 from convoy.vault.series import series_name
 from convoy.wire.formats import blocks
@@ -135,10 +135,10 @@ def layers(data):
 
 
 def contents(folder):
-    for path in folder.rglob("*"):
+    for path in find(folder):
         if path.is_file():
             yield from layers(path.read_bytes())
-    for path in folder.rglob("logs.sqlite"):  # pages cut long records up, and saved rows are shuffled
+    for path in find(folder, "logs.sqlite"):  # pages cut long records up, and saved rows are shuffled
         with closing(sqlite3.connect(path)) as database:
             for kind, data in database.execute("SELECT kind, data FROM records"):
                 yield from layers(blocks.unpack(data).rows if kind == Kind.ROWS else data)
@@ -162,7 +162,7 @@ def test_the_firewall_lets_nothing_in_and_only_port_443_out(network):
     for side, port in (plant, 443), (cloud, 8443), (cloud, 443):
         listen = f"import socket, time; held = socket.create_server(('', {port})); time.sleep(600)"
         side.start(sys.executable, "-c", listen)
-        wait_for(lambda side=side, port=port: f":{port} " in side.listening())
+        until(lambda side=side, port=port: f":{port} " in side.listening())
     assert [reaches(*way) for way in ways] == [True, True, True]
     plant.run("nft", "-f", "-", stdin=FIREWALL)
     assert [reaches(*way) for way in ways] == [False, False, True]
@@ -205,7 +205,7 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         ready.unlink(missing_ok=True)
         config = inside / name / "host.toml"
         host = plant.start(sys.executable, "-m", "convoy", "host", "--config", config, *options)
-        wait_for(lambda: host.poll() is not None or ready.exists())
+        until(lambda: host.poll() is not None or ready.exists())
         assert host.poll() is None
         return host
 
@@ -235,15 +235,15 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         steps = [int(file.name.partition("-")[0]) for file in files if file.suffix in (".whole", ".done")]
         return steps and min(steps) + SNAPSHOT_MARGIN_STEPS <= run["saved_step"]
 
-    wait_for(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
-    wait_for(has_restorable_snapshot, timeout_s=60)
+    until(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
+    until(has_restorable_snapshot, timeout_s=60)
     assert plant.listening() == ""
     (other,) = hosts.keys() - {status()[0]["units"]["first"]["host"]}
     for host in hosts.values():  # both, or a move under way would spare the run its recovery
         host.kill()
         host.wait()
     serve(other)
-    whole, failing = wait_for(lambda: all(run["ended_at"] for run in status()) and status())
+    whole, failing = until(lambda: all(run["ended_at"] for run in status()) and status())
     assert (whole["state"], failing["state"]) == ("finished", "failed")
     assert any(recovery["from_step"] > 0 for recovery in whole["recoveries"])
     cloud.convoy("results", "whole", "-o", outside / "whole.csv")

@@ -14,6 +14,7 @@ import psutil
 from msgspec.structs import replace
 from support import fmus
 from support.net import Keys, Recorder, broker, on_uvloop, until
+from support.waiting import find
 
 from convoy.fleet import configs
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
@@ -127,7 +128,7 @@ async def test_no_message_makes_a_host_touch_a_path(tmp_path):
         async with asyncio.timeout(30):  # as it starts, it stores its own statement beside its credentials
             while not any(tmp_path.glob("host/data/stated-*")):
                 await asyncio.sleep(0.05)
-        before, echo = set(tmp_path.rglob("*")), liar.spec("echo")
+        before, echo = set(find(tmp_path)), liar.spec("echo")
         for path in str(target), "../../../../target", f"a\0{target}":
             for spec in (
                 liar.spec("writes_file", parameters={"path": path}),
@@ -144,14 +145,14 @@ async def test_no_message_makes_a_host_touch_a_path(tmp_path):
             copy = (await liar.start(liar.spec("writes_file"), name=path)).copy
             await liar.step(copy, b"")
             step = 1
-            known = set(tmp_path.glob("host/data/vault/**/snapshots/*/*.whole"))
-            while set(tmp_path.glob("host/data/vault/**/snapshots/*/*.whole")) <= known:
+            known = set(find(tmp_path / "host/data/vault", "snapshots/*/*.whole"))
+            while set(find(tmp_path / "host/data/vault", "snapshots/*/*.whole")) <= known:
                 liar.send(st.Inputs(copy, 1, step + 1, 1000, b"", step, False))
                 last = step + 1000
                 while step < last:
                     step += (await liar.heard(st.Outputs, copy=copy)).count
             liar.send(st.Release(copy, 1, run_over=False))
-        made = set(tmp_path.rglob("*")) - before
+        made = set(find(tmp_path)) - before
         assert [path for path in made if "target" in path.name] == []
         assert all(path.is_relative_to(tmp_path / "host" / "data") for path in made)
 

@@ -13,7 +13,8 @@ import pytest
 from msgspec.structs import replace
 from support import fmus
 from support.net import on_uvloop, until
-from support.trust import fleet_of, offered, playing, scenario, still_model, wait_for
+from support.trust import fleet_of, offered, playing, scenario, still_model
+from support.waiting import until as wait_for
 
 from convoy.broker.links import INBOX_BYTES
 from convoy.client.api import Client

@@ -12,10 +12,12 @@ from msgspec.structs import replace
 from support import fmus
 from support.fleets import convoy
 from support.net import Recorder, on_uvloop, until
-from support.trust import connect, customer, fleet_of, offered, playing, scenario, still_model, wait_for
+from support.trust import connect, customer, fleet_of, offered, playing, scenario, still_model
+from support.waiting import until as wait_for
 
 from convoy.errors import ConvoyError, Refused
 from convoy.log.messages import Envelope
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages import stepping as st
 from convoy.wire.messages.hosting import Brokers, Elsewhere, Offer, Offered, Pins, Pulse
@@ -124,7 +126,7 @@ def test_a_customer_sees_only_its_own_runs_and_what_is_shared_with_it(night):
                 endless(rival, model)
             assert str(refusal.value).count(model.partition("/")[2]) == 1
         with pytest.raises(Refused, match="only an operator"):
-            rival.request(rq.Invite("0" * 64, "customer", "korvath", 4e9))
+            rival.request(admin.Invite("0" * 64, "customer", "korvath", 4e9))
     assert night.client.run(run).state == "running"
     night.client.cancel(run)
 

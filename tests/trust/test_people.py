@@ -7,6 +7,7 @@ import pytest
 from support.fleets import convoy, running
 from support.front import OPERATOR, Cluster
 
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity
 
@@ -62,9 +63,9 @@ def test_a_viewer_reads_its_companys_runs_and_changes_nothing(night, tmp_path):
 
 
 def test_every_request_is_either_a_change_or_named_as_one_that_only_looks():
-    kinds = get_args(rq.AnyRequest)
+    kinds = get_args(admin.AnyRequest)
     assert all(issubclass(kind, rq.Change) != kind.__name__.startswith(("Get", "Check")) for kind in kinds)
-    assert "viewer" in Cluster().refusal(rq.SetRetention(1), who=Identity("viewer", "convoy", "vi"))
+    assert "viewer" in Cluster().refusal(admin.SetRetention(1), who=Identity("viewer", "convoy", "vi"))
 
 
 def test_members_and_invitations_are_listed_until_each_is_withdrawn(night, tmp_path):
@@ -83,10 +84,10 @@ def test_members_and_invitations_are_listed_until_each_is_withdrawn(night, tmp_p
 
 def test_an_expired_invitation_is_not_open():
     cluster = Cluster()
-    cluster.demand(rq.Invite("0" * 64, "host", "ash", cluster.unix_s + 5), who=OPERATOR)
-    assert cluster.demand(rq.GetMembers(), who=OPERATOR).invitations
+    cluster.demand(admin.Invite("0" * 64, "host", "ash", cluster.unix_s + 5), who=OPERATOR)
+    assert cluster.demand(admin.GetMembers(), who=OPERATOR).invitations
     cluster.run(5)
-    assert not cluster.demand(rq.GetMembers(), who=OPERATOR).invitations
+    assert not cluster.demand(admin.GetMembers(), who=OPERATOR).invitations
 
 
 def test_deleting_a_colleagues_batch_needs_a_flag(night, tmp_path):

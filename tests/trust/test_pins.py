@@ -4,7 +4,8 @@ import asyncio
 
 from support import fmus
 from support.fleets import convoy
-from support.trust import fleet_of, offered, playing, scenario, wait_for
+from support.trust import fleet_of, offered, playing, scenario
+from support.waiting import until
 
 from convoy.wire.messages.hosting import Pin, Pins
 
@@ -19,7 +20,7 @@ def test_a_host_hears_of_its_own_suppliers_pins_while_a_run_waits_and_no_longer(
                 def last():
                     return [each for each in host.messages if isinstance(each, Pins)][-1:]
 
-                await asyncio.to_thread(wait_for, lambda: any(map(holds, last())))
+                await asyncio.to_thread(until, lambda: any(map(holds, last())))
 
             await offered(night, "birch/still")
             await hears(lambda pins: pins == Pins([], complete=True))

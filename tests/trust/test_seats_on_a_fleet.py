@@ -4,7 +4,8 @@ import json
 from itertools import accumulate
 
 from support import fmus
-from support.trust import fleet_of, scenario, wait_for
+from support.trust import fleet_of, scenario
+from support.waiting import until
 
 
 def test_five_hosts_never_use_more_than_four_seats(tmp_path):
@@ -13,7 +14,7 @@ def test_five_hosts_never_use_more_than_four_seats(tmp_path):
     with fleet_of(tmp_path, {"ash": ash}, brokers=3) as night:
         runs = [scenario(f"r{n}", 100, dict.fromkeys("ab"[: 1 + n % 2], "ash/slow")) for n in range(12)]
         batch = night.client.submit(runs).batch
-        wait_for(lambda: any(run.state == "finished" for run in night.client.status(batch)))
+        until(lambda: any(run.state == "finished" for run in night.client.status(batch)))
         night.fleet.kill("broker-2")
         assert {run.state for run in night.client.wait(batch)} == {"finished"}
     lines = [

@@ -11,7 +11,7 @@ import zstandard
 from support.library import hurry, offered, opened, pin, put, refresh_until, settle
 from support.supplier import host_config
 
-from convoy.host.models.vault_builds import Archive
+from convoy.host.models.vault_builds import VaultBuilds
 from convoy.host.snapshots.open_vault import Storage
 from convoy.host.snapshots.store import Snapshots
 from convoy.objects.store import DirectoryStore
@@ -79,7 +79,7 @@ def test_a_build_is_loaded_only_if_a_run_pins_its_hash(config, tmp_path):
     own, wanted = put(config, "new"), ("lag", "0" * 64)
 
     async def main():
-        vault = Archive(config)
+        vault = VaultBuilds(config)
         await vault.keep(*planted, file)
         await vault.mark(*planted, ())
         storage = Storage(config)
@@ -89,7 +89,7 @@ def test_a_build_is_loaded_only_if_a_run_pins_its_hash(config, tmp_path):
         library = await opened(config)
         pin(library, wanted, ("another", planted[1]))
         await settle(library)
-        await library._depot._tasks.idle()
+        await library._vault_sync._tasks.idle()
         assert offered(library) == [(*own, True)]
         assert [path.parent.name for path in config.data.glob("models/*/lock")] == [own[1]]
         pin(library, planted)
@@ -119,7 +119,7 @@ def test_junk_with_a_right_checksum_is_only_a_damaged_copy(config, tmp_path, kin
     store.put(f"models/{label}/0-{'0' * 16}.{kind}", JUNK[junk])
     store.put(f"models/{label}/0-{'0' * 16}.done", b"")
     store.put(f"models-chunks/{label}/{CHUNK}", chunks.seal(b"x"))
-    assert not asyncio.run(Archive(config).fetch("lag", "0" * 64, tmp_path / "fetched"))
+    assert not asyncio.run(VaultBuilds(config).fetch("lag", "0" * 64, tmp_path / "fetched"))
     assert (tmp_path / "fetched").stat().st_size < 1000
 
 

@@ -13,6 +13,7 @@ import pytest
 from playwright.sync_api import Error, expect
 from support.checker import until
 from support.lab import Lab, Y
+from support.waiting import find
 from support.web import chromium, dashboard
 
 from convoy.client.link import profile as profiles
@@ -98,7 +99,7 @@ def test_a_browser_goes_straight_to_a_broker_with_a_public_certificate(lab, tmp_
     with chromium(home=tmp_path / "home") as browser:
         with pytest.raises(Error, match="ERR_CERT_AUTHORITY_INVALID"):
             browser.new_page().goto(link())
-        (config,) = lab.dir.glob("**/broker.toml")
+        (config,) = find(lab.dir, "broker.toml")
         tls = f'tls = {{ certificate = "{site / CERTIFICATE_FILE}", key = "{site / KEY_FILE}" }}\n'
         config.write_text(tls + config.read_text())
         lab.fleet("kill", "broker-1")

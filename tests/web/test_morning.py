@@ -202,6 +202,16 @@ def test_names_labels_and_the_header_stay_in_sight_on_a_phone(page, nights):
     assert inside(row.locator(".name"), scroller)
 
 
+def test_a_runs_title_and_downloads_are_whole_on_a_phone(page, nights):
+    page.set_viewport_size({"width": 320, "height": 1400})  # so that nothing needs scrolling down to
+    page.go(f"run/{nights.after}-3?tab=signals")
+    expect(page.get_by_role("button", name="Parquet")).to_be_visible()
+    expect(page.locator(".pill")).to_have_count(2)
+    for part in page.locator("h1, h1 ~ *, .figure > b, .toolbar .chips button:visible").all():
+        assert inside(part, page.locator("#view"))
+        assert part.evaluate("(each) => each.scrollWidth <= each.clientWidth")
+
+
 def test_a_reports_axis_keeps_its_minus_signs(browser, tmp_path):
     plot = Plot(1, 1, [-1.23456e-5, -9.87654e-5], [-1.23456e-5, -9.87654e-5])
     check = CheckResult("flow", False, -9.87654e-5, 1, 1, "u.x", "kg/(m2.s)", -5e-5, None, plot)

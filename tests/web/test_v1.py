@@ -4,12 +4,15 @@ import json
 import re
 import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 from support.lab import GAIN, U, Y
-from support.solvers import until
+from support.waiting import until
 
 from convoy.fleet.fleet import Fleet
+from convoy.web.v1 import reads
+from convoy.wire.messages.requests import Statuses, Unlisted
 
 TABLE = '[tables.cycle]\nfile = "{}"\nunits = "inputs"\n[checks.low]\nsignal = "a.y"\nmax = 1e9\n'
 
@@ -92,7 +95,6 @@ def test_curl_submits_once_and_reads_the_same_rows_for_as_long_as_its_token_last
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1663")
 def test_a_key_beyond_ascii_is_the_same_for_curl_and_the_client(lab):
     lab.fmu("m", [U, Y])
     lab.up()
@@ -103,3 +105,11 @@ def test_a_key_beyond_ascii_is_the_same_for_curl_and_the_client(lab):
     address = f"https://{Fleet(lab.dir).layout.brokers['broker-1']}/v1/batches"
     batch = json.loads(subprocess.check_output([*words, address]))["batch"]
     assert lab.convoy("submit", scenario, "--key", "größe", "--id").stdout.strip() == batch
+
+
+@pytest.mark.parametrize(("state", "ended"), [("queued", False), ("cancelled", True)])
+def test_a_summary_has_ended_only_if_the_runs_that_it_counts_have(state, ended):
+    counts = {"finished": 600, state: 1}
+    client = SimpleNamespace(summary=lambda id: Statuses([], unlisted=[Unlisted(id, counts, 0, "")]))
+    answer = json.loads(reads.answer(client, "/v1/status/b1", {"summary": "true"}).body)
+    assert (answer["ended"], answer["unlisted"]) == (ended, counts)

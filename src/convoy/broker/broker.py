@@ -10,7 +10,7 @@ from msgspec import msgpack, structs
 
 from convoy.broker.admission import admitter
 from convoy.broker.api import members
-from convoy.broker.api.dispatch import Desk
+from convoy.broker.api.dispatch import Dispatcher
 from convoy.broker.archive.reader import Archive
 from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
@@ -24,15 +24,15 @@ from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.entries import Effect, Location
 from convoy.broker.directory.state import Directory
-from convoy.broker.restore.probation import REVIEW_S, Probation
 from convoy.broker.restore.receipts import Notary, ReceiptBook
+from convoy.broker.restore.startup_check import REVIEW_S, StartupCheck
 from convoy.broker.runs import precedents, replica_survey, reruns, survival
-from convoy.broker.runs.disk_budget import Stock
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.disk_budget import DiskBudget
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.local_status import Reporter
 from convoy.broker.runs.salvage import OldStore, Salvage
 from convoy.broker.runs.saved_inputs import InputService
-from convoy.broker.runs.seats import SeatDesk
+from convoy.broker.runs.seats import SeatRequests
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
@@ -40,7 +40,7 @@ from convoy.broker.upkeep import archivist, effects, leaving_hosts, pins, sealin
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
-from convoy.broker.upkeep.removal import Departures
+from convoy.broker.upkeep.removal import BrokerRemoval
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
@@ -64,6 +64,7 @@ logger = logging.getLogger(__name__)
 TICK_S = 0.05
 _TICKS_A_BEAT = 5
 _STOPPING_S = 5.0
+_MANY_BROKERS = 10  # while runs wait, each gives every host a receipt a second: as often as runs are admitted
 _decode_origin = msgpack.Decoder(Origin).decode
 
 
@@ -133,29 +134,33 @@ class Broker:
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
             self._clock, Archive(tasks, directory),
         )  # fmt: skip
-        self._probation = probation = Probation(cluster, unix_s)
-        self.receipts = ReceiptBook(cluster, shell, self._hosts, random.getrandbits(60), probation.withholds)
-        self.stock = Stock(cluster, self._beat)
+        self._startup_check = startup_check = StartupCheck(cluster, unix_s)
+        self.receipts = ReceiptBook(
+            cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds
+        )
+        self.disk_budget = DiskBudget(cluster, self._beat)
         self._salvage = Salvage(cluster, shell.undone_stores)
-        self.held = held = Held(cluster, self.receipts, self.stock, self._salvage)
+        self.held = held = LocalRuns(cluster, self.receipts, self.disk_budget, self._salvage)
         self._sweeper, self._reporter = Sweeper(cluster, held), Reporter(cluster, held)
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
         self.slowness = slowness.Slowness(cluster, Random(seed))
         self.addresses = Addresses(directory, directory_log)
-        self._seats = SeatDesk(cluster)
-        self._departures = Departures(cluster)
+        self._seats = SeatRequests(cluster)
+        self._removal = BrokerRemoval(cluster)
         self.verdicts = Verdicts(cluster)
-        self._desk = desk = Desk(cluster, probation, held, self.verdicts, random, shell.resolve)
-        self._retention = Retention(cluster, desk.customers.surveyor)
-        sealer = sealing.Sealer(cluster, desk.customers.surveyor, held.tables, self.verdicts)
+        self._dispatcher = dispatcher = Dispatcher(
+            cluster, startup_check, held, self.verdicts, random, shell.resolve
+        )
+        self._retention = Retention(cluster, dispatcher.customers.surveyor)
+        sealer = sealing.Sealer(cluster, dispatcher.customers.surveyor, held.tables, self.verdicts)
         self._archivist = archivist.Archivist(cluster, sealer, self._retention, Random(seed))
-        self.ask, self.redeem, self.operators = desk.ask, desk.redeem, desk.operators
+        self.ask, self.redeem, self.operators = dispatcher.ask, dispatcher.redeem, dispatcher.operators
         self.operators.set_aside = self._salvage.directory_positions
-        self.membership = desk.operators.membership
+        self.membership = dispatcher.operators.membership
         self._inputs = InputService(cluster, self.held)
-        self._leaving = leaving_hosts.LeavingHosts(cluster, probation, self.membership.record)
+        self._leaving = leaving_hosts.LeavingHosts(cluster, startup_check, self.membership.record)
         masters.is_over, masters.epoch_if_placeless = self._sweeper.is_over, held.epoch_if_placeless
         masters.on_bug, masters.on_lead = shell.crashed, precedents.Precedents(cluster).note_led
         masters.on_pulse = self._send_receipts  # so that the two share a frame
@@ -165,12 +170,12 @@ class Broker:
         self._directory_log.follow()
         self._brokers_changed()
         self._beat()
-        self._tasks.repeat(REVIEW_S, self._probation.review)
+        self._tasks.repeat(REVIEW_S, self._startup_check.review)
         self._tasks.repeat(0.25, self._record_models)
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
-        self._tasks.repeat(PERIOD_S, self._balancer.rehoming.mend)
-        self._tasks.repeat(PERIOD_S, self._departures.settle)
+        self._tasks.repeat(PERIOD_S, self._balancer.rereplication.mend)
+        self._tasks.repeat(PERIOD_S, self._removal.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(0.25, self.held.share_room)
         self._tasks.repeat(1.0, self.held.repin)
@@ -193,14 +198,14 @@ class Broker:
         """For a chore that acts on what the directory says, which is old after a restore."""
 
         async def guarded() -> None:
-            if self._probation.footing == "sure":
+            if self._startup_check.state == "sure":
                 await chore()
 
         return guarded
 
     def stop(self) -> Future[None]:
         """Hand every log over to another broker. Done when it is safe to exit without delaying a run."""
-        self._desk.stopping = True
+        self._dispatcher.stopping = True
         self._beat()
 
         async def hand_over() -> None:
@@ -217,7 +222,7 @@ class Broker:
 
     @property
     def health(self) -> str:
-        return "in doubt" if self.state == "up" and self._probation.has_lasting_doubt else self.state
+        return "in doubt" if self.state == "up" and self._startup_check.has_lasting_doubt else self.state
 
     # Time
 
@@ -229,12 +234,12 @@ class Broker:
         if not self._ticks % _TICKS_A_BEAT or self.state == "starting" or self._clock.was_set:
             self._beat()
         self._tasks.now_s = now_s
-        self._probation.tick(unix_s)
+        self._startup_check.tick(unix_s)
         self._directory_log.note_generation()
         self.work(now_s)
         self._tell_closings()
         self._watch_hosts()
-        self._masters.hosts.enrolled = self.cluster.directory.lasting_hosts
+        self._masters.hosts.enrolled = self.cluster.directory.suppliers.lasting_hosts
         self._masters.tick(now_s, now_s + self._clock.offset_s, wait_s)
 
     def _watch_hosts(self) -> None:
@@ -245,9 +250,9 @@ class Broker:
             if heard != self._heard_elsewhere:
                 hosts.heard_elsewhere = frozenset[str]().union(*heard)
             self._heard_elsewhere = heard
-        if not self._ticks % _TICKS_A_BEAT or self._probation.needs_hosts:
+        if not self._ticks % _TICKS_A_BEAT or self._startup_check.needs_hosts:
             missed = set[str]().union(*(beat.missed_suppliers for beat in beats.values()))
-            for supplier in sorted(hosts.by_supplier if self._probation.needs_hosts else missed):
+            for supplier in sorted(hosts.by_supplier if self._startup_check.needs_hosts else missed):
                 hosts.watch(supplier, doubts=True)
             for supplier in self._pinning.suppliers:
                 hosts.watch(supplier)
@@ -269,7 +274,7 @@ class Broker:
     def _beat(self) -> None:
         free_bytes, failing, lacks_room = self._shell.disk_state()
         state: State = "up" if self._logs.caught_up() else "starting"
-        if failing or self._desk.stopping:
+        if failing or self._dispatcher.stopping:
             state = "disk failed" if failing else "stopping"
         if self._logs.losses:
             if self.name not in self._peers.beats or self.state != "data lost":
@@ -280,16 +285,17 @@ class Broker:
         heard = hosts.heard_just_now()
         beat = Beat(
             self._founding, state, len(self.held.epochs), self._log_count, reach, free_bytes,
-            self.stock.promised_bytes, self.stock.counted_batches, self._balancer.rehoming.settled_version,
+            self.disk_budget.promised_bytes, self.disk_budget.counted_batches,
+            self._balancer.rereplication.settled_version,
             self._masters.lag_s, hosts.heard, heard, self._clock.own_unix_s(),
-            moves_wait_for=self._balancer.rehoming.waiting_for, removal_delay=self._departures.delay,
+            moves_wait_for=self._balancer.rereplication.waiting_for, removal_delay=self._removal.delay,
             brokers=self.addresses.own(), lacks_room=lacks_room,
             spare_memory_bytes=self.held.room.spare_bytes,
             brokers_rank=self.addresses.rank(), slow=self.slowness.is_slow,
             origin=self.origin(), has_undone_stores=self._salvage.has_stores,
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
-            has_archive=bool(self.cluster.archive.stores.all),
+            has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
             archive_trouble=next(iter(self._archivist.troubles.values()), ""),
         )  # fmt: skip
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
@@ -298,7 +304,7 @@ class Broker:
             self._peers.tell(peer, beat if wants_hosts else nameless)
 
     async def _take_stock(self) -> None:
-        self._log_count = await self.stock.update()
+        self._log_count = await self.disk_budget.update()
 
     # The logs' events
 
@@ -321,14 +327,14 @@ class Broker:
         self._tasks.now_s = now_s
         if log == DIRECTORY:
             self.receipts.note_directory()
-            if self._logs.leads(log):
+            only_admits = set(map(type, self._directory_log.follow())) == {entries.Admitted}
+            if self._logs.leads(log) and not (only_admits and len(self._peers.beats) >= _MANY_BROKERS):
                 self.receipts.send()
-            self._directory_log.follow()
         else:
             self.held.saved(log, index)
 
     def _applied(self, applied: list[Effect]) -> None:
-        effects.follow(applied, self.cluster, self.held, self.verdicts, self._balancer.rehoming)
+        effects.follow(applied, self.cluster, self.held, self.verdicts, self._balancer.rereplication)
         kinds = {type(entry) for entry in applied}
         if (revoked := kinds & {entries.Revoked, entries.RevokedAgain}) or entries.HostLeft in kinds:
             self.membership.discard_what_was_sent(self._hosts)
@@ -339,11 +345,13 @@ class Broker:
 
     def admits(self, peer: Identity) -> bool:
         if peer.role == "host":  # or it could take over the place of another supplier's host
-            register = self._directory.register
-            if register.supplier_of(peer.name) not in (None, peer.company):
+            identities = self._directory.identities
+            if identities.supplier_of(peer.name) not in (None, peer.company):
                 return False
             holder = self._masters.hosts.get(peer.name, peer.company)
-            if holder.supplier != peer.company and register.has_revoked("host", holder.supplier, holder.name):
+            if holder.supplier != peer.company and identities.has_revoked(
+                "host", holder.supplier, holder.name
+            ):
                 self._masters.forget_hosts([holder])
             return self._masters.hosts.get(peer.name, peer.company).supplier == peer.company
         return peer.role != "broker" or not (peer.name == self.name or self.has_dismissed(peer.name))
@@ -413,7 +421,7 @@ class Broker:
             case peer_wire.Judge():
                 return await self.verdicts.judge(question.case)
             case peer_wire.Recall():
-                return await self.verdicts.recall(question.cases)
+                return await self.verdicts.known_here(question.cases)
             case peer_wire.ReadTable():
                 return self.held.tables.read(question)
             case peer_wire.ReadUndone():
@@ -433,7 +441,7 @@ class Broker:
             case peer_wire.AskSeats():
                 return self._seats.answer(question)
             case peer_wire.Vouch():
-                return self._probation.answer(question)
+                return self._startup_check.answer(question)
             case peer_wire.ReadStopwatch():
                 return self._clock.stopwatch()
             case peer_wire.GetDelays():
@@ -466,7 +474,7 @@ class Broker:
         """The hot path. Raises Refused for an offer that the host has no right to make."""
         if type(message) is Receipts:
             self.receipts.check(message, host.name)
-            self._probation.host_dialled(host.name, message)
+            self._startup_check.host_dialled(host.name, message)
             return
         if type(message) is Leave:
             self._tasks.spawn(self._leaving.leave(host)).then(partial(self._shell.to_host, host.name))
@@ -489,7 +497,7 @@ class Broker:
         news = list(statements.news())
         lacking = {entry.host for entry in news}
         for entry in Random(self.name).sample(news, len(news)):
-            if entry.host in lacking and self._probation.may_know(entry.host):
+            if entry.host in lacking and self._startup_check.may_know(entry.host):
                 await self._directory_log.propose(entry)
                 lacking = {each.host for each in statements.news()}
 

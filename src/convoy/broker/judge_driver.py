@@ -11,7 +11,7 @@ from msgspec import Raw
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.directory.state import Directory
-from convoy.wire.jobs.parent import AskBroker, Liaison
+from convoy.wire.jobs.parent import AskBroker, ChildProcess
 from convoy.wire.link.background import Background
 from convoy.wire.messages.verdicts import Case, Judgement
 from convoy.wire.trust.identity import Identity
@@ -26,7 +26,7 @@ class JudgeDriver:
     def __init__(self, name: str, data: Path, ask: AskBroker) -> None:
         self._folder = data / "notes"
         answers: Any = Judgement | list[Raw]
-        self._liaison: Liaison[Any] = Liaison(["convoy.judge", str(self._folder)], ask, answers)
+        self._child: ChildProcess[Any] = ChildProcess(["convoy.judge", str(self._folder)], ask, answers)
         # It may read any run: whoever wants a verdict has been checked by then.
         self._who = Identity(role="operator", company="", name=name)
         self._errands = Background()
@@ -41,7 +41,7 @@ class JudgeDriver:
         async def run() -> None:
             outcome = None
             with contextlib.suppress(OSError):  # no process can be started just now
-                outcome = await self._liaison.run(self._who, task)
+                outcome = await self._child.run(self._who, task)
             answer.set(outcome or otherwise)
 
         answer: Future[Any] = Future()

@@ -12,7 +12,7 @@ from convoy import capabilities
 from convoy.broker.broker import Broker
 from convoy.broker.inbox import Inbox
 from convoy.broker.storage.sqlite_store import Damaged
-from convoy.broker.takeover_priority import RightOfWay
+from convoy.broker.takeover_priority import TakeoverPriority
 from convoy.errors import Refused
 from convoy.log.messages import BriefEnvelope, Envelope
 from convoy.master.copies.roster import run_of
@@ -20,19 +20,11 @@ from convoy.shares import Owner
 from convoy.wire.link.abridging import Abridging
 from convoy.wire.link.channel import Link
 from convoy.wire.link.parcels import PIECE_BYTES, is_of_unknown_kind
+from convoy.wire.messages.admin import AnyRequest
 from convoy.wire.messages.hosting import Load, Message, Offer, OfferPart
 from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
-from convoy.wire.messages.requests import (
-    MAX_OPEN_REQUESTS,
-    AnyRequest,
-    Failure,
-    Given,
-    Reply,
-    Rows,
-    SharedTable,
-    Shown,
-)
+from convoy.wire.messages.requests import MAX_OPEN_REQUESTS, Failure, Given, Reply, Rows, SharedTable, Shown
 from convoy.wire.messages.seating import Ledger
 from convoy.wire.messages.stepping import Failed, ForCopy, FromHost, Reading, Strays
 from convoy.wire.trust.identity import Identity
@@ -162,7 +154,7 @@ class HostLinks:
         self._links: dict[str, Link] = {}
         self.inbox = Inbox(self._take)
         self._waiting_bytes = 0  # in the inbox, or held before it
-        self.right_of_way: RightOfWay[tuple[_Arrival, Owner | None]] = RightOfWay(
+        self.takeover_priority: TakeoverPriority[tuple[_Arrival, Owner | None]] = TakeoverPriority(
             lambda held: self.inbox.put(*held)
         )
 
@@ -206,14 +198,14 @@ class HostLinks:
         if isinstance(message, ForCopy):
             batch = self.broker.cluster.directory.batches.get(message.copy.partition("-")[0])
             owner = (batch.customer, batch.submitted_by) if batch else None
-        if self.right_of_way.holding and self._can_wait(message):
-            self.right_of_way.hold((arrival, owner))
+        if self.takeover_priority.holding and self._can_wait(message):
+            self.takeover_priority.hold((arrival, owner))
         else:
             self.inbox.put(arrival, owner)
         # Nothing is read meanwhile, so hosts that send faster than this broker works wait for their sockets.
         while self._waiting_bytes > INBOX_BYTES:
             if not self.inbox.take_oldest():
-                self.right_of_way.release()
+                self.takeover_priority.release()
 
     def _can_wait(self, message: FromHost) -> bool:
         if not isinstance(message, ForCopy):

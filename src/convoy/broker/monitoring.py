@@ -1,6 +1,5 @@
 """What an operator's tools read: the health check and Prometheus metrics."""
 
-import hashlib
 import hmac
 from collections import Counter
 from collections.abc import Iterator
@@ -12,6 +11,7 @@ from prometheus_client.registry import Collector
 from convoy.broker.broker import Broker
 from convoy.errors import Unavailable
 from convoy.wire.link.http import Request, Response
+from convoy.wire.trust.handshake import token_sha256
 from convoy.wire.trust.identity import Credentials
 
 _HOST_GAUGES = {
@@ -55,8 +55,7 @@ class Monitor(Collector):
         Without a majority the token may have been replaced, so it opens only the broker's own health.
         """
         cluster = self._broker.cluster
-        scheme, _, token = request.headers.get("authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
+        if (token := request.bearer_token) is None:
             return _unauthorised()
         try:
             await cluster.directory_log.catch_up()
@@ -82,8 +81,7 @@ class Monitor(Collector):
 
     def _is_token(self, token: str) -> bool:
         wanted = self._broker.cluster.directory.metrics_token_sha256
-        given = hashlib.sha256(token.strip().encode()).hexdigest()
-        return wanted is not None and hmac.compare_digest(given, wanted)
+        return wanted is not None and hmac.compare_digest(token_sha256(token), wanted)
 
     def _page(self, with_runs_and_hosts: bool) -> Response:
         self._with_runs_and_hosts = with_runs_and_hosts

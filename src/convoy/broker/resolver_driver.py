@@ -7,8 +7,8 @@ import msgspec
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.submit.resolving import Finished, Order, Piece, Stopped
-from convoy.wire.jobs.child import LENGTH, frame
-from convoy.wire.jobs.parent import start_child
+from convoy.wire.jobs.child import frame
+from convoy.wire.jobs.parent import read_frame, start_child
 from convoy.wire.link.background import Background
 
 log = logging.getLogger(__name__)
@@ -32,8 +32,7 @@ class _Child:
 
     async def read(self) -> Piece:
         assert self._streams
-        (size,) = LENGTH.unpack(await self._streams[0].readexactly(LENGTH.size))
-        piece: Piece = _decode(await self._streams[0].readexactly(size))
+        piece: Piece = _decode(await read_frame(self._streams[0]))
         return piece
 
     async def bury(self) -> None:

@@ -42,11 +42,13 @@ from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.http import Http, Request, Response
 from convoy.wire.link.route import Route
 from convoy.wire.link.server import Applicant, Server, listen
+from convoy.wire.messages.admin import AnyRequest
 from convoy.wire.messages.receipts import Receipt
-from convoy.wire.messages.requests import AnyRequest, Reply
+from convoy.wire.messages.requests import Reply
 from convoy.wire.trust import override_code
 from convoy.wire.trust.authority import Authority
-from convoy.wire.trust.identity import Certificate, Credentials, Identity, read_issued, write_secret
+from convoy.wire.trust.identity import Certificate, Credentials, Identity, read_issued
+from convoy.wire.trust.key_files import write_secret
 from convoy.wire.trust.revocation import Holder
 from convoy.wire.trust.sign_outs import SignOuts
 from convoy.wire.trust.tokens import Token
@@ -225,7 +227,7 @@ class Service:
             self._peers.tick()
             busy = self.broker.cluster.masters.lag_s >= SHORT_LAG_S
             inheriting = bool(self.broker.held.inherited_steps)
-            self._hosts.right_of_way.tick(now_s, self._peers.in_touch(), busy, inheriting)
+            self._hosts.takeover_priority.tick(now_s, self._peers.in_touch(), busy, inheriting)
             self._clients.tick()
             self._review_standing()
             await asyncio.sleep(max(due_s - time.monotonic(), 0.0))
@@ -329,7 +331,7 @@ class Service:
     def directory_changed(self, directory: Directory) -> None:
         if self._server is None:
             return
-        self._revocations.add(directory.register.revocations)
+        self._revocations.add(directory.identities.revocations)
         self.broker.membership.kept = self._revocations.all
         self._server.set_revocations(self._revocations.all)
         self._peers.close_unwelcome()

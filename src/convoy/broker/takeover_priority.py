@@ -14,7 +14,7 @@ LEAST_HOLD_S = 0.8  # for the elections, and for the first saves of other heirs
 MOST_HOLD_S = 2.0  # and as long a rest follows, so a peer that comes and goes cannot stop the runs
 
 
-class RightOfWay(Generic[T]):
+class TakeoverPriority(Generic[T]):
     """Stands before the inbox. Each run's messages keep their order."""
 
     def __init__(self, pass_on: Callable[[T], None]) -> None:

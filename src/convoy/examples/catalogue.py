@@ -1,4 +1,7 @@
-"""Every stand-in FMU, by name. `python -m bench models` times a step of each."""
+"""Every stand-in FMU, by name. `python -m bench models` times a step of each.
+
+To add one, write models/NAME.c against runtime/model.h (lag.c is the shortest), and list it here.
+"""
 
 from convoy.examples.description import Recipe
 

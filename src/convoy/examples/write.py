@@ -9,6 +9,7 @@ from convoy.errors import Refused
 from convoy.examples import campaign, exact, exported, hard, lags, night, openmodelica, production
 from convoy.examples.build import build
 from convoy.examples.layout import Example
+from convoy.file_io import write_whole
 from convoy.scenario.model import limits
 from convoy.text import quoted, suggestion
 
@@ -92,12 +93,7 @@ def save(example: Example, folder: Path) -> list[Path]:
         for path, data in files.items():
             if path not in present:
                 path.parent.mkdir(parents=True, exist_ok=True)
-                scratch = path.with_name(f".{path.name}.part")  # half a file would be in the way next time
-                try:
-                    scratch.write_bytes(data)
-                    scratch.replace(path)
-                finally:
-                    scratch.unlink(missing_ok=True)
+                write_whole(path, data, durable=False)  # half a file would be in the way next time
     except OSError as error:
         raise Refused(f"cannot write the example to {error.filename or folder}: {error.strerror}") from None
     return list(scenarios)

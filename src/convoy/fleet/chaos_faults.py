@@ -21,7 +21,8 @@ from convoy.client.api import Client
 from convoy.errors import ConvoyError
 from convoy.fleet.chaos_clients import PATIENCE_S, Customers
 from convoy.fleet.fleet import Fleet
-from convoy.wire.messages.requests import BrokerList, GetBrokers, RemoveBroker
+from convoy.wire.messages.admin import RemoveBroker
+from convoy.wire.messages.requests import BrokerList, GetBrokers
 
 Disk = Literal["its own", "an empty", "an old", "a damaged"]
 Lasting = float | threading.Event  # for so many seconds, or until it is set

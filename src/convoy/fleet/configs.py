@@ -22,7 +22,8 @@ from convoy.host.owner.config import HostConfig
 from convoy.scenario.model import toml_file
 from convoy.wire.link.route import split_address
 from convoy.wire.trust.authority import Authority
-from convoy.wire.trust.identity import ISSUED_FILE, Credentials, Identity, write_secret
+from convoy.wire.trust.identity import ISSUED_FILE, Credentials, Identity
+from convoy.wire.trust.key_files import write_secret
 
 T = TypeVar("T", bound=Struct)
 Settings = dict[str, Any]

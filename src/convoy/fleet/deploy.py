@@ -18,7 +18,8 @@ from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
 from convoy.wire.messages.survival import Survival
 from convoy.wire.trust.authority import ROOT_KEY_FILE, Authority
-from convoy.wire.trust.identity import Identity, write_secret
+from convoy.wire.trust.identity import Identity
+from convoy.wire.trust.key_files import write_secret
 
 _FOUNDING_FILE = "founding.json"
 _AUTHORITY = "authority"

@@ -12,7 +12,7 @@ from convoy.errors import Refused
 from convoy.fleet import configs
 from convoy.fleet.layout import MAX_ROUND_TRIP_MS, Line
 from convoy.host.owner.config import Positive
-from convoy.text import quoted
+from convoy.text import listed, quoted
 from convoy.wire.link.route import join_address
 from convoy.wire.trust.identity import check_name
 
@@ -63,6 +63,7 @@ class FleetSupplier(Struct, kw_only=True):
     round_trip_ms: Annotated[float, Meta(ge=0, le=MAX_ROUND_TRIP_MS)]
     models: Path
     cores: Positive = 1.0
+    site: str | None = None
 
 
 class Description(Struct, kw_only=True):
@@ -77,7 +78,8 @@ class Description(Struct, kw_only=True):
         if endpoint := settings.get("s3", {}).get("endpoint"):
             url = urlsplit(endpoint)
             vault_address = join_address(url.hostname, url.port or (443 if url.scheme == "https" else 80))
-        return Line(self.suppliers[supplier].round_trip_ms, settings.get("link_mbit_s"), vault_address)
+        own = self.suppliers[supplier]
+        return Line(own.round_trip_ms, settings.get("link_mbit_s"), vault_address, own.site)
 
 
 def read(path: Path) -> Description:
@@ -99,6 +101,8 @@ def read(path: Path) -> Description:
         place = f"{path}: suppliers.{name}"
         if name in taken:
             raise Refused(f"{place}: that name would clash with a node's or a site's; choose another")
+        if supplier.site not in (None, *sites):
+            raise Refused(f"{place}.site: must be one of {listed(sorted(sites))}")
         if not supplier.models.is_dir():
             raise Refused(f"{place}.models: {quoted(str(supplier.models))} is not a folder")
         supplier.models = supplier.models.resolve()

@@ -23,21 +23,21 @@ from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.fleet import processes, startup
+from convoy.fleet.controls import RelayControls
 from convoy.fleet.layout import (
     AUTHORITY_FOLDER,
+    CONTROLS_FILE,
     LAYOUT_FILE,
     MAX_ROUND_TRIP_MS,
     OPERATOR_PROFILE,
     PROFILE,
     RELAY_FOLDER,
-    SWITCHBOARD_FILE,
     Layout,
     Node,
     node_folder,
     read_layout,
     witness_root,
 )
-from convoy.fleet.switchboard import Switchboard
 from convoy.text import quoted, suggestion
 
 _SLOW_CYCLE_S = 0.05, 0.25
@@ -134,7 +134,7 @@ class Fleet:
 
     def status(self, *names: str) -> list[NodeStatus]:
         """Of all nodes, unless some are named."""
-        layout, switchboard = self.layout, self._switchboard()
+        layout, controls = self.layout, self._controls()
         nodes, slots = self._named(names) if names else layout.nodes, layout.slots()
         statuses = []
         for node, found in zip(nodes, processes.find(self._homes(nodes)), strict=True):
@@ -148,7 +148,7 @@ class Fleet:
                     pids=[process.pid for process in found],
                     data=str(home / "data"),
                     state="dead" if not running else "paused" if found[0].state == "T" else "up",
-                    cut=switchboard.is_cut(slots[node.name]),
+                    cut=controls.is_cut(slots[node.name]),
                     log=str(home / processes.LOG_FILE),
                     config=str(home / f"{node.role}.toml"),
                     address=node.address,
@@ -157,12 +157,12 @@ class Fleet:
         return statuses
 
     def traffic(self) -> dict[str, Traffic]:
-        layout, switchboard = self.layout, self._switchboard()
+        layout, controls = self.layout, self._controls()
         slots, totals = layout.slots(), {supplier: Traffic() for supplier in layout.lines}
         for node in layout.nodes:
             if node.role == "host":
-                totals[node.company].sent_bytes += switchboard.sent_bytes(slots[node.name])
-                totals[node.company].received_bytes += switchboard.received_bytes(slots[node.name])
+                totals[node.company].sent_bytes += controls.sent_bytes(slots[node.name])
+                totals[node.company].received_bytes += controls.received_bytes(slots[node.name])
         return totals
 
     def model_problems(self) -> list[str]:
@@ -242,12 +242,12 @@ class Fleet:
         if not (0 < share < 1 and seconds >= 0):
             raise Refused("the share must lie between 0 and 1, and the seconds cannot be negative")
         self._require_up()
-        nodes, slots, switchboard = self._named(names), self.layout.slots(), self._switchboard()
+        nodes, slots, controls = self._named(names), self.layout.slots(), self._controls()
         groups = {each.group for found in processes.find(self._homes(nodes)) for each in found}
 
         def hold(is_held: bool) -> None:
             for node in nodes if network else ():
-                switchboard.set_cut(slots[node.name], is_held)
+                controls.set_cut(slots[node.name], is_held)
             for group in () if network else list(groups):
                 try:
                     os.killpg(group, signal.SIGSTOP if is_held else signal.SIGCONT)
@@ -272,9 +272,9 @@ class Fleet:
         if not 0 <= round_trip_ms <= MAX_ROUND_TRIP_MS:
             raise Refused(f"a round trip must be from 0 to {MAX_ROUND_TRIP_MS:,} ms, not {round_trip_ms:g}")
         self._require_up()
-        slots, switchboard = layout.slots(), self._switchboard()
+        slots, controls = layout.slots(), self._controls()
         for node in self._named([supplier]):
-            switchboard.set_round_trip_ms(slots[node.name], round_trip_ms)
+            controls.set_round_trip_ms(slots[node.name], round_trip_ms, layout.round_trip_ms)
 
     def wait_ready(self, *names: str) -> None:
         """Waits until those brokers are healthy and those hosts have made their offer to every broker."""
@@ -289,7 +289,8 @@ class Fleet:
         """
         from convoy.client.api import Client
         from convoy.fleet import provision
-        from convoy.wire.messages.requests import AddBroker, BrokerList, GetBrokers
+        from convoy.wire.messages.admin import AddBroker
+        from convoy.wire.messages.requests import BrokerList, GetBrokers
 
         read_layout(self.folder)
         with self._locked(), Client(self.operator_profile) as operator:
@@ -326,19 +327,19 @@ class Fleet:
     def _homes(self, nodes: Sequence[Node]) -> list[Path]:
         return [self._home(node) for node in nodes]
 
-    def _switchboard(self) -> Switchboard:
-        return Switchboard(self.folder / SWITCHBOARD_FILE)
+    def _controls(self) -> RelayControls:
+        return RelayControls(self.folder / CONTROLS_FILE)
 
     def _set_cut(self, names: Sequence[str], cut: bool) -> None:
-        nodes, slots, switchboard = self._named(names), self.layout.slots(), self._switchboard()
+        nodes, slots, controls = self._named(names), self.layout.slots(), self._controls()
         self._require_up()
         for node in nodes:
-            switchboard.set_cut(slots[node.name], cut)
+            controls.set_cut(slots[node.name], cut)
 
     def _set_side(self, names: Sequence[str], side: int) -> None:
-        slots, switchboard = self.layout.slots(), self._switchboard()
+        slots, controls = self.layout.slots(), self._controls()
         for node in self._named(names):
-            switchboard.set_side(slots[node.name], side)
+            controls.set_side(slots[node.name], side)
 
     def _require_up(self) -> None:
         if self.is_up():
@@ -360,7 +361,7 @@ class Fleet:
                 AUTHORITY_FOLDER,
                 "nodes",
                 RELAY_FOLDER,
-                SWITCHBOARD_FILE,
+                CONTROLS_FILE,
             ):
                 if (self.folder / name).exists():
                     raise Refused(f"{self.folder / name} is not a fleet's; choose another folder")
@@ -381,7 +382,7 @@ class Fleet:
     def _start_all(self, layout: Layout, on_progress: Callable[[int, int], None]) -> None:
         from convoy.fleet import returning
 
-        (self.folder / SWITCHBOARD_FILE).unlink(missing_ok=True)  # no cuts, and counters at 0
+        (self.folder / CONTROLS_FILE).unlink(missing_ok=True)  # no cuts, and counters at 0
         self._relay.mkdir(exist_ok=True)
         processes.start(self._relay, "convoy.fleet.relay", str(self.folder))
         brokers = [node for node in layout.nodes if node.role == "broker"]
@@ -399,7 +400,8 @@ class Fleet:
     def _set_sites(self, layout: Layout) -> None:
         """The brokers' files keep the sites that the cluster was founded with."""
         from convoy.client.api import Client
-        from convoy.wire.messages.requests import BrokerList, GetBrokers, SetSites
+        from convoy.wire.messages.admin import SetSites
+        from convoy.wire.messages.requests import BrokerList, GetBrokers
 
         sites = {node.name: node.site for node in layout.nodes if node.site}
         with Client(self.operator_profile) as operator:
@@ -410,7 +412,7 @@ class Fleet:
     def _retire_hosts(self, layout: Layout, brokers: list[Node]) -> None:
         """Revokes those of an earlier description, or the brokers would wait for them."""
         from convoy.client.api import Client
-        from convoy.wire.messages.requests import Revoke
+        from convoy.wire.messages.admin import Revoke
 
         names = {node.name for node in layout.nodes}
         gone = [

@@ -8,13 +8,14 @@ import msgspec
 from msgspec import Struct
 
 from convoy.errors import Refused
+from convoy.file_io import write_whole
 
 LAYOUT_FILE = "fleet.json"
 PROFILE = "profile.toml"
 OPERATOR_PROFILE = "operator.toml"
 RELAY_FOLDER = "relay"
 AUTHORITY_FOLDER = "authority"
-SWITCHBOARD_FILE = "switchboard"
+CONTROLS_FILE = "switchboard"
 MAX_ROUND_TRIP_MS = 1000
 CLIENT = "client"  # the relay's name for customers and operators; no node can have it
 CLIENT_SLOT = 0  # never cut, so it also stands for a vault
@@ -26,6 +27,7 @@ class Line(Struct, frozen=True):
     round_trip_ms: float = 0.0
     link_mbit_s: float | None = None
     vault_address: str | None = None  # an S3 server that its hosts reach over this line
+    site: str | None = None  # the one that it leads to, if the others lie behind that
 
 
 class Node(Struct, frozen=True):
@@ -67,9 +69,7 @@ class Layout(Struct):
         return f"http://{dialler}:fleet@{self.relay}"
 
     def save(self, folder: Path) -> None:
-        draft = folder / f".{LAYOUT_FILE}"
-        draft.write_bytes(msgspec.json.format(msgspec.json.encode(self)))
-        draft.replace(folder / LAYOUT_FILE)
+        write_whole(folder / LAYOUT_FILE, msgspec.json.format(msgspec.json.encode(self)), durable=False)
 
 
 def read_layout(folder: Path) -> Layout:

@@ -19,6 +19,7 @@ from typing import NamedTuple
 import msgspec
 
 from convoy.errors import ConvoyError
+from convoy.file_io import write_whole
 from convoy.host.workers import orphans
 
 LOG_FILE = "log.txt"
@@ -102,9 +103,8 @@ def start(folder: Path, *arguments: str) -> None:
     process = _read(child.pid)
     assert process, "a child is listed until it is reaped"
     _children.append(child)
-    draft = folder / f".{_LEADER_FILE}"
-    draft.write_bytes(msgspec.json.encode(_Leader(child.pid, process.start_ticks, home)))
-    draft.replace(folder / _LEADER_FILE)
+    leader = _Leader(child.pid, process.start_ticks, home)
+    write_whole(folder / _LEADER_FILE, msgspec.json.encode(leader), durable=False)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(ProcessLookupError):
         resource.prlimit(child.pid, resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -20,8 +20,8 @@ import h11
 import uvloop
 
 from convoy.fleet import _native
-from convoy.fleet.layout import CLIENT_SLOT, SWITCHBOARD_FILE, Line, read_layout
-from convoy.fleet.switchboard import Switchboard
+from convoy.fleet.controls import FAR, RelayControls
+from convoy.fleet.layout import CLIENT_SLOT, CONTROLS_FILE, Line, read_layout
 from convoy.wire.link.route import join_address, split_address
 
 _HOSTS_A_THREAD = 10  # on a line with no rate limit; a limit is shared, so one thread keeps it
@@ -40,12 +40,14 @@ class Relay:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
-        self._switchboard = Switchboard(folder / SWITCHBOARD_FILE)
+        self._controls = RelayControls(folder / CONTROLS_FILE)
         self._orders: dict[tuple[str, int], int] = {}  # a pipe to each thread
         self._read_layout()
         for node in self._layout.nodes:
             way = self._layout.lines[node.company] if node.role == "host" else self._layout
-            self._switchboard.set_round_trip_ms(self._slots[node.name], way.round_trip_ms)
+            self._controls.set_round_trip_ms(
+                self._slots[node.name], way.round_trip_ms, self._layout.round_trip_ms
+            )
 
     async def serve(self) -> None:
         loop = asyncio.get_running_loop()
@@ -85,10 +87,11 @@ class Relay:
             raise _Rejected("403 Forbidden")
 
         is_local = node and node.role == "broker" and node.site == self._layout.nodes[target - 1].site
-        delay_slot = CLIENT_SLOT if is_local else source
+        is_far = target != CLIENT_SLOT and line.site not in (None, self._layout.nodes[target - 1].site)
+        delay_slot = CLIENT_SLOT if is_local else source + FAR * is_far
 
-        await asyncio.sleep(self._switchboard.round_trip_ms(delay_slot) / 1000)  # TCP's own handshake
-        while self._switchboard.parts(source, target):
+        await asyncio.sleep(self._controls.round_trip_ms(delay_slot) / 1000)  # TCP's own handshake
+        while self._controls.parts(source, target):
             with contextlib.suppress(BlockingIOError):
                 if not dialler.recv(1, socket.MSG_PEEK):
                     return  # it gave up
@@ -111,7 +114,8 @@ class Relay:
             thread = 0 if line.link_mbit_s else source // _HOSTS_A_THREAD
             # A thread delivers in the order in which it read, so all that it carries needs the same delay.
             has_two_delays = is_local and self._layout.round_trip_ms
-            orders = self._thread(f"{user} in its site" if has_two_delays else owner or user, thread, line)
+            name = f"{user} in its site" if has_two_delays else owner or user
+            orders = self._thread(name + " far" * is_far, thread, line)
             order = dialler.detach(), dialled.detach(), source, target, delay_slot
             os.write(orders, struct.pack("5i", *order))
 
@@ -124,7 +128,7 @@ class Relay:
     def _carry(self, orders: int, line: Line) -> None:
         bytes_per_s = (line.link_mbit_s or 0) * 1e6 / 8
         try:
-            _native.carry(orders, self._switchboard.memory, bytes_per_s)
+            _native.carry(orders, self._controls.memory, bytes_per_s)
         except OSError:
             traceback.print_exc()
             os._exit(1)  # a relay that is partly dead would look like a cut

@@ -12,7 +12,7 @@ from convoy.fleet.layout import AUTHORITY_FOLDER, OPERATOR_PROFILE, Node, node_f
 from convoy.host.owner import config
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
-from convoy.wire.messages.requests import Invite
+from convoy.wire.messages.admin import Invite
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import token_sha256
 

@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from pathlib import Path, PurePath
 
 from convoy.host.owner.config import HostConfig
-from convoy.wire.trust.identity import Identity, write_secret
+from convoy.wire.trust.identity import Identity
+from convoy.wire.trust.key_files import write_secret
 
 _ENVIRONMENT_FILE = "host.env"
 _VARIABLES = ("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy", "SSL_CERT_FILE", "SSL_CERT_DIR")

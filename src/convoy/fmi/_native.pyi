@@ -37,6 +37,9 @@ class Line:
     def close(self) -> None: ...
 
 def follow_units() -> None: ...
+def shift_addresses(number: int, /) -> None:
+    """Forks with different numbers give their models' stacks and libraries different addresses."""
+
 def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -> None:
     """In all that this process loads from now on, or else from a model's first `dlopen`.
 

@@ -1,4 +1,6 @@
-"""A supplier's host. `service` is the agent's process, `agent` its logic, and `copy` one group that it hosts.
+"""A supplier's host. `service` is the agent's process, and `agent` its logic.
+
+`hosting` starts and ends copies of groups, and `copy` looks after one.
 
 Imports point down this list:
 

@@ -27,15 +27,15 @@ from convoy.host.base.worker_messages import (
 )
 from convoy.host.load.copy_cost import Gauge
 from convoy.host.load.host_load import ANSWER_CPU_S, Meter
-from convoy.host.load.shared_replay_cost import Crowd
+from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig
-from convoy.host.snapshots.late_restore import SecondChance
+from convoy.host.snapshots.late_restore import LateRestore
 from convoy.host.snapshots.sample import Sample
 from convoy.host.snapshots.schedule import Snapshotting
 from convoy.host.workers.init_transcript import Transcript
-from convoy.host.workers.pending_replies import Dues
-from convoy.host.workers.stuck_worker import Standstill
+from convoy.host.workers.pending_replies import PendingReplies
+from convoy.host.workers.stuck_worker import StuckWatch
 from convoy.scenario.model.interface import SCOUT_DIFFERS, USES_THE_SYSTEM
 from convoy.scenario.model.plan import GroupSpec, UnitSpec
 from convoy.wire.messages.hosting import Message, Stuck
@@ -68,8 +68,8 @@ _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 _FromMaster = Inputs | Guess | Exchange | Attach | Resume
 
 
-class Landlord(Protocol):
-    """What a tenant needs of its agent."""
+class HostingAgent(Protocol):
+    """What a hosted copy needs of its agent."""
 
     config: HostConfig
     library: Library
@@ -78,20 +78,20 @@ class Landlord(Protocol):
     turns: Turns
     unlike_scouts: set[str]
     disk_hangs: bool
-    tenants: dict[str, "Tenant"]
+    copies: dict[str, "HostedCopy"]
 
     def trusts_snapshots(self, spec: GroupSpec, are_images: bool) -> bool: ...
 
     def note_lost_scouts(self, builds: set[str]) -> None: ...
 
-    def evict(self, tenant: "Tenant") -> None: ...
+    def evict(self, hosted: "HostedCopy") -> None: ...
 
 
-class Tenant:
+class HostedCopy:
     """Passes one copy's messages between its master and its worker, and watches the worker."""
 
     def __init__(
-        self, agent: Landlord, place: Reserve, models: list[Model], start: Start, master: str
+        self, agent: HostingAgent, place: Reserve, models: list[Model], start: Start, master: str
     ) -> None:
         self._agent = agent
         self._shell = shell = agent.shell
@@ -106,8 +106,8 @@ class Tenant:
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
         self._worker = shell.start_worker(self)
         self._gate = Gate(agent.turns, place, lambda message: self._worker.send(message))
-        self._dues = Dues(agent.meter)
-        self.standstill = Standstill(self._worker)
+        self._pending = PendingReplies(agent.meter)
+        self.stuck_watch = StuckWatch(self._worker)
         self.snapshotting = Snapshotting(place, shell, config, self.has_snapshots, self._ask, start.held_step)
         if place.second:
             self.snapshotting.keep_apart(start.line if self.has_images else None)
@@ -119,7 +119,7 @@ class Tenant:
         self._restoring = self.has_snapshots and start.snapshot_step > 0
         self._start = start
         self._waits_for_link = False
-        self._second_chance: SecondChance | None = None
+        self._late_restore: LateRestore | None = None
         self._calls, self._stuck_s, self._stuck_cpu_s = 0, 0.0, 0.0
         self._answered_s = shell.now_s()
         self._guessed_s = 0.0  # when the latest guess came
@@ -159,24 +159,24 @@ class Tenant:
 
     def is_idle(self, now_s: float) -> bool:
         """Whether it has long had nothing to do, as when its run is stalled."""
-        return not self._dues.owed and self._held is None and now_s - self._answered_s >= _IDLE_S
+        return not self._pending.owed and self._held is None and now_s - self._answered_s >= _IDLE_S
 
     def wait_for_link(self, waiting: bool) -> None:
         """Its master's link is full, or has room again. The wait is neither a hang nor a lack of CPU."""
         if waiting != self._waits_for_link:
             self._waits_for_link = waiting
             self._worker.listen(not waiting)
-            self._dues.excuse(self._shell.now_s())
+            self._pending.excuse(self._shell.now_s())
 
     def _ask(self, message: ToWorker) -> None:
-        self._dues.note_sent(message, self._shell.now_s())
+        self._pending.note_sent(message, self._shell.now_s())
         self._gate.send(message)
 
     def _restore(self, create: Create | None, snapshot: Path | None) -> None:
         if create:
             self._gate.send(replace(create, is_bare=bool(snapshot)))
         if not snapshot and self._start.second_chance:
-            self._second_chance = SecondChance(self.place, self._start.snapshot_step, self._shell)
+            self._late_restore = LateRestore(self.place, self._start.snapshot_step, self._shell)
         held, self._held = self._held or [], None
         for message in Restore(str(snapshot) if snapshot else None), *held:
             self._ask(message)
@@ -207,7 +207,7 @@ class Tenant:
 
     @property
     def stuck(self) -> Stuck | None:
-        return self.standstill.why if self._paused is None else "closings"
+        return self.stuck_watch.why if self._paused is None else "closings"
 
     def pause(self, is_paused: bool) -> None:
         """Its models get no more work, and keep their state. To its master, its link is merely slow."""
@@ -216,7 +216,7 @@ class Tenant:
             return
         waiting, self._paused = self._paused or [], None
         for message in waiting:
-            if self.place.copy in self._agent.tenants:  # one of them may end it
+            if self.place.copy in self._agent.copies:  # one of them may end it
                 self.receive(message)
 
     def receive(self, message: _FromMaster) -> None:
@@ -344,8 +344,8 @@ class Tenant:
                 continue
             self._tell(message)
         self.burden.gauge.note_answer(cpu_s + ANSWER_CPU_S)
-        self._dues.note_answers(messages, cpu_s, now_s)
-        self._gate.note_answer(messages, cpu_s + ANSWER_CPU_S, self._dues.owed, now_s)
+        self._pending.note_answers(messages, cpu_s, now_s)
+        self._gate.note_answer(messages, cpu_s + ANSWER_CPU_S, self._pending.owed, now_s)
 
     def _published_outputs(self, unit: UnitSpec) -> set[str]:
         offered = (offer.interface for offer in self._agent.library.offers())
@@ -378,13 +378,13 @@ class Tenant:
         self._tell(lost)
         self._agent.evict(self)
 
-    def tick(self, elapsed_s: float, crowd: Crowd) -> None:
+    def tick(self, elapsed_s: float, replays: SharedReplays) -> None:
         unit, step, calls = self._worker.progress()
         if self._gives_up(elapsed_s, unit, calls):
             return
         if self.sample:
             self.sample.tick()
-        if self._second_chance and self._second_chance.is_due(step, self._initialising_s):
+        if self._late_restore and self._late_restore.is_due(step, self._initialising_s):
             self._tell(Lost(self.place.copy))
             self._agent.evict(self)
         elif step > 0:
@@ -392,12 +392,12 @@ class Tenant:
             move_s = cost.recovery_s if self.has_images else cost.from_step_0_s
             self.burden.move_s = round(self._initialising_s + move_s, 2)
             if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
-                self.tell_outlook(crowd)
+                self.tell_outlook(replays)
 
-    def tell_outlook(self, crowd: Crowd, move_to: str | None = None) -> None:
+    def tell_outlook(self, replays: SharedReplays, move_to: str | None = None) -> None:
         self._outlook_s, burden, cost = self._shell.now_s(), self.burden, self.snapshotting.cost
         recovery_s = round(self._initialising_s + cost.recovery_s, 2)
-        crowded_s = round(crowd.shared_s(cost.replay_s) - cost.replay_s, 2)
+        crowded_s = round(replays.shared_s(cost.replay_s) - cost.replay_s, 2)
         self._tell(
             Outlook(
                 self.place.copy,
@@ -414,10 +414,10 @@ class Tenant:
     def _gives_up(self, elapsed_s: float, unit: int, calls: int) -> bool:
         """Loses a worker that has been too long in one call of a model, or silent between calls."""
         still, self._calls = calls == self._calls, calls
-        due = still and (unit >= 0 or self._dues.owed)
+        due = still and (unit >= 0 or self._pending.owed)
         cpu_s = self._worker.runnable_cpu_s() if due else None
         self._follow_call(still and unit >= 0 and not self.snapshotting.writing, cpu_s)
-        self.standstill.tick(
+        self.stuck_watch.tick(
             elapsed_s, due and cpu_s is None and not self._waits_for_link, self._agent.disk_hangs
         )
         if due:  # a busy host is no hang
@@ -429,9 +429,9 @@ class Tenant:
         idle = still and unit < 0 and not self._waits_for_link
         units, library = self.place.spec.units, self._agent.library
         patience_s = _SILENT_S
-        if self.standstill.why == "stopped":
+        if self.stuck_watch.why == "stopped":
             patience_s = max(library.hang_timeout_s(each.model) for each in units)
-        if self._dues.silent_s(elapsed_s, idle) >= patience_s:
+        if self._pending.silent_s(elapsed_s, idle) >= patience_s:
             cause: Literal["hung", "unknown"] = "hung" if self.snapshotting.writing else "unknown"
             self._lose(cause, f"the worker did not answer within {patience_s:.0f} s")
         elif self._stuck_s and self._stuck_s >= library.hang_timeout_s(units[unit % len(units)].model):

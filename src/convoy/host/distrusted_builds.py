@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from convoy.host.agent import Agent
-from convoy.host.models import unpacked
+from convoy.host.base import checked_file
 from convoy.vault.access import in_thread
 
 logger = logging.getLogger(__name__)
@@ -24,10 +24,10 @@ _NEWS = {
 
 
 def read(data: Path) -> set[str]:
-    return set(unpacked.read(data / FILE, list[str]) or ())
+    return set(checked_file.read(data / FILE, list[str]) or ())
 
 
-class Unfaithful:
+class DistrustedBuilds:
     """Loads an agent's lists, and saves them whenever one grows."""
 
     def __init__(self, agent: Agent) -> None:
@@ -44,7 +44,7 @@ class Unfaithful:
         """Raises OSError: a list that cannot be read is not an empty one."""
         for file, builds in self._lists.items():
             path = self._agent.config.data / file
-            found = await in_thread(partial(unpacked.read_surely, path, list[str]))
+            found = await in_thread(partial(checked_file.read_surely, path, list[str]))
             builds.update(found or ())
 
     def _note_change(self) -> None:
@@ -62,6 +62,6 @@ class Unfaithful:
             return
         logger.error("%s: %s", _NEWS[file], ", ".join(builds))
         try:
-            await in_thread(lambda: unpacked.write(self._agent.config.data / file, builds))
+            await in_thread(lambda: checked_file.write(self._agent.config.data / file, builds))
         except OSError as error:
             logger.error("that cannot be noted on the disk: %s", error)

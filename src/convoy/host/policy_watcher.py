@@ -14,17 +14,15 @@ from msgspec import structs
 
 from convoy.errors import Refused
 from convoy.host.agent import Agent
-from convoy.host.models import unpacked
+from convoy.host.base import checked_file
 from convoy.host.owner import closings, status_file
 from convoy.host.owner import config as host_file
 from convoy.host.owner.config import HostConfig
-from convoy.host.owner.heard_closings import HeardClosings
 from convoy.host.owner.statement import OwnStatement
 from convoy.text import listed, printable
 from convoy.vault.access import in_thread
 from convoy.wire.messages import offers
 from convoy.wire.messages.access_policy import (
-    Heard,
     Shared,
     Statement,
     Terms,
@@ -51,7 +49,7 @@ def beyond_the_file(config: HostConfig, shared: Iterable[Shared]) -> dict[str, f
     return {subject: frozenset(terms) for subject, terms in by_subject(others).items()}
 
 
-class Rulebook:
+class PolicyWatcher:
     """It changes the agent's `config` in place, so all who hold that see the policy in force."""
 
     def __init__(self, agent: Agent) -> None:
@@ -67,37 +65,30 @@ class Rulebook:
         self._last: Elsewhere | None = None  # from any broker
         self._logged: set[str] = set()
         self._own = OwnStatement()
-        self._closings = HeardClosings()
-        self._stored: dict[str, Statement | Heard | None] = {"stated": None, "heard": None}
+        self._stored: Statement | None = None
         self._order: status_file.Order | None = None
         self._has_work = threading.Event()
         self._disk_work: asyncio.Task[None] | None = None
 
-    def _memory_files(self, kind: str) -> list[Path]:
+    def _memory_files(self) -> list[Path]:
         """Two, so that an old host.toml passes for no edit, whichever folder is restored with it."""
         config = self._config
-        return [folder / f"{kind}-{config.name}" for folder in (config.credentials, config.data)]
+        return [folder / f"stated-{config.name}" for folder in (config.credentials, config.data)]
 
     async def load(self) -> None:
         """Call it before the library's first refresh."""
-        stated, heard = self._memory_files("stated"), self._memory_files("heard")
-        self._own = OwnStatement(await in_thread(lambda: [unpacked.read(each, Statement) for each in stated]))
-        self._closings = HeardClosings(
-            await in_thread(lambda: [unpacked.read(each, Heard) for each in heard])
+        files = self._memory_files()
+        self._own = OwnStatement(
+            await in_thread(lambda: [checked_file.read(each, Statement) for each in files])
         )
-
-    @property
-    def _memory(self) -> dict[str, Statement | Heard | None]:
-        return {"stated": self._own.memory, "heard": self._closings.memory}
 
     async def _use_data(self) -> None:
         """Stores its memory and reads orders. This is apart from `follow`, which no hung disk may hold up."""
-        read_order = partial(unpacked.read, status_file.order_file(self._config), status_file.Order)
-        for kind, memory in self._memory.items():
-            if memory != self._stored[kind]:
-                with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
-                    await in_thread(partial(_write, self._memory_files(kind), memory))
-                    self._stored[kind] = memory
+        read_order = partial(checked_file.read, status_file.order_file(self._config), status_file.Order)
+        if (memory := self._own.memory) != self._stored:
+            with contextlib.suppress(OSError):  # it is tried again, and a lost memory opens nothing
+                await in_thread(partial(_write, self._memory_files(), memory))
+                self._stored = memory
         self._order = await in_thread(read_order)
         if self._order and self._order.ticket == self.ticket:
             self._has_work.set()
@@ -105,15 +96,15 @@ class Rulebook:
     @property
     def is_settled(self) -> bool:
         """Whether its statement is on its disk, and all that it opens is in force."""
-        return self._memory == self._stored and not self._own.is_opening
+        return self._own.memory == self._stored and not self._own.is_opening
 
     @property
     def problems(self) -> dict[str, str]:
         """By model or build: why the policy keeps it off offer."""
-        reason = (
-            closings.wait_for(self._newest.awaited) if self._agent.awaits_closings else closings.OVERRULED
-        )
-        return dict.fromkeys(sorted(self._agent.library.overruled), reason) | self.unstated
+        held, own = self._agent.on_hold, self._own.current.subjects if self._own.current else {}
+        problems = dict.fromkeys(sorted(self._agent.library.overruled - held), closings.OVERRULED)
+        problems |= {each: closings.ON_HOLD for each in own if each in held and model_of(each) not in held}
+        return problems | self.unstated
 
     @property
     def shared(self) -> list[Shared]:
@@ -143,7 +134,6 @@ class Rulebook:
         self._heard[broker] = message
         if message.rank >= self._newest.rank:
             self._newest = message
-            self._closings.hear(message)
         if message.own:
             self._own.hear(message.own, is_saved=message.own.revision == message.saved_revision)
         if message is not last or before.keys() != self._sayings().keys():
@@ -170,14 +160,15 @@ class Rulebook:
             wanted or is_misspelt or has_new_files or config.elsewhere != before.elsewhere
         ):
             library.apply_policy()
-        has_news, overruled, awaited = self._restate(), library.overruled, self._agent.awaits_closings
-        self._agent.awaits_closings = self._newest.awaited != [] or self._closings.recalled is not None
+        has_news, overruled, held = self._restate(), library.overruled, self._agent.on_hold
         if own := self._own.current:
+            self._agent.on_hold = closings.on_hold(own, self._newest)
             library.overruled = closings.overruled(own, self._newest.saved_revision, by_subject(shared))
+            library.overruled |= self._agent.on_hold
             self._note_closed(own, shared)
-        if self._agent.awaits_closings:
-            library.overruled = library.held() or set()
-        has_changed |= awaited != self._agent.awaits_closings
+        has_changed |= held != self._agent.on_hold
+        if models := sorted(each for each in self._agent.on_hold - held if "/" not in each):
+            logger.warning("%s: %s", listed(models), closings.ON_HOLD)
         if has_news := has_news or has_changed or library.overruled != overruled:
             self._agent.offer()
         if has_changed:
@@ -201,9 +192,6 @@ class Rulebook:
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
         present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)))
-        present = structs.replace(
-            present, generation=self._closings.generation, recalled=self._closings.recalled
-        )
         # An edit opens nothing before a look at the folder, where a file may just have been replaced.
         is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
         self._agent.statement = self._own.current
@@ -254,7 +242,8 @@ class Rulebook:
     def _obey(self, order: status_file.Order | None) -> None:
         if self._has_order and not self._own.is_opening:
             self.ticket, self._has_order = secrets.token_hex(8), False
-        if order and order.ticket == self.ticket and self._heard and not self._has_order:
+        knows_closings = self._heard and self._newest.on_hold is not None
+        if order and order.ticket == self.ticket and knows_closings and not self._has_order:
             self._has_order = True
             self.reopen(order.builds)
 
@@ -276,9 +265,9 @@ class Rulebook:
         self.problem = problem
 
 
-def _write(paths: list[Path], memory: Statement | Heard | None) -> None:
+def _write(paths: list[Path], memory: Statement | None) -> None:
     for path in paths:
-        unpacked.write(path, memory)
+        checked_file.write(path, memory)
 
 
 def _text(path: Path) -> bytes | None:

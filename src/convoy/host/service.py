@@ -22,20 +22,20 @@ import uvloop
 from convoy.host.agent import TICK_S, Agent
 from convoy.host.base.io_interface import Transferred, WorkerEvents
 from convoy.host.base.worker_messages import TRANSIT
-from convoy.host.distrusted_builds import Unfaithful
+from convoy.host.distrusted_builds import DistrustedBuilds
 from convoy.host.links.allowed_addresses import Reach
 from convoy.host.links.brokers import BrokerBook, BrokerFile
 from convoy.host.links.input_fetcher import InputFetcher
 from convoy.host.links.receipts import ReceiptFile
 from convoy.host.models.library import Library
 from convoy.host.owner import status_file
-from convoy.host.owner.access_log import USAGE_GAP_S, Audit
+from convoy.host.owner.access_log import USAGE_GAP_S, AccessLog
 from convoy.host.owner.config import HostConfig
-from convoy.host.policy_watcher import Rulebook
+from convoy.host.policy_watcher import PolicyWatcher
 from convoy.host.probe_seats import ProbeSeats
 from convoy.host.snapshots.store import Snapshots
 from convoy.host.workers.orphans import WORK, end_of_probes
-from convoy.host.workers.supervisor import Nursery, Process
+from convoy.host.workers.supervisor import Process, Supervisor
 from convoy.vault.access import discard, in_thread, remove
 from convoy.wire.link.background import Background
 from convoy.wire.link.channel import Link
@@ -68,18 +68,18 @@ class Service:
         self._transit = config.data / TRANSIT
         remove(self._transit)  # what an earlier life left
         self._transit.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._audit = Audit(config)
-        self._nursery = Nursery(config.data / WORK, self._audit.written)
+        self._audit = AccessLog(config)
+        self._supervisor = Supervisor(config.data / WORK, self._audit.written)
         self._snapshots = Snapshots(config)
         end_of_probes(config.data)
-        self._library = Library(config, lambda: self._rulebook.offer())
+        self._library = Library(config, lambda: self._watcher.offer())
         self._agent = Agent(config, self._library, self)
         self._agent.on_room = partial(self._loop.call_soon, self._agent.review)
         self._agent.turns.call_later = self._loop.call_later
         self._probes = ProbeSeats(self._agent)
         self._library.seat = self._probes.hold
-        self._rulebook = Rulebook(self._agent)
-        self._unfaithful = Unfaithful(self._agent)
+        self._watcher = PolicyWatcher(self._agent)
+        self._unfaithful = DistrustedBuilds(self._agent)
         self._reach = Reach(config)
         self._ungreeted: set[str] = set()
         self._dialers: dict[str, Dialer] = {}
@@ -114,12 +114,8 @@ class Service:
             self._offer(link, message)
             return
         link.send_bulk(message)  # all in one lane, so that only heartbeats overtake
-        if (
-            link.is_full
-            and isinstance(message, ForCopy)
-            and (tenant := self._agent.tenants.get(message.copy))
-        ):
-            tenant.wait_for_link(True)
+        if link.is_full and isinstance(message, ForCopy) and (hosted := self._agent.copies.get(message.copy)):
+            hosted.wait_for_link(True)
             self._waiting.setdefault(link, {})[message.copy] = None
             link.on_room = partial(self._resume, link)
 
@@ -138,11 +134,11 @@ class Service:
         if offer := self._offers.pop(link, None):
             self._offer(link, offer)
         for copy in self._waiting.pop(link, ()):
-            if tenant := self._agent.tenants.get(copy):
-                tenant.wait_for_link(False)
+            if hosted := self._agent.copies.get(copy):
+                hosted.wait_for_link(False)
 
     def start_worker(self, events: WorkerEvents) -> Process:
-        return self._nursery.start(events)
+        return self._supervisor.start(events)
 
     def record(self, event: str, **fields: object) -> str:
         return self._audit.record(event, **fields)
@@ -200,7 +196,7 @@ class Service:
         if self._links.get(broker) is not link:
             return
         if type(message) is Elsewhere:
-            self._rulebook.hear(broker, message, self._links)
+            self._watcher.hear(broker, message, self._links)
         if broker in self._ungreeted:
             self._ungreeted.remove(broker)
             self._agent.connected(broker)
@@ -247,7 +243,7 @@ class Service:
     async def run(self) -> None:
         config = self._config
         try:
-            await self._rulebook.load()
+            await self._watcher.load()
             # Only brokers can give a probe its seat.
             await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
             await _persist(self._read_drain_order)
@@ -267,14 +263,14 @@ class Service:
             self._evict_all()  # for the audit log
             self._closed = True
             self._follow_brokers()
-            self._nursery.close()
+            self._supervisor.close()
             self._snapshots.close()
             self._library.close()
             self._audit.close()
 
     def _evict_all(self) -> None:
-        for tenant in list(self._agent.tenants.values()):
-            self._agent.evict(tenant)
+        for hosted in list(self._agent.copies.values()):
+            self._agent.evict(hosted)
 
     async def _read_drain_order(self) -> None:
         self._told_to_drain = await in_thread(status_file.drain_file(self._config).exists)
@@ -304,7 +300,7 @@ class Service:
             settled = (
                 not self._library.is_preparing or self._probes.behind_runs or time.monotonic() > ready_by_s
             )
-            if self._ready or not (self._rulebook.is_settled or time.monotonic() > stated_by_s):
+            if self._ready or not (self._watcher.is_settled or time.monotonic() > stated_by_s):
                 continue
             if settled and self._agent.heard_from(self._dialers):
                 self._ready = True
@@ -316,7 +312,7 @@ class Service:
 
     async def _publish_report(self) -> None:
         async with self._reporting:
-            await in_thread(partial(self._write, self._report(), list(self._nursery.processes.values())))
+            await in_thread(partial(self._write, self._report(), list(self._supervisor.processes.values())))
 
     async def _do_chores(self) -> None:
         while True:
@@ -329,17 +325,17 @@ class Service:
     async def _note_usage(self) -> None:
         while True:
             await asyncio.sleep(USAGE_GAP_S)
-            self._audit.note_running(tenant.usage() for tenant in self._agent.tenants.values())
+            self._audit.note_running(hosted.usage() for hosted in self._agent.copies.values())
 
     async def _watch_policy(self) -> None:
         if self._path:
-            await self._rulebook.follow(self._path)
+            await self._watcher.follow(self._path)
 
     async def _watch_models(self) -> None:
         while True:
             await asyncio.sleep(_CHORES_S)
-            tenants = self._agent.tenants.values()
-            self._library.keep({unit.sha256 for tenant in tenants for unit in tenant.place.spec.units})
+            copies = self._agent.copies.values()
+            self._library.keep({unit.sha256 for hosted in copies for unit in hosted.place.spec.units})
             await self._library.refresh(0)
 
     def _write(self, now: status_file.Report, processes: list[Process]) -> None:
@@ -362,13 +358,13 @@ class Service:
                 for name, dialer in self._dialers.items()
             },
             models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
-            problems=self._rulebook.problems | self._library.problems,
+            problems=self._watcher.problems | self._library.problems,
             audit_problem=self._audit.problem,
-            file_problem=self._rulebook.problem,
-            shared=self._rulebook.shared,
-            closed=self._rulebook.closed,
+            file_problem=self._watcher.problem,
+            shared=self._watcher.shared,
+            closed=self._watcher.closed,
             files=sorted(self._library.builds()[0]),
-            ticket=self._rulebook.ticket,
+            ticket=self._watcher.ticket,
         )
 
 

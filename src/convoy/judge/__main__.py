@@ -10,8 +10,8 @@ import msgspec
 from msgspec import Raw
 
 from convoy.errors import ConvoyError, Refused
-from convoy.judge.hearing import judge
-from convoy.judge.notes import Shelf
+from convoy.judge.evaluation import judge
+from convoy.judge.notes import NoteStore
 from convoy.wire.jobs.child import Session, serve
 from convoy.wire.jobs.fetch_job import fetch_job
 from convoy.wire.jobs.fetch_rows import stream
@@ -25,8 +25,8 @@ _NICENESS = 10
 class _Judge:
     """Answers the broker's errands."""
 
-    def __init__(self, shelf: Shelf) -> None:
-        self._shelf = shelf
+    def __init__(self, store: NoteStore) -> None:
+        self._store = store
         self._locks: WeakValueDictionary[str, threading.Lock] = WeakValueDictionary()
         self._locking = threading.Lock()
 
@@ -34,7 +34,7 @@ class _Judge:
         """To a list of cases, the judgements that it has at hand."""
         case = msgspec.msgpack.decode(task, type=Case | list[Case])
         if isinstance(case, list):
-            return [each if isinstance(each, Judgement) else None for each in map(self._shelf.load, case)]
+            return [each if isinstance(each, Judgement) else None for each in map(self._store.load, case)]
         with self._locking:
             lock = self._locks.setdefault(case.run, threading.Lock())
         try:
@@ -44,18 +44,18 @@ class _Judge:
             return Judgement(error=str(error), refused=isinstance(error, Refused))
 
     def _judge(self, session: Session, case: Case) -> Judgement:
-        if isinstance(notes := self._shelf.load(case), Judgement):
+        if isinstance(notes := self._store.load(case), Judgement):
             return notes
         plan = fetch_job(session, case.run).plan
         blocks = partial(stream, lambda step: session.ask(GetRows(case.run, step), Rows))
         try:
             judgement = judge(case, plan, blocks, notes)
         except ConvoyError:
-            self._shelf.save(case, None, notes)
+            self._store.save(case, None, notes)
             raise
-        self._shelf.save(case, None if judgement.error else judgement, notes)
+        self._store.save(case, None if judgement.error else judgement, notes)
         return judgement
 
 
 if __name__ == "__main__":
-    serve(_Judge(Shelf(Path(sys.argv[1]))).answer, _THREADS, _NICENESS)
+    serve(_Judge(NoteStore(Path(sys.argv[1]))).answer, _THREADS, _NICENESS)

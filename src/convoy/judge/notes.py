@@ -31,7 +31,7 @@ class _File(Struct):
     notes: msgspec.Raw
 
 
-class Shelf:
+class NoteStore:
     """A file a run, in a folder a batch. Nothing is fsynced: one that is damaged counts as missing."""
 
     def __init__(self, folder: Path) -> None:

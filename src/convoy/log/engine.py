@@ -165,6 +165,10 @@ class Engine:
         """A hint that the peer has died, which shortens the wait for its next heartbeat."""
         self._state.peers.closed(peer, self._state.now_s)
 
+    def peer_needed(self, peer: str) -> None:
+        """For the next seconds, its silence is noticed as soon as on a link that never rests."""
+        self._state.peers.need([peer], self._state.now_s)
+
     def peer_arriving(self, peer: str) -> None:
         """Part of a large envelope has come, and the peer's heartbeats wait behind the rest."""
         self._state.peers.arriving(peer, self._state.now_s)
@@ -251,7 +255,12 @@ class Engine:
         state = self._state
         if state.peers.may_rest and state.now_s >= self._needs_at_s:
             self._needs_at_s = state.now_s + _NEEDS_S
-            groups = {replica.head.involved for replica in state.active.values()}
+            # One that only follows the directory needs its master while it waits for an answer, and no more.
+            groups = {
+                replica.head.involved
+                for replica in state.active.values()
+                if replica.log != DIRECTORY or replica.master is None or state.name in replica.head.involved
+            }
             state.peers.need({name for group in groups for name in group}, state.now_s)
 
     def _store_claims(self) -> None:

@@ -24,6 +24,7 @@ from convoy.log.model import (
     era,
     family,
 )
+from convoy.log.peers import REST_S
 from convoy.log.replica import Replica
 from convoy.log.state import Events
 from convoy.wire.formats.records import Kind
@@ -184,6 +185,11 @@ class Logs(Engine):
     def alive(self) -> set[str]:
         """The brokers that can serve, with this one unless its disk fails."""
         return set(self._state.peers.alive)
+
+    @property
+    def rest_s(self) -> float:
+        """How much later it may notice the silence of a broker with which it shares no log as a member."""
+        return REST_S * self._state.peers.may_rest
 
     def is_full(self) -> bool:
         return self._state.peers.full

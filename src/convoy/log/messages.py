@@ -217,6 +217,7 @@ class BriefEnvelope(Struct, frozen=True, array_like=True, tag="l"):
     commits: int
     your_commits: int
     messages: list[Message]
+    origin: Origin = Origin()  # it changes with every entry of the directory
 
 
 def payload_bytes(message: Message) -> int:

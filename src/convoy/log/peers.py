@@ -99,6 +99,8 @@ class Peers:
         self._ledger = ledger
         self._send = send
         self._peers: dict[str, _Peer] = {}
+        self._stirred: set[str] = set()  # the peers that were heard or needed since the last `post`
+        self._posted_as: object = None  # our own state, when that last looked at all peers
         # One that is left out and comes back must go on from its serials, or its envelopes look late.
         self._ever: defaultdict[str, _Peer] = defaultdict(_Peer)
 
@@ -109,6 +111,7 @@ class Peers:
     def set_names(self, names: Iterable[str]) -> None:
         self.listed = frozenset(names)
         self._peers = {name: self._ever[name] for name in sorted(self.listed) if name != self._name}
+        self._posted_as = None
 
     def note_commit(self, is_claimed: bool) -> None:
         """One that only stored the others' claims is not claimed, or storing claims would never end."""
@@ -131,6 +134,7 @@ class Peers:
 
     def heard(self, name: str, envelope: Envelope, now_s: float) -> Arrival:
         peer = self._peers[name] = self._ever[name]
+        self._stirred.add(name)
         if envelope.boot != peer.boot:
             arrival = Arrival.AFTER_RESTART
         elif envelope.serial <= peer.received:
@@ -164,7 +168,9 @@ class Peers:
 
     def need(self, names: Iterable[str], now_s: float) -> None:
         """Their silence counts from now on. Repeat it every second for as long as that holds."""
-        for peer in filter(None, map(self._peers.get, names)):
+        for name in self._peers.keys() & names:
+            peer = self._peers[name]
+            self._stirred.add(name)
             if peer.rests and now_s >= peer.needed_until_s:
                 peer.heard_until_s = min(peer.heard_until_s, now_s + self._silence_s(peer, now_s))
             peer.needed_until_s = now_s + _NEEDED_S
@@ -205,7 +211,8 @@ class Peers:
             by_peer.setdefault(name, []).append(message)
         self.need(by_peer, now_s)
         may_rest = self.may_rest
-        for name, peer in self._peers.items():
+        for name in self._take_changed(now_s):
+            peer = self._peers[name]
             hears = not self.mute and now_s < peer.heard_until_s
             needs = not (may_rest and hears) or now_s < peer.needed_until_s
             # A peer that rests although we need it may have missed that envelope.
@@ -234,6 +241,12 @@ class Peers:
                     needs=needs, rests=rests,
                 )  # fmt: skip
                 self._send(name, envelope)
+
+    def _take_changed(self, now_s: float) -> Iterable[str]:
+        """The peers to which an envelope may have fallen due. Between two ticks, these are few."""
+        stirred, self._stirred = self._stirred, set()
+        before, self._posted_as = self._posted_as, (now_s, self.mute, self.full)
+        return sorted(stirred) if self._posted_as == before else self._peers
 
 
 def _split(messages: list[Message]) -> list[list[Message]]:

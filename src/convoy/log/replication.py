@@ -259,6 +259,6 @@ class Replication:
             return True  # only the directory goes to it, and what runs' logs sent before will not be answered
         if self._flight_bytes[peer] >= PEER_WINDOW_BYTES:
             return False
-        return (
+        return self._flight_bytes.total() < TOTAL_WINDOW_BYTES or (
             sum(size for name, size in self._flight_bytes.items() if name in peers.roomy) < TOTAL_WINDOW_BYTES
         )

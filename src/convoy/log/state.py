@@ -116,7 +116,7 @@ class LogState:
         return max(1, min(len(names) // 2 + 1, len(self.survivors(names))))
 
     def majority(self, members: Members, present: Container[str]) -> bool:
-        return all(sum(name in present for name in names) >= self.needed(names) for names in members.sets)
+        return all(sum(map(present.__contains__, names)) >= self.needed(names) for names in members.sets)
 
     def overridden(self, members: Members) -> bool:
         """Whether an operator has accepted that saved records of a log with these members may be lost."""

@@ -26,13 +26,15 @@ class Dataflow:
         loop = self.loops.get(stage)
         return loop if loop and loop.active else None
 
-    def tick(self) -> None:
+    def tick(self, reviews: bool) -> None:
+        """Only if it `reviews` may a loop in lockstep send its scouts out again."""
         self._ticks += 1
         if self._exact.saved_step >= self._exact.end_step:
             self._attempt_failed_step()
         for stage in self._exact.stages:
             if loop := self.loops.get(stage):
-                loop.tick()
+                if reviews or loop.active:
+                    loop.tick()
                 for marks in stage.groups:
                     self._check(marks)
             elif self._ticks % _THRIFTY_TICKS and self._can_wait(stage.groups[0]):

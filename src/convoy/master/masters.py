@@ -7,6 +7,7 @@ from functools import partial
 from convoy.capabilities import OURS, Software
 from convoy.master import footprint, saver
 from convoy.master.copies.copy import Copy
+from convoy.master.leadership import Comparison, Leadership
 from convoy.master.placement import moves, repinning
 from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import REST_S, Host
@@ -17,16 +18,16 @@ from convoy.master.runlog import RunLog, Unreadable
 from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
-from convoy.master.tenure import Comparison, Tenure
 from convoy.shares import Owner
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.hosting import Level, Load, Message, Offer
 from convoy.wire.messages.seating import Ledger
 from convoy.wire.messages.status import RunStatus
-from convoy.wire.messages.stepping import Detach, ForCopy, FromHost, Release, Strays
+from convoy.wire.messages.stepping import Detach, ForCopy, Forget, FromHost, Release, Strays
 
 _SHIFTS = 4  # each run is tended at every fourth tick, so five times a second
 _SHIFT_RUNS = 128  # at most, or tending would hold up the event loop and crowd out steps
+_MANY_RUNS, _REVIEW_GAP_S = 32, 0.5  # in lockstep, a review at each shift would cost more than the steps
 _PUNCTUAL_S, _LATE_S = 0.054, 0.1  # gaps between ticks: the longest that is no lag, and that is no pause
 _LONGEST_WAIT_S = 1.0
 _PULSE_S = 1.0
@@ -45,7 +46,7 @@ def _owner(run: Run) -> Owner:
 class Masters:
     """Takes a broker's events, and passes each to the run that it concerns.
 
-    An exception in a run goes to `on_bug`, and costs that run alone: see `tenure`.
+    An exception in a run goes to `on_bug`, and costs that run alone: see `leadership`.
     """
 
     def __init__(self, name: str, send: Callable[[str, Message], None], seed: int) -> None:
@@ -57,8 +58,11 @@ class Masters:
         self.on_bug: Callable[[Exception], None] = _raise
         self.shares: dict[str, float] = {}  # by company. Its broker keeps this very object up to date
         self._runs: dict[str, Run] = {}
-        self._tenures: dict[str, Tenure] = {}  # of those, and of runs that wait to be built from their logs
-        self.seats = SeatOwners(self.hosts, self._tenures, self.shares)
+        self._leaderships: dict[
+            str, Leadership
+        ] = {}  # of those, and of runs that wait to be built from their logs
+        self.hosts.shares = self.shares
+        self.seats = SeatOwners(self.hosts, self._leaderships, self.shares)
         self._around = Surroundings(name, send, self.hosts, self.seats, self.shares)
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
@@ -79,6 +83,7 @@ class Masters:
         self._clock.lag_s += (late_s + wait_s - self._clock.lag_s) / 60
         running = self._admit(min(now_s - self._tick_s, _LONGEST_WAIT_S) + wait_s)
         self._clock.save_gap_s = saver.gap_s(running)
+        self._clock.review_gap_s = _REVIEW_GAP_S if running >= _MANY_RUNS else 0.0
         self._tick_s = now_s
         self._ticks += 1
         if now_s - self._pulse_s >= _PULSE_S:
@@ -88,12 +93,12 @@ class Masters:
             for run in list(self._runs.values()) if self.hosts.rations_any else ():
                 self._guard(run.job.id, run.review_seats)
             self.forget_hosts(self.hosts.long_gone())
-            for run_id in sorted(self._tenures.keys() - self._runs.keys()):
-                if not self._tenures[run_id].is_loading:
-                    self._guard(run_id, partial(self._build, self._tenures[run_id]))
+            for run_id in sorted(self._leaderships.keys() - self._runs.keys()):
+                if not self._leaderships[run_id].is_loading:
+                    self._guard(run_id, partial(self._build, self._leaderships[run_id]))
         while self.hosts.woken:
             self._pulse(self.hosts.woken.pop(), now_s)
-        if loading := next((each for each in self._tenures.values() if each.is_loading), None):
+        if loading := next((each for each in self._leaderships.values() if each.is_loading), None):
             self._guard(loading.job.id, partial(self._build, loading))
         for host, tally in self._around.seating.review():
             self._around.send(host.name, tally)
@@ -147,8 +152,8 @@ class Masters:
             del self._copies[copy.name]
             self._around.send(copy.host.name, Detach(copy.name))
         if not isinstance(error, Unreadable):
-            if tenure := self._tenures.get(run_id):
-                tenure.note_fault(error, host)
+            if leadership := self._leaderships.get(run_id):
+                leadership.note_fault(error, host)
             error.add_note(f"in run {run_id}" + (f", on a message from {host}" if host else ""))
             self.on_bug(error)
 
@@ -222,25 +227,26 @@ class Masters:
         self.depose(job.id, now_s)
         for group in job.plan.groups:
             self.hosts.watch(group.supplier)
-        self._tenures[job.id] = tenure = Tenure(job, epoch, log, self._around)
-        tenure.was_paused = was_paused
+            self.hosts.customers[group.supplier].add(job.customer)
+        self._leaderships[job.id] = leadership = Leadership(job, epoch, log, self._around)
+        leadership.was_paused = was_paused
         if numbers and earlier_epoch == epoch:
-            tenure.numbers = numbers
-        self._guard(job.id, partial(self._build, tenure))
+            leadership.numbers = numbers
+        self._guard(job.id, partial(self._build, leadership))
         self.on_lead(job)
 
-    def _build(self, tenure: Tenure) -> None:
-        if tenure.has_end or not tenure.is_saved:
+    def _build(self, leadership: Leadership) -> None:
+        if leadership.has_end or not leadership.is_saved:
             return
-        if tenure.cancelled or tenure.is_hopeless:
-            tenure.end()
-        elif tenure.prefill():
-            self._runs[tenure.job.id] = run = Run(tenure, self._around, self._copies, self._standings)
+        if leadership.cancelled or leadership.is_hopeless:
+            leadership.end()
+        elif leadership.prefill():
+            self._runs[leadership.job.id] = run = Run(leadership, self._around, self._copies, self._standings)
             run.tick()
 
     def depose(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
-        self._tenures.pop(run_id, None)
+        self._leaderships.pop(run_id, None)
         self._numbers.pop(run_id, None)
         self.seats.forget(run_id)
         if run := self._runs.pop(run_id, None):
@@ -252,30 +258,36 @@ class Masters:
 
     def is_saved(self, run_id: str) -> bool:
         """Whether all that it has written is, and that is not its end."""
-        tenure = self._tenures.get(run_id)
-        return bool(tenure and tenure.is_saved and not tenure.has_end)
+        leadership = self._leaderships.get(run_id)
+        return bool(leadership and leadership.is_saved and not leadership.has_end)
 
     def set_aside(self, run_id: str, now_s: float) -> None:
         """Frees the memory of a run that `is_saved`. It may be led again in the same epoch."""
-        tenure = self._tenures[run_id]
+        leadership = self._leaderships[run_id]
         self.depose(run_id, now_s)
-        self._numbers[run_id] = tenure.epoch, tenure.numbers
+        self._numbers[run_id] = leadership.epoch, leadership.numbers
 
     def saved(self, run_id: str, index: int, now_s: float) -> None:
         self._clock.now_s = now_s
         if run := self._runs.get(run_id):
             self._guard(run_id, partial(run.note_saved, index))
-        if tenure := self._tenures.get(run_id):
-            tenure.note_saved(index)
-            if tenure.has_end and tenure.is_saved:
+        if leadership := self._leaderships.get(run_id):
+            leadership.note_saved(index)
+            if leadership.has_end and leadership.is_saved:
                 self.depose(run_id, now_s)
 
     def cancel(self, run_id: str, now_s: float) -> None:
         self._clock.now_s = now_s
-        if tenure := self._tenures.get(run_id):
-            tenure.cancelled = True
+        if leadership := self._leaderships.get(run_id):
+            leadership.cancelled = True
         if run := self._runs.get(run_id):
             self._guard(run_id, partial(run.end, "cancelled"))
+
+    def forget_snapshots(self, job: Job) -> None:
+        """Of a run that was cancelled while nobody led it. After a pause it has no copies to release."""
+        for index, group in enumerate(job.plan.groups):
+            if hosts := [host for host in self.hosts.by_supplier[group.supplier] if host.linked]:
+                self._around.send(hosts[index % len(hosts)].name, Forget(job.id, index))
 
     def repinned(self, run_id: str) -> Job | None:
         """Its job with new platforms, if it `is_idle` before its start and needs them."""
@@ -286,18 +298,22 @@ class Masters:
 
     def uncompared(self) -> list[tuple[Job, int]]:
         """The reruns that have all their rows and wait for `note_compared`, each with its last step."""
-        runs = (self._runs.get(run_id) for run_id, tenure in self._tenures.items() if not tenure.comparison)
+        runs = (
+            self._runs.get(run_id)
+            for run_id, leadership in self._leaderships.items()
+            if not leadership.comparison
+        )
         return [(run.job, run.exact.end_step) for run in runs if run and run.exact.is_complete]
 
     def precedents(self, run_id: str) -> list[Precedent] | None:
         """Of its scouted loops that may still use an earlier run's rows. None if it is not led here."""
         if run := self._runs.get(run_id):
             return run.precedents()
-        return [] if run_id in self._tenures else None
+        return [] if run_id in self._leaderships else None
 
     def note_compared(self, run_id: str, comparison: Comparison) -> None:
-        if tenure := self._tenures.get(run_id):
-            tenure.comparison = comparison
+        if leadership := self._leaderships.get(run_id):
+            leadership.comparison = comparison
 
     def awaited_suppliers(self, run_id: str) -> set[str] | None:
         """None if it has all its places. Otherwise those at whose hosts it is queued."""
@@ -316,8 +332,8 @@ class Masters:
                 return run.status(brief)
             except Exception as error:
                 self._drop(run_id, error)
-        tenure = self._tenures.get(run_id)
-        return tenure.status() if tenure and not tenure.is_loading else None
+        leadership = self._leaderships.get(run_id)
+        return leadership.status() if leadership and not leadership.is_loading else None
 
     def validate(self) -> None:
         for run in self._runs.values():

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 from convoy.master.copies import differences, failure, losses
 from convoy.master.copies.copy import Copy, Slot
-from convoy.master.copies.crew import Crew, expected_recovery_s
 from convoy.master.copies.repeats import Repeats, reached_step
+from convoy.master.copies.supervisor import CopySupervisor, expected_recovery_s
 from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
 from convoy.master.exact.marks import UNLIMITED
@@ -66,13 +66,13 @@ class Report:
         self._saver = saver
         self._record = record
         self._around = around
-        self._crew: Crew | None = None
+        self._supervisor: CopySupervisor | None = None
         self._repeats: Repeats | None = None
         self._forecast: Forecast | None = None
         self._begun_s = around.clock.now_s  # its time in the queue is no standstill
 
-    def note_begun(self, crew: Crew, repeats: Repeats, forecast: Forecast) -> None:
-        self._crew, self._repeats, self._forecast = crew, repeats, forecast
+    def note_begun(self, supervisor: CopySupervisor, repeats: Repeats, forecast: Forecast) -> None:
+        self._supervisor, self._repeats, self._forecast = supervisor, repeats, forecast
         self._begun_s = self._around.clock.now_s
 
     def final_status(self, opening: Opening | None, state: State, error: str | None) -> RunStatus:
@@ -94,7 +94,9 @@ class Report:
         result.loops = [loop.status(lately=not end) for loop in self._dataflow.loops.values()]
         for slot in self._slots:
             copy = None if queued else slot.working
-            restorable = self._crew.may_restore(slot) if self._crew else slot.marks.group.exact_state
+            restorable = (
+                self._supervisor.may_restore(slot) if self._supervisor else slot.marks.group.exact_state
+            )
             for name in slot.marks.units:
                 unit = result.units[name]
                 if copy:
@@ -108,7 +110,7 @@ class Report:
     def summary(self, opening: Opening | None, end: State | None = None) -> RunStatus:
         """Without units, loops and moves."""
         result, record, saver = _heading(self._job, self._around.broker), self._record, self._saver
-        phase = opening or self._crew
+        phase = opening or self._supervisor
         lacking = phase.lacking() if phase and not end else []
         result.state = end or (
             "stalled" if lacking else "queued" if opening and opening.is_queued else "running"
@@ -138,14 +140,14 @@ class Report:
                 f"Before it began, {listed(moved)} got a new platform, as no host would take the first."
             )
         result.notes += differences.notes(record, self._slots)
-        if self._crew:
-            result.notes += self._treatments(self._crew)
-        if self._crew and not self._crew.exchange.settled:
+        if self._supervisor:
+            result.notes += self._treatments(self._supervisor)
+        if self._supervisor and not self._supervisor.exchange.settled:
             result.notes.append("The initial values did not settle; the run went on from the last reading.")
         return result
 
-    def _treatments(self, crew: Crew) -> Iterator[str]:
-        for slot, beginning in zip(self._slots, crew.exchange.beginnings, strict=True):
+    def _treatments(self, supervisor: CopySupervisor) -> Iterator[str]:
+        for slot, beginning in zip(self._slots, supervisor.exchange.beginnings, strict=True):
             for at in beginning.care.told_stop:
                 yield f"{slot.marks.units[at]} was told the stop time, as it did not start without."
             for at in beginning.care.asleep:
@@ -163,6 +165,7 @@ class Report:
                     or losses.reason(slot)
                     or (
                         f"No host of {supplier} will take {_names(slot)}: each is draining,"
+                        " awaits its owner's `convoy host reopen`,"
                         " has no seat free, or lacks the model version or platform that this run pinned."
                     )
                 )

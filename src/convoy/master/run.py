@@ -7,17 +7,18 @@ import msgspec
 from convoy.master.copies import mishaps
 from convoy.master.copies.blame import Blame, Deadlocked
 from convoy.master.copies.copy import Copy
-from convoy.master.copies.crew import Crew
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.failure import unit_of_cell
 from convoy.master.copies.feeder import Feeder, RowsWanted
 from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
+from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.copies.table import Role
 from convoy.master.dataflow import Dataflow
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import Diverged, ExactRun, Failure, Inconsistent
 from convoy.master.forecast import Forecast
+from convoy.master.leadership import Leadership
 from convoy.master.opening import Opening
 from convoy.master.report import Report
 from convoy.master.runlog import ExchangeRecord, PlacesRecord, Unreadable, read_exchange, write_exchange
@@ -27,8 +28,8 @@ from convoy.master.scouts.precedent import Precedent
 from convoy.master.scouts.scouting import Scouting
 from convoy.master.scouts.standings import Standings
 from convoy.master.surroundings import Surroundings
-from convoy.master.tenure import Tenure
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages import seat_times
 from convoy.wire.messages.status import RunStatus, State
 from convoy.wire.messages.stepping import (
     Attached,
@@ -43,7 +44,7 @@ from convoy.wire.messages.stepping import (
 )
 
 _IDLE_S = 8.0  # a run that has saved nothing for so long, and lacks a host, is in no passing recovery
-_SEATS_KEPT_S = {False: 5.0, True: 60.0}  # by whether it has begun, and so would have to replay its steps
+_SEATS_KEPT_S = {False: seat_times.STALLED_AT_START_S, True: seat_times.STALLED_S}  # by whether it has begun
 _DISAGREED = "a scout once disagreed with its real unit, so the loop was rebuilt and goes on without"
 
 
@@ -52,14 +53,14 @@ class Run:
 
     def __init__(
         self,
-        tenure: Tenure,
+        leadership: Leadership,
         around: Surroundings,
         routes: dict[str, Copy],
         standings: Standings,
     ) -> None:
         """Raises Unreadable, having done nothing, if the log cannot be read yet."""
-        self.job = job = tenure.job
-        self._log = log = tenure
+        self.job = job = leadership.job
+        self._log = log = leadership
         self._around = around
         self._standings = standings
         rows, exchange, places = (log.last(kind) for kind in (Kind.ROWS, Kind.EXCHANGE, Kind.PLACES))
@@ -67,9 +68,9 @@ class Run:
         if places and exchange:
             self._record = msgspec.msgpack.decode(places[1], type=PlacesRecord)
         saved_step = rows[0] if rows else -1
-        self.exact = ExactRun(job.plan, log, saved_step, self._record.unconfirmed, *tenure.take_loaded())
+        self.exact = ExactRun(job.plan, log, saved_step, self._record.unconfirmed, *leadership.take_loaded())
         self._differences = Differences(job.id, self.exact, self._record)
-        self.roster = Roster(job, tenure.epoch, log, self.exact, around, routes, tenure.numbers)
+        self.roster = Roster(job, leadership.epoch, log, self.exact, around, routes, leadership.numbers)
         self._feeder = Feeder(self.exact, around.send, around.clock)
         self._dataflow = Dataflow(self.exact, self.roster.slots, self._feeder)
         self.roster.on_turn_end = self._dataflow.note_turn_end
@@ -79,6 +80,7 @@ class Run:
         )
         self._paused = False  # for an unreachable supplier. Rows that others can still compute wait here.
         self._end_index: int | None = None
+        self._review_s = 0.0  # when its copies, and its loops in lockstep, are next looked at
         self._in_nobodys_way_s = (
             around.clock.now_s
         )  # when it last was not stalled on seats that others wait for
@@ -89,7 +91,7 @@ class Run:
             self._begin(read_exchange(log, exchange[1]))
         elif places:
             self.opening.adopt(msgspec.msgpack.decode(places[1], type=PlacesRecord))
-        if tenure.was_paused and places:
+        if leadership.was_paused and places:
             self._give_up_places()
 
     def precedents(self) -> list[Precedent]:
@@ -105,7 +107,7 @@ class Run:
         if self.opening and self.opening.is_queued and self.exact.saved_step < 0:
             return True
         is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
-        return is_still and bool((self.opening or self._crew).lacking())
+        return is_still and bool((self.opening or self._supervisor).lacking())
 
     def review_seats(self) -> None:
         """Call it every second. A stalled run makes way once others have waited long for its seats."""
@@ -115,7 +117,7 @@ class Run:
             return
         if not (self.opening and self.opening.is_queued):
             seats.hold(self.job)
-        if not (seats.is_awaited(self.job.id) and (self.opening or self._crew).lacking()):
+        if not (seats.is_awaited(self.job.id) and (self.opening or self._supervisor).lacking()):
             self._in_nobodys_way_s = now_s
         elif now_s - max(self._in_nobodys_way_s, self._saver.saved_s) >= _SEATS_KEPT_S[self.has_begun]:
             self._give_up_places()
@@ -153,13 +155,15 @@ class Run:
         self._repeats = repeats = Repeats(
             exact, self._log, roster, feeder, around, exchange, differences, self.job
         )
-        self._crew = Crew(exact, roster, feeder, around, exchange, self._record, differences, repeats)
+        self._supervisor = CopySupervisor(
+            exact, roster, feeder, around, exchange, self._record, differences, repeats
+        )
         self._blame = Blame(
-            exact, roster, self._crew, differences, repeats, partial(self.end, "failed"), self.job
+            exact, roster, self._supervisor, differences, repeats, partial(self.end, "failed"), self.job
         )
         started_at = self._record.started_at or around.clock.unix_s
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
-        self._report.note_begun(self._crew, repeats, self._forecast)
+        self._report.note_begun(self._supervisor, repeats, self._forecast)
 
     def _scouts_off(self, stage: Stage) -> str | None:
         if not self.job.scouts:
@@ -178,8 +182,12 @@ class Run:
             self.opening.tick()
             self._follow(self.opening)
             return
-        self._crew.tick()
-        lacking = self._crew.lacking()
+        clock = self._around.clock
+        reviews = clock.now_s >= self._review_s or not self._supervisor.is_untroubled
+        if reviews:
+            self._review_s = clock.now_s + clock.review_gap_s
+            self._supervisor.tick()
+        lacking = self._supervisor.lacking()
         self._paused = any(not self._around.hosts.reachable(slot.marks.group.supplier) for slot in lacking)
         if not lacking:
             self._forecast.tick()
@@ -190,8 +198,9 @@ class Run:
                     loop.recall()  # its guesses lie beyond the step that the stage goes back to
                 self._blame.rebuild(stage)
         try:
-            self._dataflow.tick()
-            self._write(self._saver.due)
+            self._dataflow.tick(reviews)
+            if reviews or self._saver.due:
+                self._write(self._saver.due)
         except Inconsistent as error:
             self._rewind(error)
 
@@ -210,7 +219,7 @@ class Run:
             self.tick()
         elif opening.outcome == "placed":
             self.opening = None
-            self._crew.relaunch()
+            self._supervisor.relaunch()
         elif record := opening.take_record():
             self._saver.write_places(record)
 
@@ -276,12 +285,12 @@ class Run:
                 self._dataflow.advance(marks.stage)
             case Attached() if message.turn == stream.turn and not stream.attached:
                 if not self._feeder.begin_turn(copy, message):
-                    self._crew.drop(copy)
+                    self._supervisor.drop(copy)
                     return
                 if (
                     copy.role is Role.AUDIT and message.step > marks.real
                 ):  # it has rows that this master lacks
-                    self._crew.promote(copy)
+                    self._supervisor.promote(copy)
                     self.roster.attach(copy)
                     return
                 if loop:
@@ -293,7 +302,7 @@ class Run:
             case Reserved(granted=True):
                 self._repeats.note_granted(copy)
             case Outlook():
-                self._crew.note_outlook(copy, message, self._saver.steps_per_s)
+                self._supervisor.note_outlook(copy, message, self._saver.steps_per_s)
 
     def _rewind(self, error: Inconsistent) -> None:
         stage = error.stage
@@ -307,7 +316,7 @@ class Run:
                 self._around.hosts.distrust_scouts(error.scouted.group)
 
     def _write_places(self) -> None:
-        if record := self._crew.take_record():
+        if record := self._supervisor.take_record():
             self.roster.note_places_written(self._saver.write_places(record))
 
     def _write(self, due: bool) -> None:

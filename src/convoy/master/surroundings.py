@@ -18,6 +18,7 @@ class Clock:
     unix_offset_s: float = 0.0
     lag_s: float = 0.0  # how long events wait for this broker, beyond what they do when it has CPU to spare
     save_gap_s: float = 0.0  # between a run's records that are not full
+    review_gap_s: float = 0.0  # between two reviews of a run's copies, while all of them work
     credit_bytes: int = MOST_CREDIT_BYTES  # of rows that each run may hold beyond its saved step
 
     @property

@@ -9,8 +9,9 @@ import msgspec
 
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
-from convoy.fmi.run.unit_process import Household
+from convoy.fmi.run.unit_process import UnitProcesses
 from convoy.fmi.sandbox import child_programs, isolate
+from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.init_search import Search
 
@@ -26,32 +27,38 @@ def _compute(scratch: Path) -> None:
         (scratch / ORDER_FILE).read_bytes(), type=tuple[Plan, dict[str, Model], Search, int]
     )
     isolate.dedicate_process()
-    household = Household()
-    household.settle(scratch, [models[unit.sha256] for _, unit in plan.unit_specs()])
+    processes = UnitProcesses()
+    processes.settle(scratch, [models[unit.sha256] for _, unit in plan.unit_specs()])
     from convoy.reference.plain_loop import Attempts, run  # only now, as numpy starts threads
+    from convoy.reference.second_computation import second_computation
 
     def note_attempt(state: object) -> None:
         is_first = not (scratch / SEARCH_FILE).exists()
         (scratch / SEARCH_FILE).write_bytes(msgspec.msgpack.encode(state))
-        if household.pids and not is_first:
+        if processes.pids and not is_first:
             (scratch / AGAIN_FILE).touch()
             sys.exit()
 
-    attempts, has_stepped = Attempts(plan, search, note_attempt), False
+    attempts, has_stepped, given_bytes = Attempts(plan, search, note_attempt), False, 0
     attempts.last_counted_step = last_counted_step
-    with pipe:
+    with pipe, second_computation(processes.alone) as second:
         try:
-            for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, household.alone):
-                if has_stepped and (missed := household.missed_server(0)):
+            for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, second.make):
+                if has_stepped and (missed := processes.missed_server(0)):
                     options = "This command takes them as --forward, --shared-path and --network"
                     raise ConvoyError(f"{missed.unit} failed, as {missed.detail}. {options}")
                 has_stepped = True  # row 0 comes alone, perhaps before a model's own solver is up
-                if attempts.lookout.stop:  # now, as a model may block while it is closed
-                    (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.lookout.stop))
                 if attempts.warnings:  # before their rows, after which the parent may end this process
                     (draft := scratch / "draft").write_bytes(msgspec.msgpack.encode(attempts.warnings))
                     draft.replace(scratch / WARNINGS_FILE)
-                pipe.write(rows)
+                if difference := second.first_difference():
+                    sound_bytes = difference.step * plan.row_cells * CELL_BYTES - given_bytes
+                    if sound_bytes < len(rows):
+                        pipe.write(rows[:sound_bytes])
+                        raise difference
+                if attempts.stop_watcher.stop:  # now, as a model may block while it is closed
+                    (scratch / STOP_FILE).write_bytes(msgspec.msgpack.encode(attempts.stop_watcher.stop))
+                given_bytes += pipe.write(rows)
                 pipe.flush()
         except ConvoyError as error:
             (scratch / ERROR_FILE).write_text(str(error), errors="backslashreplace")

@@ -32,7 +32,7 @@ from convoy.scenario.model.interface import CELL_BYTES, FLOATS, Variable
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, Override, Plan, Source
 from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.scenario.semantics.initialisation import Care, Gaps, Moment, Rounds, Treatments
-from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.scenario.semantics.stop_watch import StopWatcher
 from convoy.scenario.semantics.table_sampling import table_rows
 from convoy.wire.messages.status import Warnings
 
@@ -123,7 +123,7 @@ class Attempts:
     ) -> None:
         self.search = search or Search()
         self.on_each = on_each  # attempt at initialising
-        self.lookout = Lookout(plan)
+        self.stop_watcher = StopWatcher(plan)
         self.last_counted_step = plan.steps
         self.warnings: dict[str, Warnings] = {}  # by unit, up to that step
 
@@ -155,7 +155,7 @@ def run(
             try:
                 system.instantiate(models, Path(folder), progress_folder, make)
                 row = system.initialise()
-                attempts.lookout = Lookout(plan)
+                attempts.stop_watcher = StopWatcher(plan)
                 attempts.warnings = {u.name: Warnings(0, 0) for u in system.units if u.group.warning_texts()}
                 blocks = _loop(plan, system.units, system.wiring, row, attempts)
                 system.moment = "stepping"
@@ -317,12 +317,12 @@ class _Wiring:
 
 
 def _loop(plan: Plan, units: list[_Unit], wiring: _Wiring, row: bytes, attempts: Attempts) -> Iterator[bytes]:
-    lookout = attempts.lookout
+    stop_watcher = attempts.stop_watcher
 
     def stops(row: bytes) -> bool:
         if plan.endings:
-            lookout.take(row)
-        return lookout.stop is not None
+            stop_watcher.take(row)
+        return stop_watcher.stop is not None
 
     stopped = stops(row)
     yield row

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from convoy.judge.hearing import difference
+from convoy.judge.evaluation import difference
 from convoy.judge.reader import Blocks, Reader, numbers
 from convoy.judge.tally import within
 from convoy.scenario.model.plan import Plan

@@ -38,9 +38,9 @@ def of_file(format: str, write: Callable[[Path], T], stem: Callable[[T], str]) -
 def of_result(result: "Result", format: str, most_bytes: int) -> tuple[Response, Written]:
     """`most_bytes` counts the values, before they are formatted."""
     cells = 1 + sum(column.variable.cells for column in result.columns)
-    if len(result.steps) * cells * CELL_BYTES > most_bytes:
+    if len(result.steps) > (most_rows := most_bytes // (cells * CELL_BYTES)):
         raise Refused(
-            f"a download holds up to {most_bytes >> 20} MiB of values; "
-            f"choose less, or use `convoy results {result.run}`"
+            f"a download holds up to {most_bytes >> 20} MiB of values, or {most_rows:,} of these "
+            f"{len(result.steps):,} rows; fetch them in ranges of time, or use `convoy results {result.run}`"
         )
     return of_file(format, result.write, lambda written: stem_of(written.name) + ".partial" * written.partial)

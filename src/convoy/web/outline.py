@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from convoy.scenario.model.interface import Value, VariableType
 from convoy.scenario.model.plan import Connection, Plan, UnitSpec
-from convoy.scenario.resolve.table_columns import table_columns
+from convoy.scenario.quantities.table_columns import table_columns
 
 _SHOWN_CHARACTERS = 200
 

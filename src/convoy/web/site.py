@@ -13,7 +13,7 @@ from convoy.errors import Unavailable
 from convoy.web.messages import Visit, failure, json_response
 from convoy.web.passes import COOKIE_S, Passes
 from convoy.web.v1.front import Front
-from convoy.wire.jobs.parent import AskBroker, Liaison
+from convoy.wire.jobs.parent import AskBroker, ChildProcess
 from convoy.wire.link.http import V1, Request, Response
 from convoy.wire.trust.identity import Certificate, Credentials, Denied, Identity
 from convoy.wire.trust.sign_outs import SignOuts
@@ -55,7 +55,7 @@ class Site:
         self._passes = Passes(broker, is_revoked)
         self._sign_outs = sign_outs
         self._v1 = Front(ask, find_token, self._ask_analyst)
-        self._liaison = Liaison(["convoy.web.analyst"], ask, Response, _discard)
+        self._child = ChildProcess(["convoy.web.analyst"], ask, Response, _discard)
         self._files = {file.name: file.read_bytes() for file in (files("convoy.web") / "static").iterdir()}
         # Browsers keep cookies by host and not by port, and one host may lead to several clusters.
         self._cookie = f"convoy-{hashlib.sha256(broker.ca.signature).hexdigest()[:8]}"
@@ -96,10 +96,10 @@ class Site:
 
     async def _ask_analyst(self, request: Request, user: Callable[[], Identity]) -> Response:
         who = user()
-        if self._liaison.errands_of(who.company) >= _OPEN_ERRANDS:
+        if self._child.errands_of(who.company) >= _OPEN_ERRANDS:
             return failure(429, f"{who.company} has {_OPEN_ERRANDS} requests open on this broker")
         visit = Visit(request.path, request.query, "gzip" in request.headers.get("accept-encoding", ""))
-        response = await self._liaison.run(who, visit)
+        response = await self._child.run(who, visit)
         try:
             user()  # the broker has caught up meanwhile, perhaps with a revocation
         except Denied:
@@ -127,7 +127,7 @@ class Site:
         except (msgspec.MsgspecError, ValueError):
             return failure(400, "send the link's token as a JSON string")
         response = self._set_cookie(self._passes.spend(link), COOKIE_S)
-        self._liaison.start()  # it gets ready while the page loads
+        self._child.start()  # it gets ready while the page loads
         return response
 
     async def _sign_out(self, request: Request) -> Response:

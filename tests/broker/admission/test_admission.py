@@ -13,6 +13,7 @@ from convoy.broker.runs import memory_budget
 from convoy.log.model import DIRECTORY
 from convoy.scenario.model import limits
 from convoy.wire.formats.packed_batch import pack_scenarios
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity
 
@@ -59,6 +60,16 @@ def test_runs_get_their_logs_only_as_they_start_and_have_the_rows_of_lockstep():
     assert [cluster.rows(run) for run in runs] == [toys.lockstep(scenario) for scenario in scenarios]
 
 
+def test_the_admitted_queue_grows_while_runs_start_quickly():
+    cluster, queued = Cluster(), []
+    runs = cluster.submit(cases(60))
+    while len(held(cluster, runs)) < 60:
+        before = len(held(cluster, runs))
+        cluster.run(0.1)
+        queued.append(len(held(cluster, runs)) - before)
+    assert 3 < max(queued) <= 9  # three at first
+
+
 def test_a_summary_counts_what_it_does_not_list_and_a_deletion_frees_all():
     cluster, scenarios = Cluster(), cases(40)
     scenarios[3] = toys.ring(SUPPLIERS, 3, error_at=2)
@@ -98,7 +109,7 @@ def test_a_pause_holds_the_runs_that_have_logs_too_and_outlasts_a_restart():
     reboot(cluster, ["b1"])
     cluster.run(10)
     assert all(s.state == "queued" and "cleo has paused" in s.notes[0] for s in cluster.status(runs))
-    assert not any(host.agent.tenants for host in cluster.hosts.values())
+    assert not any(host.agent.copies for host in cluster.hosts.values())
     assert cluster.demand(rq.Cancel(runs[0])).runs[0].state == "cancelled"
     cluster.demand(rq.Pause(batch, resumes=True))
     assert {status.state for status in cluster.finish(runs[1:])} == {"finished"}
@@ -118,7 +129,7 @@ def test_a_pause_frees_the_hosts_and_seats_of_a_run_under_way_which_later_queues
     cluster.until(lambda: cluster.status(second)[0].saved_step > 20)
     (paused,) = cluster.status(first)
     assert paused.state == "queued" and paused.saved_step < 200 and "has paused" in paused.notes[0]
-    assert {t.place.run for host in cluster.hosts.values() for t in host.agent.tenants.values()} == {*second}
+    assert {t.place.run for host in cluster.hosts.values() for t in host.agent.copies.values()} == {*second}
     cluster.demand(rq.Pause(batch_of(first), resumes=True))
     cluster.run(2)
     assert list(cluster["b1"].broker.cluster.directory.seats) == second
@@ -126,10 +137,8 @@ def test_a_pause_frees_the_hosts_and_seats_of_a_run_under_way_which_later_queues
     assert cluster.rows(first[0]) == toys.lockstep(scenario)
 
 
-@pytest.mark.parametrize(
-    "is_paused", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="bug 1710"))]
-)
-def test_a_cancelled_run_leaves_no_snapshots(is_paused):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_cancelled_run_leaves_no_snapshots(is_paused):  # bug 1710
     cluster = Cluster()
     runs = [cluster.demand(cluster.submission(cases(1, 4000), scouts=False)).runs[0].id]
     cluster.until(lambda: cluster.vault)
@@ -137,6 +146,21 @@ def test_a_cancelled_run_leaves_no_snapshots(is_paused):
     cluster.run(10)
     cluster.demand(rq.Cancel(runs[0]))
     cluster.run(10)
+    assert not cluster.vault
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1890")
+def test_a_run_that_is_cancelled_while_its_hosts_are_away_leaves_no_snapshots():
+    cluster = Cluster()
+    runs = [cluster.demand(cluster.submission(cases(1, 4000), scouts=False)).runs[0].id]
+    cluster.until(lambda: cluster.vault)
+    cluster.demand(rq.Pause(batch_of(runs)))
+    cluster.run(10)
+    cut(cluster, list(cluster.hosts))
+    cluster.demand(rq.Cancel(runs[0]))
+    cluster.run(10)
+    cut(cluster, list(cluster.hosts), False)
+    cluster.run(30)
     assert not cluster.vault
 
 
@@ -173,12 +197,12 @@ def test_waiting_runs_outlive_every_broker_that_accepted_them():
     cluster.demand(rq.Pause(batch))
     for old, new in ("b1", "b4"), ("b2", "b5"), ("b3", "b6"):
         cluster.demand(
-            rq.AddBroker(new, f"{new}:443", new),
+            admin.AddBroker(new, f"{new}:443", new),
             new.replace("4", "3").replace("5", "4").replace("6", "5"),
             OPERATOR,
         )
         cluster.start_machine(new)
-        cluster.demand(rq.RemoveBroker(old), old, OPERATOR)
+        cluster.demand(admin.RemoveBroker(old), old, OPERATOR)
         cluster.until(lambda old=old, new=new: old in cluster[new].broker.cluster.directory.removed)
         cluster[old].kill(empty_disk=True)
     cluster.demand(rq.Pause(batch, resumes=True))
@@ -233,7 +257,7 @@ def test_logs_whose_admission_an_override_undid_are_taken_in_and_not_made_twice(
     cluster.until(lambda: cluster["b1"].logs.losses)
     cluster.run(5)
     for accept in False, True:
-        cluster.demand(rq.Override([], accept), "b1", OPERATOR)
+        cluster.demand(admin.Override([], accept), "b1", OPERATOR)
     cluster.run(20)
     assert cluster.status(runs) == ends
 
@@ -246,7 +270,7 @@ def test_companies_get_places_by_their_shares_whatever_their_priorities(share, a
     for supplier in SUPPLIERS:
         cluster.start_host(f"{supplier}-1", toys.interface(supplier), seats=8)
     cluster.run(6)
-    cluster.demand(rq.SetShare(RIVAL.company, share), who=OPERATOR)
+    cluster.demand(admin.SetShare(RIVAL.company, share), who=OPERATOR)
     own = [
         run.id for run in cluster.demand(cluster.submission(cases(200, 20), priority=1000, scouts=False)).runs
     ]
@@ -256,7 +280,7 @@ def test_companies_get_places_by_their_shares_whatever_their_priorities(share, a
 
 
 def test_a_brokers_memory_goes_by_shares_whatever_the_priorities():
-    room, size_bytes = memory_budget.Room(), memory_budget.BUDGET_BYTES // 8
+    room, size_bytes = memory_budget.MemoryBudget(), memory_budget.BUDGET_BYTES // 8
     room.shares, held = {"b": 3.0}, []
     for company, priority in ("a", 1000), ("b", 0):
         for n in range(100):

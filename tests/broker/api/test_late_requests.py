@@ -8,6 +8,7 @@ from support.front import CUSTOMER, OPERATOR, RIVAL, Cluster, batch_of, ring
 from convoy.broker.directory import outcomes
 from convoy.broker.directory.entries import Deleted
 from convoy.wire.formats.packed_batch import pack_scenarios
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity
 
@@ -15,7 +16,7 @@ COLLEAGUE = Identity("customer", "korvath", "cy")
 
 
 def ticketed(cluster, request, at=None, who=CUSTOMER):
-    issued = cluster.demand(rq.GetTicket(isinstance(request, rq.Override)), at, who)
+    issued = cluster.demand(rq.GetTicket(isinstance(request, admin.Override)), at, who)
     return structs.replace(request, ticket=issued.ticket)
 
 
@@ -41,13 +42,13 @@ def test_a_refused_deletion_stays_refused_when_the_run_has_ended():
 @pytest.mark.parametrize("seed", range(12))
 def test_a_broker_that_is_paused_at_any_point_of_a_request_agrees_with_the_others(seed):
     cluster = Cluster(seed)
-    request = ticketed(cluster, rq.SetRetention(1e-9), who=OPERATOR)
+    request = ticketed(cluster, admin.SetRetention(1e-9), who=OPERATOR)
     slow = cluster.begin(request, "b1", OPERATOR)
     cluster.run(0.002 * seed)
     cluster["b1"].process.pause()
     cluster.run(3)
     answer = cluster.demand(request, "b2", OPERATOR)
-    cluster.demand(rq.SetRetention(None), "b2", OPERATOR)
+    cluster.demand(admin.SetRetention(None), "b2", OPERATOR)
     cluster["b1"].process.resume()
     cluster.run(10)
     assert slow.value == answer or not slow.value.refused
@@ -68,9 +69,9 @@ def test_a_refused_batch_is_not_accepted_once_its_model_exists():
 def test_a_request_that_was_given_up_cannot_undo_a_later_one():
     cluster = Cluster()
     runs = cluster.submit([ring(1000)])
-    setting = ticketed(cluster, rq.SetRetention(1e-9), who=OPERATOR)
+    setting = ticketed(cluster, admin.SetRetention(1e-9), who=OPERATOR)
     deletion = ticketed(cluster, rq.Delete(runs[0]))
-    cluster.demand(rq.SetRetention(None), who=OPERATOR)
+    cluster.demand(admin.SetRetention(None), who=OPERATOR)
     cluster.refusal(rq.Delete(batch_of(runs)))
     cluster.demand(rq.Cancel(runs[0]))
     assert cluster.ask(setting, who=OPERATOR) == cluster.ask(deletion) == rq.Void()
@@ -97,9 +98,9 @@ def test_another_company_can_neither_use_nor_void_a_ticket():
 
 def test_a_late_revocation_does_not_void_the_invitation_that_followed_it():
     cluster = Cluster()
-    request = ticketed(cluster, rq.Revoke("korvath"), who=OPERATOR)
+    request = ticketed(cluster, admin.Revoke("korvath"), who=OPERATOR)
     answer = cluster.demand(request, "b1", OPERATOR)
-    cluster.demand(rq.Invite("0" * 64, "customer", "korvath", cluster.unix_s + 100), who=OPERATOR)
+    cluster.demand(admin.Invite("0" * 64, "customer", "korvath", cluster.unix_s + 100), who=OPERATOR)
     assert cluster.demand(request, "b2", OPERATOR) == answer
     joined = cluster["b3"].broker.redeem("0" * 64, "cy", "key")
     cluster.run(1)
@@ -108,7 +109,7 @@ def test_a_late_revocation_does_not_void_the_invitation_that_followed_it():
 
 def test_a_refused_override_stays_refused_when_the_broker_dies():
     cluster = Cluster()
-    refused, unsent = (ticketed(cluster, rq.Override(["b3"], True), "b1", OPERATOR) for _ in range(2))
+    refused, unsent = (ticketed(cluster, admin.Override(["b3"], True), "b1", OPERATOR) for _ in range(2))
     assert not cluster.ask(refused, "b2", OPERATOR).refused  # only the ticket's broker may say
     text = cluster.refusal(refused, "b1", OPERATOR)
     cluster["b3"].kill()
@@ -123,9 +124,9 @@ def test_a_refused_override_stays_refused_when_the_broker_dies():
 def test_a_ticket_older_than_the_directorys_memory_is_never_granted(monkeypatch):
     monkeypatch.setattr(outcomes, "REMEMBERED", 2)
     cluster = Cluster()
-    request = ticketed(cluster, rq.SetRetention(5), who=OPERATOR)
+    request = ticketed(cluster, admin.SetRetention(5), who=OPERATOR)
     cluster.demand(request, who=OPERATOR)
-    cluster.demand(rq.SetRetention(7), who=OPERATOR)
+    cluster.demand(admin.SetRetention(7), who=OPERATOR)
     for _ in range(2):
         cluster.submit([ring()])
     assert not cluster.ask(request, who=OPERATOR).refused

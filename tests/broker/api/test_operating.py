@@ -6,6 +6,7 @@ from support.front import OPERATOR, Cluster, batch_of, ring
 
 from convoy.log.model import DIRECTORY
 from convoy.log.replication import Replication
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
@@ -14,7 +15,7 @@ def listed(cluster, at=None):
 
 
 def add(cluster, name):
-    cluster.demand(rq.AddBroker(name, f"{name}:443", name), who=OPERATOR)
+    cluster.demand(admin.AddBroker(name, f"{name}:443", name), who=OPERATOR)
     cluster.start_machine(name)
 
 
@@ -54,9 +55,9 @@ def test_a_replaced_brokers_logs_move_while_runs_go_on(dead):
     cluster.finish(runs[:40])
     if dead:
         cluster["b1"].kill()
-    assert "add another first" in cluster.refusal(rq.RemoveBroker("b1"), who=OPERATOR)
+    assert "add another first" in cluster.refusal(admin.RemoveBroker("b1"), who=OPERATOR)
     add(cluster, "b4")
-    cluster.demand(rq.RemoveBroker("b1"), "b2", OPERATOR)
+    cluster.demand(admin.RemoveBroker("b1"), "b2", OPERATOR)
     cluster.until(lambda: "b1" not in cluster["b2"].broker.cluster.directory.brokers, 20)
     assert cluster["b4"].runs() == set(runs) and "b4" in cluster["b4"].logs.members(DIRECTORY)
     for name in ("b1", "b2"):
@@ -65,7 +66,7 @@ def test_a_replaced_brokers_logs_move_while_runs_go_on(dead):
     runs += cluster.submit([ring(2)])
     assert {status.state for status in cluster.finish(runs)} == {"finished"}
     assert cluster.rows(runs[42], "b4") == toys.lockstep(ring(300))
-    assert "never used again" in cluster.refusal(rq.AddBroker("b1", "new:443", "new"), who=OPERATOR)
+    assert "never used again" in cluster.refusal(admin.AddBroker("b1", "new:443", "new"), who=OPERATOR)
 
 
 def test_a_leaving_broker_is_not_forgotten_while_a_change_of_members_may_need_its_vote(monkeypatch):
@@ -78,7 +79,7 @@ def test_a_leaving_broker_is_not_forgotten_while_a_change_of_members_may_need_it
 
     monkeypatch.setattr(Replication, "_next_step", stop_halfway)
     add(cluster, "b4")
-    cluster.demand(rq.RemoveBroker("b1"), "b2", OPERATOR)
+    cluster.demand(admin.RemoveBroker("b1"), "b2", OPERATOR)
     cluster.run(8)
     assert "b1" in listed(cluster, "b2")
     monkeypatch.undo()
@@ -164,7 +165,7 @@ def test_a_run_that_full_disks_have_stalled_can_be_deleted_and_frees_its_hosts()
         machine.disk.nearly_full = True
     cluster.run(2)
     cluster.demand(rq.Delete(run))
-    cluster.until(lambda: not any(host.agent.tenants for host in cluster.hosts.values()), 10)
+    cluster.until(lambda: not any(host.agent.copies for host in cluster.hosts.values()), 10)
     assert not any(machine.runs() for machine in cluster.machines.values())
 
 
@@ -219,16 +220,16 @@ def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
     cluster = Cluster()
     runs = cluster.submit([ring(100)])
     cluster.run(2)
-    assert "is up" in cluster.refusal(rq.Override(["b1"], True), who=OPERATOR)
+    assert "is up" in cluster.refusal(admin.Override(["b1"], True), who=OPERATOR)
     for name in ("b1", "b2"):
         cluster[name].kill()
     cluster.run(1)
-    assert "no broker" in cluster.refusal(rq.Override(["b7"], True), who=OPERATOR)
-    statement = cluster.demand(rq.Override(["b1", "b2"]), who=OPERATOR).text
+    assert "no broker" in cluster.refusal(admin.Override(["b7"], True), who=OPERATOR)
+    statement = cluster.demand(admin.Override(["b1", "b2"]), who=OPERATOR).text
     assert runs[0] in statement and "directory may lose" in statement and "Nothing was changed" in statement
     cluster.run(3)
     assert [(s.state, s.waiting_for) for s in cluster.status(runs)] == [("stalled", ["b1", "b2"])]
-    cluster.demand(rq.Override(["b1", "b2"], True), who=OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], True), who=OPERATOR)
     runs += cluster.submit([ring(100)])
     add(cluster, "b4")
     add(cluster, "b5")
@@ -245,7 +246,7 @@ def test_a_run_whose_replicas_are_all_written_off_fails_and_can_be_deleted():
     for name in holders:
         cluster[name].kill()
     cluster.run(2)
-    assert "and fail" in cluster.demand(rq.Override(holders, True), who=OPERATOR).text
+    assert "and fail" in cluster.demand(admin.Override(holders, True), who=OPERATOR).text
     cluster.run(5)
     assert "was lost" in cluster.status(runs)[0].error
     cluster.demand(rq.Delete(runs[0]))
@@ -264,14 +265,14 @@ def test_all_brokers_agree_on_the_directory_after_an_override(follower_is_down):
         cluster["b4"].process.pause()
     cluster.network.heal()
     cluster.run(3)
-    cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
     cluster.run(3)
     if follower_is_down:
-        assert "waiting for b4, b5" in cluster.ask(rq.SetRetention(30), "b3", OPERATOR).text
+        assert "waiting for b4, b5" in cluster.ask(admin.SetRetention(30), "b3", OPERATOR).text
         cluster["b4"].process.resume()
         cluster["b5"].boot()
     for _ in range(3):
-        cluster.demand(rq.SetRetention(30), "b3", OPERATOR)
+        cluster.demand(admin.SetRetention(30), "b3", OPERATOR)
     cluster.run(5)
     runs = cluster.submit([ring(2)], "b3")
     cluster.finish(runs)
@@ -288,7 +289,7 @@ def test_the_directory_goes_on_from_a_follower_when_all_its_members_are_written_
     for name in ("b1", "b2", "b3"):
         cluster[name].kill()
     cluster.run(2)
-    cluster.demand(rq.Override(["b1", "b2", "b3"], True), who=OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2", "b3"], True), who=OPERATOR)
     cluster.until(lambda: listed(cluster) == ["b4"])
     assert [status.state for status in cluster.finish(cluster.submit([ring(2)]))] == ["finished"]
     assert batch_of(runs) in cluster["b4"].broker.cluster.directory.batches
@@ -312,16 +313,16 @@ def test_a_broker_that_was_never_added_leaves_an_override_to_the_others():
         cluster[name].kill()
     cluster.start_machine("b4")
     cluster.run(3)
-    reply = cluster.ask(rq.Override(["b1", "b2"], True), "b4", OPERATOR)
+    reply = cluster.ask(admin.Override(["b1", "b2"], True), "b4", OPERATOR)
     assert isinstance(reply, rq.Failure) and not reply.refused
-    assert "Done" in cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR).text
+    assert "Done" in cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR).text
 
 
 def test_a_broker_keeps_the_machine_and_public_address_that_a_later_add_leaves_out():
     cluster = Cluster()
 
     def added(*fields):
-        return cluster.demand(rq.AddBroker(*fields), who=OPERATOR).text
+        return cluster.demand(admin.AddBroker(*fields), who=OPERATOR).text
 
     assert "the machine north;" in added("n1", "10.0.0.1:1", "north", "north.example:1")
     assert added("n2", "10.0.0.1:2").endswith("the machine north")

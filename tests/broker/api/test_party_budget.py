@@ -17,6 +17,7 @@ from convoy.broker.base.tasks import Future
 from convoy.wire.link import parcels
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.stepping import Reading, Strays
 
@@ -38,7 +39,9 @@ class Front:
 
     async def connect(self, name):
         heard = Recorder()
-        return await dial(None, self.address, self._credentials[name], heard, rq.AnyReply, Route("")), heard
+        return await dial(
+            None, self.address, self._credentials[name], heard, admin.AnyReply, Route("")
+        ), heard
 
 
 @asynccontextmanager
@@ -142,7 +145,7 @@ def test_hosts_messages_beyond_the_budget_are_taken_at_once_and_in_order(monkeyp
         taken, handler = [], links.HostLinks()
         handler.broker = Mock(from_host=lambda host, message, now_s: taken.append(message.copy))
         handler.broker.held.inherited_steps = {}
-        handler.right_of_way.holding = True
+        handler.takeover_priority.holding = True
         link = Mock(closed=False, parcel_bytes=30 * KIB, parcel_messages=1)
         for number in range(10):
             handler.received(link, Reading(str(number), b"", False))

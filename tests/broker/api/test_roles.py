@@ -6,6 +6,7 @@ from support import toys
 from support.front import CUSTOMER, OPERATOR, RIVAL, Cluster, batch_of, ring
 
 from convoy.errors import Refused
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.hosting import Offer, Offered
 from convoy.wire.trust.identity import Identity
@@ -41,13 +42,13 @@ def test_a_customer_sees_and_runs_only_the_models_shared_with_it():
 @pytest.mark.parametrize(
     "order",
     [
-        rq.AddBroker("b4", "b4:443", "m4"),
-        rq.RemoveBroker("b1"),
-        rq.Override(["b1"], True),
-        rq.SetRetention(1),
-        rq.Invite(TOKEN, "operator", "korvath", 2e9),
-        rq.Revoke("ash"),
-        rq.SetMetricsToken(TOKEN),
+        admin.AddBroker("b4", "b4:443", "m4"),
+        admin.RemoveBroker("b1"),
+        admin.Override(["b1"], True),
+        admin.SetRetention(1),
+        admin.Invite(TOKEN, "operator", "korvath", 2e9),
+        admin.Revoke("ash"),
+        admin.SetMetricsToken(TOKEN),
     ],
 )
 def test_only_an_operator_administers(order):
@@ -75,7 +76,7 @@ def test_a_broker_that_was_told_of_other_founders_is_turned_away():
 
 def invited(uses=1, company="cedar"):
     cluster = Cluster()
-    cluster.demand(rq.Invite(TOKEN, "host", company, cluster.unix_s + 60, uses), who=OPERATOR)
+    cluster.demand(admin.Invite(TOKEN, "host", company, cluster.unix_s + 60, uses), who=OPERATOR)
     return cluster
 
 
@@ -109,10 +110,12 @@ def test_an_invitation_must_be_known_and_current_and_the_name_free():
 def test_a_revoked_host_cannot_use_its_invitation_again_but_its_name_is_free():
     cluster = invited(uses=5)
     redeem(cluster, "cedar-1", "key")
-    assert 'did you mean "cedar"' in cluster.demand(rq.Revoke("ceder"), who=OPERATOR).text
-    assert 'did you mean "ash-1"' in cluster.demand(rq.Revoke("ash", "ash1"), who=OPERATOR).text
-    assert cluster.demand(rq.Revoke("cedar", "cedar-1"), who=OPERATOR).text.endswith("from `convoy deploy`")
+    assert 'did you mean "cedar"' in cluster.demand(admin.Revoke("ceder"), who=OPERATOR).text
+    assert 'did you mean "ash-1"' in cluster.demand(admin.Revoke("ash", "ash1"), who=OPERATOR).text
+    assert cluster.demand(admin.Revoke("cedar", "cedar-1"), who=OPERATOR).text.endswith(
+        "from `convoy deploy`"
+    )
     assert "revoked" in str(redeem(cluster, "cedar-1", "key"))
     assert "revoked" in str(redeem(cluster, "cedar-2", "key"))
-    cluster.demand(rq.Invite("b" * 64, "host", "cedar", cluster.unix_s + 60), who=OPERATOR)
+    cluster.demand(admin.Invite("b" * 64, "host", "cedar", cluster.unix_s + 60), who=OPERATOR)
     assert isinstance(redeem(cluster, "cedar-1", "new key", token="b" * 64), Holder)

@@ -4,6 +4,7 @@ import pytest
 from support.front import OPERATOR, Cluster, ring
 
 from convoy.master.placement import hosts
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity
 
@@ -67,7 +68,7 @@ def test_a_name_passes_to_another_supplier_once_its_host_is_revoked_and_has_no_g
     cluster.hosts["ash-1"].kill()
     cluster.run(5)
     assert not any(machine.broker.admits(namesake) for machine in cluster.machines.values())
-    cluster.demand(rq.Revoke("ash", "ash-1"), who=OPERATOR)
+    cluster.demand(admin.Revoke("ash", "ash-1"), who=OPERATOR)
     cluster.run(1)
     assert all(m.broker.admits(namesake) == (m.broker is not master) for m in cluster.machines.values())
     cluster.demand(rq.Cancel(run))

@@ -6,6 +6,7 @@ import pytest
 from support.front import OPERATOR, Cluster
 
 from convoy.broker.api.tokens import Tokens
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import DAY_S, Identity
 from convoy.wire.trust.tokens import token_id
@@ -26,12 +27,12 @@ def test_a_token_ends(end):
     if end == "its revocation":
         cluster.demand(rq.RevokeToken(token_id(HASH)), who=OPERATOR)
     if end == "its owner's":
-        cluster.demand(rq.Revoke("korvath", "ada"), who=OPERATOR)
+        cluster.demand(admin.Revoke("korvath", "ada"), who=OPERATOR)
     if end == "an accepted loss":
         for name in "b2", "b3":
             cluster[name].kill()
         cluster.run(10)
-        cluster.demand(rq.Override(["b2", "b3"], True), "b1", OPERATOR)
+        cluster.demand(admin.Override(["b2", "b3"], True), "b1", OPERATOR)
     cluster.run(6)
     assert tokens.find(HASH) is None
 

@@ -9,6 +9,7 @@ from support.restores import back_up, cut, reboot
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.directory.entries import Deleted
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import Identity
@@ -137,7 +138,7 @@ def test_a_run_that_a_restore_leaves_on_no_disk_is_found_in_the_archive():
     cluster.run(2)
     reboot(cluster, list(backups), backups)
     cluster.run(15)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     cluster.run(20)
     assert [cluster.rows(run) for run in runs] == [toys.lockstep(ring(5))] * 4
 
@@ -150,7 +151,7 @@ def test_a_forgotten_batch_outlasts_an_archive_that_looks_empty_for_a_while():
     reboot(cluster, list(backups), backups)
     cluster["b1"].logs.delete(runs[0])
     cluster.run(15)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     cluster.run(10)
     store.objects = objects
     cluster.run(10)
@@ -168,7 +169,7 @@ def test_runs_that_seemed_deleted_come_back_as_files_are_copied_in_but_a_deleted
     for run in runs[:2]:
         cluster["b1"].logs.delete(run)
     cluster.run(15)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     await_archiving(cluster)
     assert [each.id for each in cluster.status()] == runs[2:]
     for key in sorted(objects, reverse=True):
@@ -185,7 +186,7 @@ def batches(cluster):
 @pytest.mark.parametrize("kind", [Cluster, ArchivingCluster])
 def test_the_retention_counts_from_the_end_and_spares_a_batch_while_it_is_kept(kind):
     cluster = kind()
-    cluster.demand(rq.SetRetention(40 / DAY_S), who=OPERATOR)
+    cluster.demand(admin.SetRetention(40 / DAY_S), who=OPERATOR)
     kept, other = (batch_of([cluster.finish(cluster.submit([ring(1)]))[0].id]) for _ in range(2))
     assert cluster.refusal(rq.Keep(kept), who=RIVAL) and "whole batch" in cluster.refusal(
         rq.Keep(f"{kept}-1")
@@ -205,13 +206,13 @@ def test_the_retention_counts_from_the_end_and_spares_a_batch_while_it_is_kept(k
 
 
 def test_figures_outlast_rows_and_a_keep_that_comes_as_they_are_worked_out_saves_the_rows():
-    assert "only an archive" in Cluster().refusal(rq.SetRetention(2, 1), who=OPERATOR)
+    assert "only an archive" in Cluster().refusal(admin.SetRetention(2, 1), who=OPERATOR)
     cluster, judgement, asked = ArchivingCluster(), Future(), []
     for machine in cluster.machines.values():
         machine.broker.verdicts.judge = lambda case: asked.append(case) or judgement
     [run] = archived(cluster, [ring(5)])
-    assert "fewer" in cluster.refusal(rq.SetRetention(1, 1), who=OPERATOR)
-    cluster.demand(rq.SetRetention(1, 20 / DAY_S), who=OPERATOR)
+    assert "fewer" in cluster.refusal(admin.SetRetention(1, 1), who=OPERATOR)
+    cluster.demand(admin.SetRetention(1, 20 / DAY_S), who=OPERATOR)
     cluster.until(lambda: asked)
     cluster.demand(rq.Keep(batch_of([run])))
     judgement.set(Judgement(step_s=7.0))

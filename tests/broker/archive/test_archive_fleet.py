@@ -4,7 +4,6 @@ import hashlib
 import json
 import shutil
 import struct
-import time
 import zipfile
 
 import numpy as np
@@ -14,6 +13,7 @@ import zstandard
 from msgspec import msgpack, to_builtins
 from support.fleets import Night
 from support.supplier import BUCKET, NO_WEED, WEED, seaweedfs
+from support.waiting import until
 from support.web import Visitor
 
 from convoy.broker.archive import settings
@@ -23,13 +23,6 @@ from convoy.examples.write import make, save
 from convoy.fleet.fleet import Fleet
 from convoy.scenario.model import toml_file
 from convoy.wire.messages import requests as rq
-
-
-def until(condition):
-    deadline_s = time.monotonic() + 90
-    while not condition():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.2)
 
 
 def read_as_documented(folder, number):
@@ -77,8 +70,8 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             runs = client.wait(batch := client.submit(scenarios).batch)
             report = client.report(batch)
             assert client.request(rq.GetJob(runs[0].id)).job.shared and report.runs[0].checks
-            until(lambda: not any(each.logs for each in client.request(rq.GetBrokers()).brokers))
-            until(lambda: client.batches()[0].is_archived)
+            until(lambda: not any(each.logs for each in client.request(rq.GetBrokers()).brokers), 90)
+            until(lambda: client.batches()[0].is_archived, 90)
             name, cells = read_as_documented(folder / batch, 2)
             shutil.rmtree(folder / batch)
             assert client.result(runs[1]).table()[name].to_numpy().tobytes() == cells
@@ -90,7 +83,7 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
 
             night.convoy("keep", again[0].batch)
             night.convoy("broker", "retention", 1, "--rows", 1e-6, "--profile", operator)
-            until(lambda: not any(entry.name.startswith("rows") for entry in bucket.list(batch)))
+            until(lambda: not any(entry.name.startswith("rows") for entry in bucket.list(batch)), 90)
             assert client.report(batch).runs == report.runs
             assert "figures only" in night.convoy("batches").stdout
             assert (
@@ -98,7 +91,7 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             )
             night.assert_matches_reference(again)
             client.delete(batch)
-            until(lambda: not (folder / batch).exists() and not list(bucket.list(batch)))
+            until(lambda: not (folder / batch).exists() and not list(bucket.list(batch)), 90)
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ from support.front import OPERATOR, Cluster, ring
 from convoy.broker.cluster.clock import Clock
 from convoy.broker.directory.entries import Counted
 from convoy.broker.directory.running_time import RunningTime
-from convoy.wire.messages import requests as rq
+from convoy.wire.messages import admin
 
 DAY_S = 86_400
 
@@ -19,7 +19,7 @@ def skew(cluster, name, days):
 
 def retaining():
     cluster = Cluster()
-    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+    cluster.demand(admin.SetRetention(30), who=OPERATOR)
     return cluster
 
 
@@ -67,7 +67,7 @@ def test_a_machine_has_one_vote_on_the_date_however_many_brokers_it_runs(caplog)
 
 def test_two_slow_clocks_beside_two_dead_brokers_delete_nothing():
     cluster = Cluster(brokers=5, replicas=5)
-    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+    cluster.demand(admin.SetRetention(30), who=OPERATOR)
     for machine in cluster.machines.values():
         machine.kill()
     for name in "b1", "b2", "b3":
@@ -85,7 +85,7 @@ def test_two_slow_clocks_beside_two_dead_brokers_delete_nothing():
 def with_an_old_date(period_s, **options):
     """A cluster with one batch that has just ended, and is overdue by the date."""
     cluster = Cluster(**options)
-    cluster.demand(rq.SetRetention(period_s / DAY_S), who=OPERATOR)
+    cluster.demand(admin.SetRetention(period_s / DAY_S), who=OPERATOR)
     cluster.finish(cluster.submit([ring(2)]))
     cluster.unix_offset_s += DAY_S
     return cluster
@@ -135,9 +135,9 @@ def test_the_count_outlives_every_broker_that_held_the_batch():
     due_s = cluster.now_s + 120
     cluster.run(60)
     for old, new in ("b1", "b4"), ("b2", "b5"), ("b3", "b6"):
-        cluster.demand(rq.AddBroker(new, f"{new}:443", new), who=OPERATOR)
+        cluster.demand(admin.AddBroker(new, f"{new}:443", new), who=OPERATOR)
         cluster.start_machine(new)
-        cluster.demand(rq.RemoveBroker(old), old, OPERATOR)
+        cluster.demand(admin.RemoveBroker(old), old, OPERATOR)
         cluster.until(lambda old=old, new=new: old in cluster[new].broker.cluster.directory.removed)
         cluster[old].kill()
     cluster.run(due_s - 1 - cluster.now_s)
@@ -158,9 +158,9 @@ def test_a_late_count_and_an_undone_end_earn_a_batch_no_time():
 
 def test_a_clock_that_is_ahead_ends_no_invitation():
     cluster, token = Cluster(), "a" * 64
-    cluster.demand(rq.Invite(token, "customer", "korvath", cluster.unix_s + DAY_S), who=OPERATOR)
+    cluster.demand(admin.Invite(token, "customer", "korvath", cluster.unix_s + DAY_S), who=OPERATOR)
     skew(cluster, "b1", 2)
-    assert cluster.demand(rq.GetMembers(), "b1", OPERATOR).invitations
+    assert cluster.demand(admin.GetMembers(), "b1", OPERATOR).invitations
     granted = cluster["b1"].broker.redeem(token, "newcomer", "b" * 64)
     cluster.until(lambda: granted.done)
     assert granted.value.name == "newcomer"
@@ -170,7 +170,7 @@ def test_a_clock_that_is_ahead_ends_no_invitation():
 @pytest.mark.parametrize("wrong", ["ahead", "ahead at a reboot", "ahead at the setting", "behind at the end"])
 def test_the_clock_of_a_lone_machine_deletes_nothing(brokers, replicas, wrong):
     cluster = Cluster(brokers=brokers, replicas=replicas, machine_of=lambda _: "one")
-    cluster.demand(rq.SetRetention(None if wrong == "ahead at the setting" else 30), who=OPERATOR)
+    cluster.demand(admin.SetRetention(None if wrong == "ahead at the setting" else 30), who=OPERATOR)
     cluster.unix_offset_s -= 31 * DAY_S
     runs = cluster.submit([ring(2)])
     cluster.finish(runs)
@@ -179,7 +179,7 @@ def test_the_clock_of_a_lone_machine_deletes_nothing(brokers, replicas, wrong):
     if wrong == "ahead at a reboot":
         restart(cluster)
     cluster.run(5)
-    cluster.demand(rq.SetRetention(30), who=OPERATOR)
+    cluster.demand(admin.SetRetention(30), who=OPERATOR)
     cluster.run(45)
     assert [status.id for status in cluster.status()] == runs
 
@@ -193,7 +193,7 @@ def restart(cluster):
 
 def test_a_lone_broker_deletes_a_batch_that_it_has_seen_age_over_several_starts():
     cluster = Cluster(brokers=1, replicas=1)
-    cluster.demand(rq.SetRetention(200 / DAY_S), who=OPERATOR)
+    cluster.demand(admin.SetRetention(200 / DAY_S), who=OPERATOR)
     cluster.run(300)
     cluster.finish(cluster.submit([ring(2)]))
     cluster.unix_offset_s += DAY_S

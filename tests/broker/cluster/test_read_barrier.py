@@ -5,6 +5,7 @@ from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
 
 from convoy.wire.formats.packed_batch import pack_scenarios
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
@@ -87,8 +88,8 @@ def test_a_request_ends_when_catching_up_has_revoked_its_caller():
     cluster, run = with_an_ended_run()
     ticket = cluster.demand(rq.GetTicket()).ticket
     cluster.network.cut(["b3"], ["b1", "b2"])
-    cluster.demand(rq.Revoke(CUSTOMER.company, CUSTOMER.name), "b1", OPERATOR)
-    revocations = cluster["b3"].broker.cluster.directory.register.revocations
+    cluster.demand(admin.Revoke(CUSTOMER.company, CUSTOMER.name), "b1", OPERATOR)
+    revocations = cluster["b3"].broker.cluster.directory.identities.revocations
     assert not revocations
     cluster.network.heal()
     reply = cluster["b3"].broker.ask(CUSTOMER, rq.Delete(run, ticket=ticket), gone=lambda: bool(revocations))
@@ -107,7 +108,7 @@ def test_results_can_be_exported_once_all_the_directorys_members_are_written_off
         cluster[name].kill()
     cluster.run(3)
     assert cannot_tell(cluster.ask(rq.GetRows(run), "b4"))
-    cluster.demand(rq.Override(["b1", "b2", "b3"], accept_loss=True), "b4", OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2", "b3"], accept_loss=True), "b4", OPERATOR)
     cluster.run(3)
     for broker in "b4", "b5":
         assert cluster.status([run], broker)[0].state == "finished"

@@ -10,6 +10,7 @@ from support.front import SUPPLIERS, Cluster
 from convoy.log import peers
 from convoy.log.model import DIRECTORY
 from convoy.master.placement.host import REST_S
+from convoy.wire.messages import requests as rq
 
 
 def at_rest(seed=0, **options):
@@ -77,7 +78,7 @@ def test_hosts_at_rest_do_not_vouch_for_a_broker_that_is_cut_off_from_all():
     for host in cluster.hosts.values():
         silence(host)
     cluster.run(4)
-    assert cluster["b1"].broker._probation.footing == "absent"
+    assert cluster["b1"].broker._startup_check.state == "absent"
 
 
 def resting_peers(cluster, broker):
@@ -92,12 +93,38 @@ def test_brokers_rest_with_all_but_those_that_share_a_log_and_miss_those_as_soon
     master = cluster.status([run])[0].master
     members, directory = (set(cluster[master].logs.members(log)) for log in (run, DIRECTORY))
     idle = min(set(cluster.live()) - members - directory)
-    assert resting_peers(cluster, idle) == set(cluster.live()) - directory - {idle}
-    assert not any(resting_peers(cluster, name) & members for name in members)
+    assert resting_peers(cluster, idle) == set(cluster.live()) - {idle}
+    assert not any(resting_peers(cluster, name) & each for each in (members, directory) for name in each)
     for name in master, idle:
         cluster[name].process.pause()
     cluster.until(lambda: all(master not in cluster[name].logs.alive() for name in members - {master}), 1.0)
     cluster.until(lambda: all(idle not in cluster[name].logs.alive() for name in members - {master}), 1.2)
+
+
+def follower(cluster):
+    """A broker that is no member of the directory."""
+    return min(set(cluster.live()) - set(cluster["b1"].logs.members(DIRECTORY)))
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75])
+def test_a_broker_that_rests_misses_the_directorys_master_in_a_second_once_it_needs_it(phase_s):
+    cluster = at_rest(brokers=12)
+    cluster.run(phase_s)
+    logs = cluster[name := follower(cluster)].logs
+    cluster[master := logs.master(DIRECTORY)].process.pause()
+    cluster.begin(rq.GetStatus([]), name)
+    cluster.until(lambda: master not in logs.alive(), 1.0)
+
+
+@pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75])
+def test_a_broker_that_rests_is_in_doubt_as_soon_as_any_when_it_is_cut_off(phase_s):
+    cluster = at_rest(brokers=12)
+    cluster.run(phase_s)
+    cluster.network.cut([name := follower(cluster)], cluster.live())
+    for host in cluster.hosts.values():
+        silence(host, [name])
+    cluster.run(4)
+    assert cluster[name].broker._startup_check.state == "absent"
 
 
 @pytest.mark.parametrize("seed", range(3))

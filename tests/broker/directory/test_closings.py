@@ -1,4 +1,4 @@
-"""What a supplier has closed stays closed until it reopens it: the directory and hosts' rulebooks alone."""
+"""What a supplier has closed stays closed until it reopens it: the directory and hosts' watchers alone."""
 
 from functools import partial
 
@@ -10,7 +10,7 @@ from support.closings import PolicyHost, recorded
 from convoy.broker.directory import closings
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.entries import AnyEntry, GenerationBegun, Invited, ModelKnown, Revoked, Stated
-from convoy.broker.directory.identities import Register
+from convoy.broker.directory.identities import Identities
 from convoy.broker.directory.state import Directory
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire.messages.access_policy import Shared, Statement, Terms, narrowed
@@ -61,7 +61,7 @@ class Supplier:
     def settle(self, *_acts):
         statements = self.catalogue.statements
         for host in [each for each in self.hosts.values() if each not in self.down] * 3:
-            host.rulebook.hear("b1", statements.greet("ash", host.name), ["b1"])
+            host.watcher.hear("b1", statements.greet("ash", host.name), ["b1"])
             statements.hear("ash", host.name, host.statement)
             self.save(*statements.news())
             host.store()
@@ -77,9 +77,9 @@ def test_one_host_closes_a_model_and_the_same_edit_undone_opens_it(ash):
     ash.settle(one.edit(""))
     ash.settle(two.edit("abc"))
     assert ash.open() == two.serves() == ""
-    assert "limited by ash-1" in two.rulebook.closed["toy"][0]
+    assert "limited by ash-1" in two.watcher.closed["toy"][0]
     ash.settle(one.edit("abc"))
-    assert ash.open("1") == two.serves() == "abc" and not two.rulebook.closed
+    assert ash.open("1") == two.serves() == "abc" and not two.watcher.closed
 
 
 @pytest.mark.parametrize("restored", [("credentials", "data"), ("credentials",), ("data",), ()])
@@ -110,7 +110,7 @@ def test_reopen_lifts_a_closing_whatever_has_become_of_its_host(ash, closer):
         one.disk = backup | ({"data": None, "credentials": None} if closer == "is emptied" else {})
         ash.settle(one.start(), ash.down.clear())
         assert (two.serves(), one.serves()) == ("ab", "")
-        assert "reopened on another host" in one.rulebook.problems["toy"]
+        assert "reopened on another host" in one.watcher.problems["toy"]
         ash.settle(one.edit("ab"))
         assert one.serves() == "ab"
 
@@ -121,7 +121,7 @@ def test_a_restored_host_that_first_hears_a_lagging_broker_closes_nothing_again(
     backup, lagging = dict(one.disk), ash.catalogue.statements.greet("ash", one.name)
     ash.settle(one.edit("ab"))
     one.disk = backup
-    ash.settle(one.start(), one.rulebook.hear("b2", lagging, ["b2"]))
+    ash.settle(one.start(), one.watcher.hear("b2", lagging, ["b2"]))
     assert ash.open() == "ab"
 
 
@@ -170,7 +170,7 @@ def test_a_build_stays_closed_though_no_broker_saw_its_model_closed(ash):
     one, two = ash.hosts.values()
     ash.settle(one.edit(""), one.install("2"), one.edit("ab"))
     assert (one.serves(), two.serves()) == ("ab", "")
-    assert "keeps the limits with which it left ash-1" in two.rulebook.closed["toy"][0]
+    assert "keeps the limits with which it left ash-1" in two.watcher.closed["toy"][0]
     ash.settle(one.install("1"))
     assert one.serves() == "", "a file that comes back is no act"
     ash.settle(one.reopen())
@@ -234,33 +234,47 @@ def test_an_accepted_loss_opens_no_closed_build(ash, closer, other):  # bug 842
     ash.accept_loss(backup)
     if closer == "is revoked":
         ash.settle(ash.revoke(one))
-    if ash.down:
-        assert two.serves() == "" and "ash-1" in two.rulebook.problems["toy"]
-    if closer in ("is gone", "is revoked"):
-        ash.settle(ash.add("ash-3", build="3").reopen())
-        assert (two.serves(), ash.hosts["ash-3"].serves()) == ("", "ab")
-    else:
+    assert two.serves() == "" and "reopen" in two.watcher.problems["toy"]
+    if closer not in ("is gone", "is revoked"):
         ash.settle(ash.down.clear())
-        assert two.serves() == "a"
+        assert one.serves() == two.serves() == ""
+        assert ash.open("1") == "a" or closer in ("is emptied", "is restored")  # those may have forgotten
+    ash.settle(ash.add("ash-3", build="3").reopen())
+    assert (two.serves(), ash.hosts["ash-3"].serves()) == ("", "ab")
     ash.settle(two.reopen())
     assert two.serves() == "ab"
 
 
-def test_a_loss_waits_for_a_host_that_only_another_host_knows_of(ash):
-    backup, hosts = list(ash.log), set(ash.hosts.values())
-    late = ash.add("ash-3")
-    ash.down = hosts
+def test_a_host_that_comes_after_the_reopening_closes_again_and_its_unknown_build_waits(ash):
+    backup, (one, two) = list(ash.log), ash.hosts.values()
+    late = ash.add("ash-3", build="3")
     ash.settle(late.edit("a"))
     ash.down = {late}
     ash.accept_loss(backup)
+    ash.settle(one.reopen())
     ash.accept_loss(list(ash.log), 2)
-    assert {host.serves() for host in hosts} == {""}
+    assert one.serves() == two.serves() == ""
+    ash.settle(one.reopen())
+    late.watcher.hear("b1", ash.catalogue.statements.greet("ash", late.name), ["b1"])
+    assert late.serves() == ""
     ash.settle(ash.down.clear())
-    assert {host.serves() for host in hosts} == {"a"}
+    assert (one.serves(), two.serves(), late.serves()) == ("a", "a", "")
+    ash.settle(late.reopen(), one.install("4"))
+    assert one.serves() == late.serves() == "a"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1601")
-def test_a_loss_opens_nothing_that_an_unknown_host_remembers_closed(ash):
+def test_a_loss_holds_the_models_of_a_supplier_that_the_backup_lacks(ash):
+    one, two = ash.hosts.values()
+    ash.down = {two}
+    ash.settle(one.edit("a"))
+    ash.down = {one}
+    ash.accept_loss([])
+    assert two.serves() == ""
+    ash.settle(two.reopen())
+    assert two.serves() == "ab"
+
+
+def test_a_loss_opens_nothing_that_an_unknown_host_remembers_closed(ash):  # bug 1601
     backup, ash.down = list(ash.log), set(ash.hosts.values())
     late = ash.add("ash-3")
     ash.settle(late.edit("a"))
@@ -270,21 +284,21 @@ def test_a_loss_opens_nothing_that_an_unknown_host_remembers_closed(ash):
 
 
 def test_a_loss_opens_nothing_of_a_supplier_that_has_only_short_lived_hosts(monkeypatch):  # bug 1281
-    monkeypatch.setattr(Register, "is_short_lived", lambda *_: True)
+    monkeypatch.setattr(Identities, "is_short_lived", lambda *_: True)
     ash = Supplier()
     backup = list(ash.log)
     ash.settle(ash.hosts["ash-1"].edit("a"))
     ash.down = set(ash.hosts.values())
     ash.accept_loss(backup)
     fresh = ash.add("ash-3")
-    assert fresh.serves() == "" and "reopen MODEL" in fresh.rulebook.problems["toy"]
+    assert fresh.serves() == "" and "reopen MODEL" in fresh.watcher.problems["toy"]
     ash.settle(fresh.reopen())
     assert fresh.serves() == "ab"
 
 
 @pytest.mark.parametrize("invited", ["before the backup", "after it"])
 def test_a_loss_opens_nothing_that_only_short_lived_hosts_heard_closed(ash, monkeypatch, invited):  # bug 1281
-    monkeypatch.setattr(Register, "is_short_lived", lambda _, __, host: host == "pod")
+    monkeypatch.setattr(Identities, "is_short_lived", lambda _, __, host: host == "pod")
     lasting, length = set(ash.hosts.values()), len(ash.log) + (invited == "before the backup")
     ash.down = set(lasting if invited == "before the backup" else ())
     ash.settle(ash.save(Invited("token", "host", "ash", 1e18, 9, lapse_s=60)))
@@ -294,7 +308,7 @@ def test_a_loss_opens_nothing_that_only_short_lived_hosts_heard_closed(ash, monk
     ash.down = {pod}
     ash.accept_loss(ash.log[:length])
     one = ash.hosts["ash-1"]
-    assert one.serves() == "" and "a short-lived host may know" in one.rulebook.problems["toy"]
+    assert one.serves() == "" and "reopen" in one.watcher.problems["toy"]
     ash.settle(one.reopen())
     assert {host.serves() for host in lasting} == {"ab"}
 
@@ -306,6 +320,8 @@ def test_a_loss_brings_back_no_closing_that_was_lifted_before_the_backup(ash):
     ash.settle(one.edit("ab"))
     ash.down.clear()
     ash.accept_loss(list(ash.log))
+    assert ash.open() == "ab"
+    ash.settle(one.reopen())
     assert one.serves() == two.serves() == "ab"
 
 
@@ -319,7 +335,7 @@ def test_no_number_of_later_builds_opens_one_that_a_host_still_has(ash, monkeypa
         one.disk["shelf"] = {}
     ash.settle(ash.down.clear())
     assert (one.serves(), two.serves()) == ("ab", "")
-    assert len(ash.directory.closings["ash"].by_subject) == 2 + 5
+    assert len(ash.directory.suppliers.closings["ash"].by_subject) == 2 + 5
 
 
 def test_too_many_different_closings_become_one_that_admits_nobody(ash):
@@ -327,7 +343,7 @@ def test_too_many_different_closings_become_one_that_admits_nobody(ash):
     for number in range(40):
         one.disk |= {"customers": "ab" + chr(0x100 + number), "data": None}
         ash.settle(one.start())
-    assert ash.open() == "" and len(ash.directory.closings["ash"].by_subject["toy"]) < 20
+    assert ash.open() == "" and len(ash.directory.suppliers.closings["ash"].by_subject["toy"]) < 20
     ash.settle(two.reopen())
     assert ash.open() == "ab"
 
@@ -336,7 +352,7 @@ def test_no_word_of_a_broker_opens_more_than_the_hosts_file():
     host = PolicyHost("ash-1", lambda _: None, "a")
     wide = [Shared(subject, Terms(("a", "b")), ("ash-1",)) for subject in ("toy", "toy/1")]
     forged = Statement(9, {"toy": WIDE}, files=("toy/1",), reopened={"toy/1": (9, 9)})
-    host.rulebook.hear("b1", Elsewhere(wide, forged, (9, 9), [], 9), ["b1"])
+    host.watcher.hear("b1", Elsewhere(wide, forged, (9, 9), [], 9), ["b1"])
     assert host.serves() == "a" and not host.statement.reopened
 
 
@@ -382,5 +398,5 @@ def test_a_build_of_0_4_keeps_what_it_last_published():  # bug 175
     whole = structs.replace(toys.interface("ash"), sha256="0", parameters=(Variable("p"), Variable("secret")))
     published = structs.replace(whole, customers=("a",), parameters=whole.parameters[:1])
     ash = Supplier(1, [ModelKnown("ash/toy", (msgpack.encode(published),))])
-    assert narrowed(whole, ash.directory.closings["ash"].terms_of("toy/0")) == published
+    assert narrowed(whole, ash.directory.suppliers.closings["ash"].terms_of("toy/0")) == published
     assert ash.add("ash-2", build="0").serves() == "ab", "it is still the owner's file there"

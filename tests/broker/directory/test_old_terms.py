@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 from support.front import Cluster
 
-from convoy.host.policy_watcher import Rulebook
+from convoy.host.policy_watcher import PolicyWatcher
 from convoy.wire.messages.access_policy import Statement, Terms, Undone
 from convoy.wire.messages.hosting import Elsewhere
 
@@ -30,15 +30,15 @@ def stop(cluster, name):
 
 
 def watch(host):
-    """A rulebook that hears what the host does from its next links, and all the terms that it has had."""
+    """A watcher that hears what the host does from its next links, and all the terms that it has had."""
     agent = Mock()
-    rulebook, history, deliver = Rulebook(agent), [], host.from_broker
-    rulebook._update = Mock()
+    watcher, history, deliver = PolicyWatcher(agent), [], host.from_broker
+    watcher._update = Mock()
 
     def from_broker(broker, message):
         if isinstance(message, Elsewhere):
-            rulebook.hear(broker, message, host.links)
-            history.append({each.terms for each in rulebook.shared})
+            watcher.hear(broker, message, host.links)
+            history.append({each.terms for each in watcher.shared})
         deliver(broker, message)
 
     host.from_broker = from_broker
@@ -108,7 +108,7 @@ def test_brokers_that_all_hear_many_hosts_terms_share_the_work_of_saving_them():
             broker.cluster.catalogue.statements.hear("ash", host, Statement(9, {"toy": NARROW}))
         broker.cluster.tasks.spawn(broker._record_terms())
     cluster.run(10)
-    assert [directory.closings["ash"].statements[host].revision for host in cluster.hosts] == [9] * len(
-        cluster.hosts
-    )
+    assert [directory.suppliers.closings["ash"].statements[host].revision for host in cluster.hosts] == [
+        9
+    ] * len(cluster.hosts)
     assert directory.version - before < 1.5 * len(cluster.hosts)

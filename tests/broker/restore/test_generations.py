@@ -10,6 +10,7 @@ from support.restores import back_up, cut, reboot, with_known_hosts
 from convoy.log.generations import Relation, relate
 from convoy.log.model import Generation, Lineage, Origin
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
@@ -17,8 +18,8 @@ def restore_and_accept(cluster, backups):
     reboot(cluster, list(backups), backups)
     cluster.run(6)
     cluster["b1"].logs.note_loss("the count of commits shows it")
-    cluster.demand(rq.Override([]), "b1", OPERATOR)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([]), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(12)
 
 
@@ -109,11 +110,11 @@ def choose(cluster, broker, at):
     """No override goes ahead until it names a history."""
     before = set_aside(cluster)
     for lost in [], [broker]:
-        assert "histories that have parted" in cluster.refusal(rq.Override(lost, True), at, OPERATOR)
-    assert f"{broker} (" in cluster.demand(rq.Override([], keep=broker), at, OPERATOR).text
+        assert "histories that have parted" in cluster.refusal(admin.Override(lost, True), at, OPERATOR)
+    assert f"{broker} (" in cluster.demand(admin.Override([], keep=broker), at, OPERATOR).text
     cluster.run(5)
     assert set_aside(cluster) == before
-    cluster.demand(rq.Override([], True, keep=broker), at, OPERATOR)
+    cluster.demand(admin.Override([], True, keep=broker), at, OPERATOR)
     cluster.run(12)
 
 
@@ -141,8 +142,8 @@ def test_an_emptied_broker_that_hears_the_undone_store_first_costs_no_sound_one(
     cluster.run(10)
     assert not set_aside(cluster)
     choose(cluster, "b1", at)
-    cluster.ask(rq.Override([]), at, OPERATOR)
-    cluster.demand(rq.Override([], True), at, OPERATOR)
+    cluster.ask(admin.Override([]), at, OPERATOR)
+    cluster.demand(admin.Override([], True), at, OPERATOR)
     cluster.run(12)
     assert "b1" not in set_aside(cluster) and {each.state for each in cluster.status(runs)} == {"finished"}
 
@@ -188,7 +189,7 @@ def test_a_write_off_begins_a_generation_only_if_it_puts_the_directory_at_risk()
         for name in lost:
             cluster[name].kill()
         cluster.run(5)
-        cluster.demand(rq.Override(lost, True), "b1", OPERATOR)
+        cluster.demand(admin.Override(lost, True), "b1", OPERATOR)
         cluster.run(15)
         assert cluster["b4"].logs.lineage.closed == generations
     assert not set_aside(cluster)
@@ -196,7 +197,7 @@ def test_a_write_off_begins_a_generation_only_if_it_puts_the_directory_at_risk()
 
 def test_no_lasting_notice_bars_a_broker_that_was_only_removed():  # bug 652
     cluster, _ = with_known_hosts(brokers=4)
-    cluster.demand(rq.RemoveBroker("b4"), "b1", OPERATOR)
+    cluster.demand(admin.RemoveBroker("b4"), "b1", OPERATOR)
     cluster.run(15)
     cluster["b4"].kill()
     restore_and_accept(cluster, {name: image for name, image in back_up(cluster).items() if name != "b4"})
@@ -240,7 +241,7 @@ def test_copying_from_a_store_that_was_set_aside_goes_on_after_a_crash(monkeypat
     restore_and_accept(cluster, monday)
     reboot(cluster, ["b3"], monday)
     cluster.run(10)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     assert cluster.clock.run_until(copying, 20, 0.002)
     for name in copying():
         cluster[name].kill()
@@ -281,5 +282,5 @@ def test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss():  # bug 640
     cluster.network.cut(["b2"], ["b4"])
     cluster["b1"].logs.note_loss("a loss")
     cluster.run(5)
-    assert "cannot ask what b2 holds" in cluster.ask(rq.Override([], True), "b4", OPERATOR).text
+    assert "cannot ask what b2 holds" in cluster.ask(admin.Override([], True), "b4", OPERATOR).text
     assert all(machine.logs.losses for machine in cluster.machines.values())

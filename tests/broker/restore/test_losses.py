@@ -8,6 +8,7 @@ from support import toys
 from support.front import OPERATOR, Cluster, ring
 
 from convoy.log.model import DIRECTORY
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.receipts import Receipt, Saved
 
@@ -29,9 +30,9 @@ def states(cluster):
 
 
 def accept(cluster):
-    assert "Nothing was changed" in cluster.demand(rq.Override([]), who=OPERATOR).text
+    assert "Nothing was changed" in cluster.demand(admin.Override([]), who=OPERATOR).text
     assert states(cluster) == {"data lost"}
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     cluster.run(5)
     assert states(cluster) == {"up"}
 
@@ -66,7 +67,7 @@ def test_a_batch_that_a_restore_has_lost_is_not_denied_and_frees_its_hosts_after
     assert not reply.refused and "of the directory was saved" in reply.text
     cluster.run(2)
     accept(cluster)
-    cluster.until(lambda: not any(host.agent.tenants for host in cluster.hosts.values()), 40)
+    cluster.until(lambda: not any(host.agent.copies for host in cluster.hosts.values()), 40)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -82,7 +83,7 @@ def test_one_override_is_enough_even_at_the_moment_of_the_halt(seed):
         cluster[name].disk.swap(image)
         cluster[name].boot()
     cluster.until(lambda: all(cluster[name].logs.losses for name in backups))
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     cluster.run(5)
     assert states(cluster) == {"up"}
 
@@ -94,7 +95,7 @@ def test_a_restore_that_loses_nothing_needs_no_override():
     cluster.run(2)
     restore(cluster, back_up(cluster))
     assert cluster.status(runs)[0].state == "finished"
-    assert "no missing data" in cluster.refusal(rq.Override([], True), who=OPERATOR)
+    assert "no missing data" in cluster.refusal(admin.Override([], True), who=OPERATOR)
 
 
 @pytest.mark.parametrize("saved", [msgpack.encode(Saved(0, {DIRECTORY: (1 << 50, 7)})), b"nonsense"])

@@ -4,7 +4,7 @@ import pytest
 from support.front import OPERATOR, ring
 from support.restores import back_up, cut, reboot, with_known_hosts
 
-from convoy.wire.messages import requests as rq
+from convoy.wire.messages import admin
 
 
 class Story:
@@ -37,7 +37,7 @@ class Story:
         for name in lost:
             self.cluster[name].kill()
         self.cluster.run(5)
-        said = self.cluster.demand(rq.Override(list(lost), True), self.cluster.live()[0], OPERATOR).text
+        said = self.cluster.demand(admin.Override(list(lost), True), self.cluster.live()[0], OPERATOR).text
         self.cluster.run(10)
         return said
 
@@ -101,4 +101,4 @@ def test_a_disk_is_named_though_an_earlier_override_gave_its_entries_up(seed):
     story.override()
     reboot(cluster, ["b2", "b3"], story.disks)
     cluster.run(10)
-    assert "left only on b" in cluster.refusal(rq.Override([], True), "b1", OPERATOR)
+    assert "left only on b" in cluster.refusal(admin.Override([], True), "b1", OPERATOR)

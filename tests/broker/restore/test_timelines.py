@@ -8,6 +8,7 @@ from convoy.broker.directory.entries import Location, Stated
 from convoy.broker.upkeep import rereplication
 from convoy.host.links.receipts import KeptReceipts
 from convoy.log.model import DIRECTORY
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.access_policy import Statement, Terms
 
@@ -18,12 +19,12 @@ def assert_serve(cluster, runs):
 
 
 def add_b4(cluster):
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
     cluster.start_machine("b4")
 
 
 def remove(cluster, name, seen_by="b1"):
-    cluster.demand(rq.RemoveBroker(name), who=OPERATOR)
+    cluster.demand(admin.RemoveBroker(name), who=OPERATOR)
     cluster.until(lambda: name in cluster[seen_by].broker.cluster.directory.removed)
 
 
@@ -32,7 +33,7 @@ def restore_and_accept(cluster, backups):
         cluster[name].kill()
     reboot(cluster, list(backups), {name: image.copy() for name, image in backups.items()})
     cluster.run(10)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(15)
 
 
@@ -48,7 +49,7 @@ def test_one_backup_of_a_history_that_was_given_up_halts_nobody(seed):
     friday = back_up(cluster)
     reboot(cluster, list(monday), monday)
     cluster.run(10)
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     cluster.run(5)
     for name, images in ("b1", None), ("b2", None), ("b3", friday), ("b1", None), ("b2", None):
         reboot(cluster, [name], images)
@@ -91,13 +92,13 @@ def test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt(brokers, new
     if twist == "one misses the halt":
         cluster["b2"].kill()
     halt_and_put_in(cluster, newer, disks)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     if twist == "one misses the halt":
         cluster.run(5)
         cluster["b2"].boot()
         cluster.run(10)
         if brokers == 5 and cluster["b1"].logs.losses:  # some evidence needed its answer
-            cluster.demand(rq.Override([], True), "b1", OPERATOR)
+            cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(20)
     assert_serve(cluster, kept)
 
@@ -106,17 +107,17 @@ def test_a_newer_disk_outranks_what_restored_brokers_saved_in_doubt(brokers, new
 @pytest.mark.parametrize("looks_first", [False, True])
 def test_an_override_asks_before_it_gives_up_what_a_newer_disk_holds(looks_first, seed):
     cluster, _, _, disks = restored_with_later_runs(seed, 3, ["b3"])
-    cluster.demand(rq.Override([], True), who=OPERATOR)  # vouches, wrongly
+    cluster.demand(admin.Override([], True), who=OPERATOR)  # vouches, wrongly
     cluster.run(2)
     served = cluster.submit([ring(2)])
     halt_and_put_in(cluster, ["b3"], disks)
     if looks_first:
-        said = cluster.demand(rq.Override([]), "b1", OPERATOR).text
+        said = cluster.demand(admin.Override([]), "b1", OPERATOR).text
     else:
-        said = cluster.refusal(rq.Override([], True), "b1", OPERATOR)
+        said = cluster.refusal(admin.Override([], True), "b1", OPERATOR)
     assert "saved entries of the directory that are left only on b3," in said
     assert cluster["b1"].logs.losses
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(20)
     assert_serve(cluster, served)
 
@@ -124,22 +125,22 @@ def test_an_override_asks_before_it_gives_up_what_a_newer_disk_holds(looks_first
 def test_vouching_brings_back_no_retention_and_no_invitation():
     cluster, run = with_known_hosts()
     days, token = 60 / 86_400, "a" * 64
-    cluster.demand(rq.SetRetention(days), who=OPERATOR)
-    cluster.demand(rq.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)
+    cluster.demand(admin.SetRetention(days), who=OPERATOR)
+    cluster.demand(admin.Invite(token, "customer", "acme", cluster.unix_s + 1e6, 1), who=OPERATOR)
     cluster.run(1)
     backups = back_up(cluster)
-    cluster.demand(rq.SetRetention(None), who=OPERATOR)
-    cluster.demand(rq.Withdraw(rq.invitation_id(token)), who=OPERATOR)
+    cluster.demand(admin.SetRetention(None), who=OPERATOR)
+    cluster.demand(admin.Withdraw(admin.invitation_id(token)), who=OPERATOR)
     cut(cluster, cluster.hosts)
     reboot(cluster, list(backups), backups)
     cluster.run(10)
-    said = cluster.demand(rq.Override([], True), who=OPERATOR).text
+    said = cluster.demand(admin.Override([], True), who=OPERATOR).text
     cluster.run(200)
     assert_serve(cluster, [run])
-    assert not cluster.demand(rq.GetMembers(), who=OPERATOR).invitations
+    assert not cluster.demand(admin.GetMembers(), who=OPERATOR).invitations
     assert cluster.demand(rq.GetBrokers(), who=OPERATOR).suspended_retention_days == days
     assert "suspends the retention" in said and "invitation becomes void" in said
-    cluster.demand(rq.SetRetention(days), who=OPERATOR)
+    cluster.demand(admin.SetRetention(days), who=OPERATOR)
     cluster.run(100)
     assert "deleted by the retention" in cluster.ask(rq.GetStatus([run])).text
 
@@ -181,7 +182,7 @@ def test_one_backup_with_a_removal_that_a_restore_undid_shuts_no_broker_out(rest
     cluster["b4"].kill()
     reboot(cluster, list(monday), monday)
     cluster.run(10)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(10)
     reboot(cluster, [restored], tuesday)
     if rebooted:
@@ -205,10 +206,10 @@ def test_a_write_off_that_spared_a_log_lets_no_backup_outrank_a_newer_disk(broke
     for name in lost:
         cluster[name].kill()
     cluster.run(5)
-    cluster.demand(rq.Override(lost, True), "b1", OPERATOR)
+    cluster.demand(admin.Override(lost, True), "b1", OPERATOR)
     cluster.run(5)
     halt_and_put_in(cluster, ["b3"], disks)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(30)
     assert not any(cluster[name].logs.losses for name in cluster.live())
     assert {status.state for status in cluster.status(kept)} == {"finished"}
@@ -216,13 +217,13 @@ def test_a_write_off_that_spared_a_log_lets_no_backup_outrank_a_newer_disk(broke
 
 def test_an_override_names_a_newer_disk_from_before_a_harmless_write_off():  # bug 404
     cluster, _, _, disks = restored_with_later_runs(0, 3, ["b3"])
-    cluster.demand(rq.Override([], True), who=OPERATOR)  # vouches, wrongly
+    cluster.demand(admin.Override([], True), who=OPERATOR)  # vouches, wrongly
     cluster["b2"].kill()
     cluster.run(5)
-    cluster.demand(rq.Override(["b2"], True), "b1", OPERATOR)
+    cluster.demand(admin.Override(["b2"], True), "b1", OPERATOR)
     cluster.run(5)
     halt_and_put_in(cluster, ["b3"], disks)
-    assert "left only on b3," in cluster.refusal(rq.Override([], True), "b1", OPERATOR)
+    assert "left only on b3," in cluster.refusal(admin.Override([], True), "b1", OPERATOR)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -239,7 +240,7 @@ def test_a_backup_from_before_an_override_keeps_the_moves_that_stand(seed):  # b
     for _ in range(2):  # the second time, b1 knows of the first override
         reboot(cluster, ["b3", "b4"], backups)
         cluster.run(10)
-        cluster.demand(rq.Override([], True), "b1", OPERATOR)
+        cluster.demand(admin.Override([], True), "b1", OPERATOR)
         cluster.run(20)
     assert cluster["b3"].broker.has_dismissed("b2")
     for name in backups:
@@ -263,7 +264,7 @@ def test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy(cause, s
     tuesday = back_up(cluster)
     reboot(cluster, list(monday), monday)
     cluster.run(10)
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.run(15)
     for name, images in ("b1", tuesday), ("b2", None), ("b3", None):
         reboot(cluster, [name], images)
@@ -275,10 +276,10 @@ def test_a_backup_with_undone_moves_among_present_brokers_costs_no_copy(cause, s
 
 def test_restored_brokers_also_dial_where_their_files_have_a_founder():  # bug 645
     cluster, _ = with_known_hosts()
-    cluster.demand(rq.AddBroker("b2", "b2:7", "b2"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b2", "b2:7", "b2"), who=OPERATOR)
     cluster.run(2)
     backups = back_up(cluster)
-    cluster.demand(rq.AddBroker("b2", "b2:8", "b2"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b2", "b2:8", "b2"), who=OPERATOR)
     cluster.founders["b2"] = Location("b2:8", "b2")
     reboot(cluster, list(backups), backups)
     cluster.run(5)
@@ -291,7 +292,7 @@ def test_brokers_that_have_forgotten_each_others_moves_dial_where_a_peer_lists_t
     cluster, _ = with_known_hosts()
     backups, moved = back_up(cluster), {"b1": "b1:7", "b2": "b2:7"}
     for name, address in moved.items():
-        cluster.demand(rq.AddBroker(name, address, name), who=OPERATOR)
+        cluster.demand(admin.AddBroker(name, address, name), who=OPERATOR)
     cluster.run(2)
     for name in moved:
         cluster[name].kill(empty_disk=True)
@@ -319,14 +320,14 @@ def test_a_newcomers_disk_of_an_undone_history_costs_no_majority(restores):  # b
     restore_and_accept(cluster, monday)
     cluster["b2"].kill()
     cluster.run(5)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
     cluster["b4"].boot()
     cluster.run(20)
     if restores == 2:  # it was never restored, so for all that it knows, the others were
         assert {cluster.status([run], at)[0].state for at in ("b1", "b3")} == {"finished"}
-        cluster.demand(rq.Override([], True, keep="b1"), "b1", OPERATOR)
+        cluster.demand(admin.Override([], True, keep="b1"), "b1", OPERATOR)
         cluster.run(10)
-    cluster.demand(rq.RemoveBroker("b2"), "b1", OPERATOR)
+    cluster.demand(admin.RemoveBroker("b2"), "b1", OPERATOR)
     assert_serve(cluster, [run])
 
 
@@ -370,7 +371,7 @@ def test_restored_founders_go_on_from_a_followers_directory_that_ends_in_an_idle
     del backups["b1"]
     remove(cluster, "b1", seen_by="b2")
     cluster["b1"].kill()
-    cluster.demand(rq.AddBroker("b5", "b5:443", "b5"), "b2", OPERATOR)
+    cluster.demand(admin.AddBroker("b5", "b5:443", "b5"), "b2", OPERATOR)
     cluster.start_machine("b5")
     cluster.finish(cluster.submit([ring(2)], "b2"))
     for name in backups:  # the directory changes its master, and no entry follows
@@ -379,7 +380,7 @@ def test_restored_founders_go_on_from_a_followers_directory_that_ends_in_an_idle
     assert "b5" not in cluster["b5"].logs.members(DIRECTORY)
     reboot(cluster, [*backups, "b5"], back_up(cluster) | backups)
     cluster.run(10)
-    cluster.demand(rq.Override([], True), "b2", OPERATOR)
+    cluster.demand(admin.Override([], True), "b2", OPERATOR)
     cluster.run(30)
     for name in cluster.live():
         assert cluster[name].broker.state == "up"

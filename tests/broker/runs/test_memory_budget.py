@@ -9,7 +9,7 @@ from support.front import SUPPLIERS, Cluster, batch_of, ring
 
 from convoy.broker import gc_schedule
 from convoy.broker.runs import memory_budget
-from convoy.broker.runs.memory_budget import Claim, Room
+from convoy.broker.runs.memory_budget import Claim, MemoryBudget
 from convoy.broker.submit import resolving
 from convoy.master.opening import Opening
 from convoy.scenario.model.definition import Unit
@@ -131,13 +131,13 @@ def test_a_run_that_takes_the_only_seat_as_its_master_dies_blocks_no_other(
     cluster.run(6)
     if not are_places_saved:
         monkeypatch.setattr(Opening, "take_record", lambda _: None)
-    tenants = cluster.hosts["birch-2"].agent.tenants
+    copies = cluster.hosts["birch-2"].agent.copies
     runs = cluster.submit([ring(10)] * 9)
-    assert cluster.clock.run_until(lambda: tenants, 10, 0.002)
-    (tenant,) = tenants.values()
-    master = cluster[tenant.master]
-    assert master.logs.last_mark(tenant.place.run, Kind.ROWS) < 0
-    assert (master.logs.last_mark(tenant.place.run, Kind.PLACES) >= 0) == are_places_saved
+    assert cluster.clock.run_until(lambda: copies, 10, 0.002)
+    (hosted,) = copies.values()
+    master = cluster[hosted.master]
+    assert master.logs.last_mark(hosted.place.run, Kind.ROWS) < 0
+    assert (master.logs.last_mark(hosted.place.run, Kind.PLACES) >= 0) == are_places_saved
     master.kill()
     finish_within(cluster, runs, 3)
     assert all(cluster.rows(run) == toys.lockstep(ring(10)) for run in runs)
@@ -174,7 +174,7 @@ def test_every_run_under_way_gets_on_though_no_surviving_broker_has_room_for_it(
 
 @pytest.mark.parametrize("seed", range(20))
 def test_any_runs_stay_within_the_budget_and_get_their_turn(seed):
-    random, budget, held = Random(seed), Room(), set()
+    random, budget, held = Random(seed), MemoryBudget(), set()
     sizes = [random.choice([1, 100, 700, 9000]) << 20 for _ in range(60)]
     claims = [Claim(True, 0, 0.0, f"b{n % 4}", n, str(n), size) for n, size in enumerate(sizes)]
     held.update(claim.run for claim in claims if budget.ask(claim, 0.0))

@@ -10,6 +10,7 @@ from support.front import OPERATOR, Cluster, batch_of, ring
 
 from convoy.broker.api import customers
 from convoy.wire.formats.blocks import unpack
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
@@ -75,7 +76,7 @@ def test_a_finished_run_is_served_by_its_last_replica_once_the_others_are_writte
         machine.kill()
     cluster["b3"].boot()
     assert not cluster.ask(rq.GetRows(runs[0])).refused  # it may have been deleted
-    cluster.demand(rq.Override(["b1", "b2"], accept_loss=True), who=OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], accept_loss=True), who=OPERATOR)
     assert cluster.status()[0].state == "finished"
     assert cluster.rows(runs[0]) == toys.lockstep(ring())
 
@@ -248,8 +249,8 @@ def test_retention_is_off_until_it_is_set_and_spares_batches_under_way(monkeypat
     fresh = cluster.submit([ring(2)])
     cluster.run(12)
     assert len(cluster.status()) == 4
-    assert "positive" in cluster.refusal(rq.SetRetention(0), who=OPERATOR)
-    cluster.demand(rq.SetRetention(70 / 86_400), who=OPERATOR)
+    assert "positive" in cluster.refusal(admin.SetRetention(0), who=OPERATOR)
+    cluster.demand(admin.SetRetention(70 / 86_400), who=OPERATOR)
     assert cluster.demand(rq.GetBrokers()).retention_days == 70 / 86_400
     cluster.run(12)
     assert [status.id for status in cluster.status()] == going + fresh
@@ -282,4 +283,4 @@ def test_a_master_that_has_not_yet_heard_of_its_fall_takes_nothing_for_saved():
     master.broker.cluster.masters.cancel(run, cluster.now_s)  # so the END record is not even appended
     master.broker.saved(run, master.logs.saved_index(run), cluster.now_s)
     cluster.run(0.2)
-    assert all(host.agent.tenants for host in cluster.hosts.values())
+    assert all(host.agent.copies for host in cluster.hosts.values())

@@ -14,7 +14,7 @@ def test_a_submission_that_is_dropped_halfway_leaves_no_error(monkeypatch):
     async def main():
         cluster = Cluster()
         broker = cluster["b1"].broker
-        in_hand = broker._desk._submissions._in_hand
+        in_hand = broker._dispatcher._submissions._in_hand
         cluster.begin(cluster.submission([ring(2)]), "b1")
         while not any(counts.total() for counts in in_hand.values()):
             cluster.run(0.0005)

@@ -13,6 +13,7 @@ from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
 from convoy.wire.formats import packed_batch
 from convoy.wire.formats.records import Kind
 from convoy.wire.formats.shared_tables import Numbers
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 ROWS = 2000
@@ -114,7 +115,7 @@ def test_a_run_that_waits_for_its_table_can_be_cancelled(cut_off_from_its_table)
 
 def test_a_run_whose_table_is_written_off_fails_and_says_so(cut_off_from_its_table):
     cluster, run, _, keepers = cut_off_from_its_table
-    assert "share a table" in cluster.demand(rq.Override(keepers, True), who=OPERATOR).text
+    assert "share a table" in cluster.demand(admin.Override(keepers, True), who=OPERATOR).text
     [status] = cluster.finish([run], 60)
     assert status.state == "failed" and "input table was lost" in status.error
 
@@ -127,7 +128,7 @@ def test_a_run_whose_table_is_in_no_backup_fails_once_the_loss_is_accepted(cut_o
     cluster.until(lambda: cluster["b1"].logs.losses)
     cluster.run(10)
     assert not any(cluster[name].logs.ended(run) for name in cluster.live())
-    cluster.demand(rq.Override([], True), who=OPERATOR)
+    cluster.demand(admin.Override([], True), who=OPERATOR)
     cluster.run(10)
     [status] = cluster.finish([run], 60)
     assert status.state == "failed" and "input table was lost" in status.error

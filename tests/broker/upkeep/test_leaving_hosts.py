@@ -8,8 +8,9 @@ from support import toys
 from support.front import OPERATOR, ring
 from support.lab import Y
 from support.restores import ANYTHING, cut, reboot, with_known_hosts
-from support.solvers import until
+from support.waiting import until
 
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.access_policy import Statement, Terms
 from convoy.wire.messages.leaving import Leave
@@ -20,7 +21,7 @@ TOKEN = "a" * 64
 
 def enrol(cluster, count, lapse_s=None, terms=ANYTHING):
     """More hosts of ash, by name, with the credentials of each."""
-    cluster.demand(rq.Invite(TOKEN, "host", "ash", cluster.unix_s + 1e6, 9, lapse_s), who=OPERATOR)
+    cluster.demand(admin.Invite(TOKEN, "host", "ash", cluster.unix_s + 1e6, 9, lapse_s), who=OPERATOR)
     holders = {}
     for name in (f"new-{number}" for number in range(count)):
         outcome = cluster["b1"].broker.redeem(TOKEN, name, name, ())
@@ -40,7 +41,7 @@ def leave(cluster, name):
 
 
 def members(cluster):
-    return {each.name for each in cluster.demand(rq.GetMembers(), who=OPERATOR).members}
+    return {each.name for each in cluster.demand(admin.GetMembers(), who=OPERATOR).members}
 
 
 def serves_after_a_reboot(cluster, run):
@@ -99,11 +100,11 @@ def test_short_lived_hosts_are_never_waited_for_and_lapse_only_while_unheard_and
     cut(cluster, gone[:1], False)
     cluster.run(7)
     directory = cluster["b1"].broker.cluster.directory
-    assert directory.statements["ash"].keys() & holders.keys() == {stays, gone[0]}
-    assert directory.register.uses_left(TOKEN) == 3
-    cluster.demand(rq.Revoke("ash", gone[1]), who=OPERATOR)
+    assert directory.suppliers.statements["ash"].keys() & holders.keys() == {stays, gone[0]}
+    assert directory.identities.uses_left(TOKEN) == 3
+    cluster.demand(admin.Revoke("ash", gone[1]), who=OPERATOR)
     cluster.run(1)
-    assert directory.register.is_revoked(holders[gone[1]]) and not directory.register.uses_left(TOKEN)
+    assert directory.identities.is_revoked(holders[gone[1]]) and not directory.identities.uses_left(TOKEN)
 
 
 def test_a_host_joins_for_a_while_and_another_leaves_as_the_manual_says(lab):

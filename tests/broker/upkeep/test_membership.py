@@ -9,18 +9,19 @@ from support.front import OPERATOR, Cluster, batch_of, ring
 from convoy.broker.directory.batches import Batch
 from convoy.broker.upkeep import rereplication
 from convoy.log.model import DIRECTORY
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
 def add(cluster, *names):
     for name in names:
-        cluster.demand(rq.AddBroker(name, f"{name}:443", name), who=OPERATOR)
+        cluster.demand(admin.AddBroker(name, f"{name}:443", name), who=OPERATOR)
         cluster.start_machine(name)
 
 
 def remove(cluster, *names):
     for name in names:
-        cluster.demand(rq.RemoveBroker(name), who=OPERATOR)
+        cluster.demand(admin.RemoveBroker(name), who=OPERATOR)
 
 
 def kill(cluster, *names):
@@ -130,7 +131,7 @@ def test_a_leaving_broker_keeps_its_copies_until_the_newcomer_has_them(full):
     cluster.run(3)
     cluster["b4"].lets_out = lambda peer, message: getattr(message, "log", DIRECTORY) == DIRECTORY
     cluster["b4"].disk.nearly_full = full
-    cluster.demand(rq.RemoveBroker("b3"), "b1", OPERATOR)
+    cluster.demand(admin.RemoveBroker("b3"), "b1", OPERATOR)
     cluster.run(20)
     assert "b3" in directory(cluster, "b1").brokers and cluster["b3"].runs() == set(runs)
     cluster["b4"].lets_out, cluster["b4"].disk.nearly_full = None, False
@@ -188,7 +189,7 @@ def test_a_former_member_with_an_old_copy_loses_to_a_member_that_it_never_heard_
     kill(cluster, "b1", "b2")
     cluster["b3"].boot()
     cluster.run(5)
-    cluster.demand(rq.Override(["b1", "b2"], True), at, OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], True), at, OPERATOR)
     cluster.run(3)
     assert not halted(cluster) and states(cluster, runs) == {"finished"}
     assert cluster.rows(runs[5], "b3") == toys.lockstep(ring(200))
@@ -204,7 +205,7 @@ def test_the_directory_goes_on_from_a_follower_that_has_more_than_the_last_membe
     kill(cluster, "b1", "b2")
     cluster["b3"].boot()
     cluster.run(5)
-    cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
     cluster.until(lambda: all(directory(cluster, name).removed == {"b1", "b2"} for name in cluster.live()))
     assert [batch.id for batch in cluster.demand(rq.GetBatches(), "b3").batches] == [kept]
 
@@ -214,7 +215,7 @@ def test_an_override_that_is_done_outlasts_a_crash():
     kill(cluster, "b1", "b2")
     cluster.run(3)
     cluster["b3"].disk.sync_s = 0.5
-    cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
     kill(cluster, "b3")
     cluster["b3"].disk.lose_power()
     cluster["b3"].boot()
@@ -225,7 +226,7 @@ def test_a_broker_that_another_hears_is_not_written_off():
     cluster = Cluster()
     cluster.network.cut(["b1"], ["b3"])
     cluster.run(5)
-    assert "b1 is up, as b2 hears it" in cluster.refusal(rq.Override(["b1"], True), "b3", OPERATOR)
+    assert "b1 is up, as b2 hears it" in cluster.refusal(admin.Override(["b1"], True), "b3", OPERATOR)
 
 
 def test_runs_that_had_moved_to_a_lost_broker_are_named_and_fail_and_can_be_deleted():
@@ -238,7 +239,7 @@ def test_runs_that_had_moved_to_a_lost_broker_are_named_and_fail_and_can_be_dele
     assert lost > founded
     kill(cluster, "b2", "b3")
     cluster.run(3)
-    assert f"{len(lost)} runs" in cluster.demand(rq.Override(["b3"], True), who=OPERATOR).text
+    assert f"{len(lost)} runs" in cluster.demand(admin.Override(["b3"], True), who=OPERATOR).text
     cluster.until(lambda: "b3" in directory(cluster, "b1").removed)
     assert states(cluster, lost) == {"failed"} and states(cluster, set(runs) - lost) == {"finished"}
     cluster.demand(rq.Delete(batch_of(runs)))
@@ -253,7 +254,7 @@ def test_runs_that_had_moved_to_an_emptied_broker_halt_the_brokers_and_then_fail
     cluster["b3"].kill(empty_disk=True)
     cluster["b3"].boot()
     cluster.until(lambda: halted(cluster))
-    cluster.demand(rq.Override([], True), "b1", OPERATOR)
+    cluster.demand(admin.Override([], True), "b1", OPERATOR)
     cluster.until(lambda: states(cluster, lost) == {"failed"})
     assert lost and states(cluster, set(runs) - lost) == {"finished"}
 
@@ -266,7 +267,7 @@ def test_an_override_does_not_excuse_a_later_loss():
         cluster["b2"].kill(empty_disk=True)
         cluster["b2"].boot()
         cluster.until(lambda: cluster["b1"].logs.losses, 20)
-        cluster.demand(rq.Override([], True), "b1", OPERATOR)
+        cluster.demand(admin.Override([], True), "b1", OPERATOR)
         cut_hosts(cluster, False)
         cluster.run(10)
         assert states(cluster, runs) == {"failed", "finished"}
@@ -289,7 +290,7 @@ def test_one_override_ends_a_halt(emptied):
     cluster.until(lambda: halted(cluster), 20)
     # An emptied newcomer does not know that it was added, and sends a client on to the next broker.
     added = [name for name in cluster.live() if name in directory(cluster, name).brokers]
-    cluster.demand(rq.Override([], True), cluster.random.choice(added), OPERATOR)
+    cluster.demand(admin.Override([], True), cluster.random.choice(added), OPERATOR)
     cluster.until(lambda: all(cluster[name].broker.state == "up" for name in cluster.live()), 20)
     cluster.run(10)
     assert not halted(cluster) and states(cluster, runs) == {"finished"}
@@ -361,11 +362,11 @@ def test_logs_that_an_override_left_on_one_machine_spread_over_those_that_are_ad
     runs = finished(cluster, 8)
     kill(cluster, "b1", "b2")
     cluster.run(5)
-    cluster.demand(rq.Override(["b1", "b2"], True), "b3", OPERATOR)
+    cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
     cluster.run(10)
     assert machines_of_each_log(cluster) == {(3,)}
     for name, spread in ("b6", (1, 2)), ("b7", (1, 1, 1)):
-        cluster.demand(rq.AddBroker(name, f"{name}:443", name), who=OPERATOR)
+        cluster.demand(admin.AddBroker(name, f"{name}:443", name), who=OPERATOR)
         cluster.run(5)
         cluster.start_machine(name)
         cluster.run(15)
@@ -378,7 +379,7 @@ def test_logs_that_an_override_left_on_one_machine_spread_over_those_that_are_ad
 def test_logs_spread_again_when_the_name_of_a_brokers_machine_is_corrected():
     cluster = Cluster(brokers=4)
     finished(cluster, 8)
-    cluster.demand(rq.AddBroker("b2", "b2:443", "b1"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b2", "b2:443", "b1"), who=OPERATOR)
     cluster.run(15)
     assert machines_of_each_log(cluster) == {(1, 1, 1)}
 
@@ -390,9 +391,9 @@ def test_a_removal_that_waits_for_full_disks_says_so_and_ends_once_they_have_roo
     for name in full.split():
         cluster[name].disk.nearly_full = True
     cluster.run(2)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b4", "b4:443", "b4"), who=OPERATOR)
     cluster.start_machine("b4")
-    cluster.demand(rq.RemoveBroker("b1"), who=OPERATOR)
+    cluster.demand(admin.RemoveBroker("b1"), who=OPERATOR)
     cluster.run(20)
     said = why_it_stays(cluster, "b1", "b4")
     assert "no room" in said and "convoy delete" in said and "Bring back" not in said

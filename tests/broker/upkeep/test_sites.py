@@ -17,6 +17,7 @@ from convoy.broker.upkeep import rereplication
 from convoy.cli.admin import broker
 from convoy.errors import Refused
 from convoy.log.model import DIRECTORY
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 THREE = {"b1": "x", "b2": "x", "b3": "y", "b4": "y", "b5": "z", "b6": "z"}
@@ -81,7 +82,7 @@ def test_a_cluster_gains_sites_and_promises_nothing_until_its_logs_have_moved():
     cluster = Cluster(brokers=6)
     runs = finished(cluster, 12)
     assert "It has no sites" in survives(cluster).sentences()[1]
-    cluster.demand(rq.SetSites(THREE), who=OPERATOR)
+    cluster.demand(admin.SetSites(THREE), who=OPERATOR)
     logs = {log: cluster[name].logs.members(log) for name in THREE for log in cluster[name].logs.names()}
     said = survives(cluster)
     assert said.logs_to_move == sum(len({THREE[name] for name in each}) < 3 for each in logs.values()) > 1
@@ -103,7 +104,7 @@ def test_a_site_that_once_had_majorities_returns_without_its_data_and_halts_noth
     backups = {
         name: cluster[name].disk.platter.copy() if disks == "old" else Image() for name in ("b1", "b2")
     }
-    cluster.demand(rq.SetSites(THREE), who=OPERATOR)
+    cluster.demand(admin.SetSites(THREE), who=OPERATOR)
     cluster.run(10)
     kill(cluster, *backups)
     cluster.network.cut(list(backups), ["b3", "b4", "b5", "b6"])  # they hear each other before the far sites
@@ -140,8 +141,8 @@ def test_a_loss_counts_though_the_broker_that_showed_it_falls_silent(rebooted):
 
 def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
     cluster = with_sites("xxyyyy")
-    cluster.demand(rq.SetSites({"b4": "w", "b5": "z"}), who=OPERATOR)
-    cluster.demand(rq.RetireSite("x"), who=OPERATOR)
+    cluster.demand(admin.SetSites({"b4": "w", "b5": "z"}), who=OPERATOR)
+    cluster.demand(admin.RetireSite("x"), who=OPERATOR)
     said = survives(cluster)
     assert ("b1", "b2", "b3") in cluster["b3"].logs.member_sets(DIRECTORY)
     assert "any one site" not in said.sentences()[0] and not said.sites["x"]
@@ -150,10 +151,10 @@ def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
 def with_a_rebuilt_site_that_is_cut_off(founders):
     cluster, first = Cluster(brokers=founders), ["b1", "b2", "b3"]
     for name in ["b4", "b5"][founders - 3 :]:
-        cluster.demand(rq.AddBroker(name, f"{name}:443"), who=OPERATOR)
+        cluster.demand(admin.AddBroker(name, f"{name}:443"), who=OPERATOR)
         cluster.start_machine(name)
     runs = finished(cluster, 3)
-    cluster.demand(rq.SetSites(dict(zip(cluster.machines, "xxxyz", strict=True))), who=OPERATOR)
+    cluster.demand(admin.SetSites(dict(zip(cluster.machines, "xxxyz", strict=True))), who=OPERATOR)
     cluster.run(10)
     kill(cluster, *first)
     cluster.network.cut(first, ["b4", "b5"])
@@ -186,12 +187,12 @@ def test_a_second_founding_displaces_nothing_and_the_operator_must_choose(at, re
     cluster.run(15)
     assert not cluster.ask(rq.GetJob(runs[0]), "b1").refused  # so it does not call the run unknown
     for _ in range(2):
-        assert "--keep" in cluster.refusal(rq.Override([], True), at, OPERATOR)
-    cluster.demand(rq.Override([], True, keep="b4"), at, OPERATOR)
+        assert "--keep" in cluster.refusal(admin.Override([], True), at, OPERATOR)
+    cluster.demand(admin.Override([], True, keep="b4"), at, OPERATOR)
     cluster.run(20)
     if cluster["b4"].logs.losses:  # a host has shown a receipt of the second directory
         for accept in False, True:
-            cluster.demand(rq.Override([], accept), "b4", OPERATOR)
+            cluster.demand(admin.Override([], accept), "b4", OPERATOR)
         cluster.run(15)
     assert [name for name, machine in cluster.machines.items() if machine.disk.undone] == ["b1", "b2", "b3"]
     assert all(cluster.rows(run, "b1") for run in runs)
@@ -202,7 +203,7 @@ def test_a_new_cluster_names_the_founder_that_it_waits_for(monkeypatch):
     monkeypatch.setattr(Cluster, "start_machine", lambda cluster, name: name == "b4" or start(cluster, name))
     cluster = Cluster(brokers=4)
     assert "waiting for b4" in cluster.ask(rq.GetStatus([]), "b1").text
-    cluster.demand(rq.Override(["b4"], True), who=OPERATOR)
+    cluster.demand(admin.Override(["b4"], True), who=OPERATOR)
     cluster.run(5)
     finished(cluster, 1)
 
@@ -217,7 +218,7 @@ def test_repair_gives_no_site_a_majority_until_the_lost_one_is_retired(monkeypat
     finished(cluster, 6)
     cluster.run(15)
     assert spreads(cluster) == {"xyz"}
-    assert "only x and y left" in cluster.demand(rq.RetireSite("z"), who=OPERATOR).text
+    assert "only x and y left" in cluster.demand(admin.RetireSite("z"), who=OPERATOR).text
     cluster.until(lambda: cluster["b1"].broker.cluster.directory.removed == {"b5", "b6"})
     assert spreads(cluster) == {"xxy", "xyy"}
     assert (survives(cluster).machines, survives(cluster).sites) == (1, {"x": False, "y": False})
@@ -246,7 +247,7 @@ def test_while_a_site_is_down_new_runs_avoid_a_broker_that_has_rebooted_since():
 def test_runs_that_are_handed_to_a_new_broker_stay_in_all_sites():
     cluster = with_sites("xyz")
     cluster.submit([ring(100_000)] * 12)
-    cluster.demand(rq.AddBroker("b4", "b4:443", "b4", site="x"), who=OPERATOR)
+    cluster.demand(admin.AddBroker("b4", "b4:443", "b4", site="x"), who=OPERATOR)
     cluster.start_machine("b4")
     cluster.until(lambda: "b4" in cluster["b4"].broker.cluster.directory.brokers)
     cluster.until(lambda: spreads(cluster) - {""} != {"xyz"} or cluster.masters()["b4"] >= 3)
@@ -259,7 +260,7 @@ def test_of_two_sites_the_one_without_the_directory_goes_on_after_an_override():
     assert spreads(cluster) == {"xxy", "xyy"} and cluster["b1"].logs.members(DIRECTORY) == ("b1", "b2", "b4")
     cluster.run(1)
     kill(cluster, "b1", "b2", "b3")
-    assert "Never start b1, b2, b3" in cluster.demand(rq.Override(["x"], True), who=OPERATOR).text
+    assert "Never start b1, b2, b3" in cluster.demand(admin.Override(["x"], True), who=OPERATOR).text
     cluster.run(20)
     assert {status.state for status in cluster.status(runs)} == {"finished"} and spreads(cluster) == {"yyy"}
 
@@ -267,18 +268,18 @@ def test_of_two_sites_the_one_without_the_directory_goes_on_after_an_override():
 @pytest.mark.parametrize(
     ("sites", "request_", "words"),
     [
-        ("", rq.SetSites({"b1": "x"}), "none is given for b2, b3"),
-        ("", rq.SetSites({"b11": "x"}), 'did you mean "b1"'),
-        ("", rq.SetSites({"b1": "x y"}), "not a valid name"),
-        ("", rq.AddBroker("b9", "b9:1", site="x"), "convoy broker sites"),
-        ("xxxyyz", rq.AddBroker("b9", "b9:1"), "with --site"),
-        ("xxxyyz", rq.AddBroker("b9", "b1:1", site="y"), "b1 cannot be in both x and y"),
-        ("xxxxxy", rq.AddBroker("b9", "b9:1", site="z"), "room for 4 only"),
-        ("xxxyyz", rq.RemoveBroker("b4"), "room for 4 only"),
-        ("xxxyyz", rq.AddBroker("b9", "b9:1", site="x", replaces="b4"), "room for 4 only"),
-        ("xxxyyz", rq.SetSites({"b4": "x"}), "room for 4 only"),
-        ("xxxyyz", rq.RetireSite("y"), "too few brokers or machines"),
-        ("xxxyyz", rq.RetireSite("w"), "choose from x, y, z"),
+        ("", admin.SetSites({"b1": "x"}), "none is given for b2, b3"),
+        ("", admin.SetSites({"b11": "x"}), 'did you mean "b1"'),
+        ("", admin.SetSites({"b1": "x y"}), "not a valid name"),
+        ("", admin.AddBroker("b9", "b9:1", site="x"), "convoy broker sites"),
+        ("xxxyyz", admin.AddBroker("b9", "b9:1"), "with --site"),
+        ("xxxyyz", admin.AddBroker("b9", "b1:1", site="y"), "b1 cannot be in both x and y"),
+        ("xxxxxy", admin.AddBroker("b9", "b9:1", site="z"), "room for 4 only"),
+        ("xxxyyz", admin.RemoveBroker("b4"), "room for 4 only"),
+        ("xxxyyz", admin.AddBroker("b9", "b9:1", site="x", replaces="b4"), "room for 4 only"),
+        ("xxxyyz", admin.SetSites({"b4": "x"}), "room for 4 only"),
+        ("xxxyyz", admin.RetireSite("y"), "too few brokers or machines"),
+        ("xxxyyz", admin.RetireSite("w"), "choose from x, y, z"),
     ],
 )
 def test_a_change_that_would_break_the_rule_is_refused(sites, request_, words):
@@ -286,7 +287,7 @@ def test_a_change_that_would_break_the_rule_is_refused(sites, request_, words):
 
 
 def test_a_new_broker_is_in_the_site_of_its_machine():
-    assert "b2 in the site y" in with_sites("xyz").demand(rq.AddBroker("b4", "b2:1"), who=OPERATOR).text
+    assert "b2 in the site y" in with_sites("xyz").demand(admin.AddBroker("b4", "b2:1"), who=OPERATOR).text
 
 
 @pytest.mark.parametrize("groups", [["x"], ["=b1"], ["x=b1,"], ["x=b1", "y=b1"]])

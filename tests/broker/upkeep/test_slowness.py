@@ -62,3 +62,18 @@ def test_no_broker_gives_way_if(delays, case):
     for _ in range(12):
         cluster.run(10)
         assert not slow(cluster)
+
+
+@pytest.mark.parametrize(("further_s", "first", "in_all"), [(0.03, 8, 26), (0.0, 3, 16)])
+def test_the_nearest_site_leads_new_loops_up_to_about_half_and_none_moves(delays, further_s, first, in_all):
+    delays["b1"] = delays["b3"] = lambda: further_s
+    cluster = Cluster(sites="abc")
+    cluster.run(30)
+    runs = cluster.submit([ring(10_000)] * 8)
+    assert masters(cluster, runs).count("b2") == pytest.approx(first, abs=not further_s)
+    cluster.run(1)
+    runs += cluster.submit([ring(10_000)] * 40)
+    before = masters(cluster, runs)
+    assert before.count("b2") == pytest.approx(in_all, abs=2)
+    cluster.run(10)
+    assert masters(cluster, runs) == before

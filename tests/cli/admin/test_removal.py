@@ -5,6 +5,7 @@ from support.front import OPERATOR, Cluster
 
 from convoy.cli.admin import broker
 from convoy.errors import ConvoyError, Refused
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
@@ -66,7 +67,7 @@ def test_a_replacement_that_leaves_enough_goes_ahead(cluster, on_its_machine):
 
 def test_a_replacement_that_fails_halfway_is_no_refusal(cluster, monkeypatch):
     def remove_after_another_operator(name, *_):
-        cluster.demand(rq.RemoveBroker("b2"), who=OPERATOR)
+        cluster.demand(admin.RemoveBroker("b2"), who=OPERATOR)
         remove(name)
 
     remove = broker.remove

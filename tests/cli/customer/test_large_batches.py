@@ -1,8 +1,10 @@
 """The commands on a batch whose runs wait for admission."""
 
+import pytest
 from support.lab import var
 
 from convoy import Client
+from convoy.scenario.model.rules import Check, Rules
 from convoy.wire.messages import requests
 
 
@@ -22,13 +24,14 @@ def test_a_large_batch_is_counted_paused_and_cancelled(lab):
         assert client.job(runs[-1].id).plan.groups[0].spec.units[0].parameters == {"p": 1999}
 
 
-def test_a_report_takes_the_judgements_that_are_at_hand_in_bulk(lab, monkeypatch):
+@pytest.mark.parametrize("rules", [None, Rules({"low": Check(signal="a.y", max=9.0)})])
+def test_a_report_takes_the_judgements_that_are_at_hand_in_bulk(lab, monkeypatch, rules):
     lab.fmu("echo", [var("p", 1, "parameter", 0), var("y", 2, "output")], get="R[2] = R[1];")
     study = lab.scenario("study", {"a": "echo"}, more="[sweep.grid]\na.p = [1, 2, 3, 4, 5]")
     lab.up()
     with Client(lab.dir / "profile.toml") as client:
         runs, ask, slow = client.wait(client.submit(study)), client.session.ask, []
-        client.judge(runs[:3])
+        client.judge(runs[:3], rules)
 
         def watched(request, *rest, **more):
             if isinstance(request, requests.GetVerdicts) and not request.at_hand:
@@ -37,7 +40,7 @@ def test_a_report_takes_the_judgements_that_are_at_hand_in_bulk(lab, monkeypatch
 
         monkeypatch.setattr(client.session, "ask", watched)
         monkeypatch.setattr(requests, "MAX_RECALLED_RUNS", 2)
-        assert [run.parameters for run in client.report(runs[0].batch).runs] == [
+        assert [run.parameters for run in client.report(runs[0].batch, checks=rules).runs] == [
             {"a.p": p} for p in range(1, 6)
         ]
-        assert slow == [run.id for run in runs[3:]]
+        assert slow == [run.id for run in runs[3:] if rules]

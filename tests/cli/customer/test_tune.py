@@ -5,6 +5,7 @@ No outcome depends on the machine's speed: pilots have a day's time, and their p
 
 import json
 import math
+import re
 import shlex
 
 import numpy as np
@@ -15,6 +16,7 @@ from typer.testing import CliRunner
 from convoy.cli.main import build
 from convoy.client.api import Client
 from convoy.client.tuning import errors, pilots, search
+from convoy.client.tuning.moves import Moves
 from convoy.client.tuning.yardstick import Yardstick
 from convoy.examples.layout import Supplier
 from convoy.examples.write import make
@@ -24,16 +26,18 @@ RULES = '[checks.calm]\nsignal = "east.x"\nmax = 9\n[figures.first]\nsignal = "e
 SADDLE = f"""
 [units.left]
 model = "eastwork/linear2"
-parameters = {{ x0 = 1, gain = 30 }}
+parameters = {{ x0 = 1, gain = 35 }}
 [units.right]
 model = "westwork/linear3"
-parameters = {{ x0 = -1, gain = 30 }}
+parameters = {{ x0 = -1, gain = 35 }}
 [[connections]]
 from = "left.x"
 to = "right.u"
+delay_steps = 2
 [[connections]]
 from = "right.x"
 to = "left.u"
+delay_steps = 2
 resolution = {2.0**-200}
 [figures.fall]
 signal = "left.x"
@@ -114,17 +118,42 @@ def test_it_backs_off_if_the_check_shows_what_the_search_missed(night, tune, tmp
     assert 0 < {each["name"]: each["share"] for each in found["runs"][0]["errors"]}["swing"] < 0.9 * 0.03
 
 
-def test_it_names_what_last_bits_move_and_keeps_the_refused_tuning(night, tune, tmp_path, tmp_path_factory):
+def test_with_no_time_to_check_again_a_tuning_is_refused_and_kept(night, tune, tmp_path, monkeypatch):
+    for name in "_MARGIN", "_RECHECK":
+        monkeypatch.setattr(search, name, math.inf)
+    monkeypatch.setattr(errors, "FIGURE_SHARE", 0.03)
+    file, out = tmp_path / "strict.toml", tmp_path / "out"
+    file.write_text(night.scenarios[0].read_text() + '[figures.swing]\nsignal = "east.x"\ntake = "rms"\n')
+    said = tune(file, "--tolerance", "90%", "-o", out, expect=1).stdout
+    assert said.endswith(f"To accept that: convoy submit {out / 'refused'}\n")
+    assert [each.name for each in out.iterdir()] == ["refused"]
+    text = (out / "refused" / file.name).read_text()
+    assert "# REFUSED" in text and "# Too far: swing by 4.3% (last bits" in text
+
+
+def test_a_tuning_that_saves_too_little_is_refused_and_kept(night, tune, tmp_path, monkeypatch):
+    monkeypatch.setattr(search, "_LEAST_GAIN", math.inf)
+    tune(file := night.scenarios[0], expect=1)
+    assert [each.name for each in tmp_path.iterdir()] == ["refused"]
+    comments, table = (tmp_path / "refused" / file.name).read_text().split("[tuning]")
+    assert "# REFUSED: no tuning within the tolerance saves" in comments and table.strip()
+
+
+def test_what_last_bits_move_is_accepted_in_one_step(night, tune, tmp_path, tmp_path_factory, monkeypatch):
+    """Without scouts nothing is rounded, so the search is given a rounding that upsets the balance."""
+    monkeypatch.setattr(Moves, "rounded", lambda moves, *_: moves.nudged({}))
     file = tmp_path_factory.mktemp("saddle") / "saddle.toml"
     file.write_text(night.scenarios[0].read_text() + SADDLE)
-    result, options = tune(file, expect=1), "--except 'west.*' --except fall --except left.x --except right.x"
-    early, _ = result.stderr.split("It checks the fastest")
-    for text in early, result.stdout:
-        assert "a change of last bits alone moves" in text and f"give {options}\n" in text
-    assert not list(tmp_path.glob("*.toml"))
-    refused, table = (tmp_path / "refused" / file.name).read_text().split("[tuning]")
-    assert "# REFUSED: no tuning within the tolerance saves" in refused and table.strip()
-    assert "last bits" not in tune(file, *shlex.split(options), expect=1).output
+    result = tune(file, expect=1)
+    assert "a change of last bits alone moves" in result.stderr.split("It checks the fastest")[0]
+    assert [each.name for each in tmp_path.iterdir()] == ["within-scatter"], result.output
+    text = (written := tmp_path / "within-scatter" / file.name).read_text()
+    assert "# ONLY WITHIN SCATTER" in text and "tolerance held" not in text
+    assert set(re.findall(r"# Within scatter: (\S+) by .*last bits", text)) == {"fall", "left.x", "right.x"}
+    night.convoy(*shlex.split(result.stdout.split("To accept that: convoy")[1]))
+    (run,) = night.client.wait(night.client.batches()[-1].id)
+    night.assert_matches_reference([run], [written])
+    assert min(loop.steps_per_round for loop in run.loops) > 1.2
 
 
 def test_a_tuning_that_was_compared_in_part_is_not_confirmed(night, tune, tmp_path, monkeypatch):

@@ -3,7 +3,7 @@
 import json
 
 from support.lab import Y
-from support.trust import wait_for
+from support.waiting import until
 
 
 def test_commands_on_a_batch_say_that_its_runs_are_lost(lab):  # bug 560
@@ -14,14 +14,14 @@ def test_commands_on_a_batch_say_that_its_runs_are_lost(lab):  # bug 560
     gone = "broker-2", "broker-3", "broker-4"  # they have all the replicas of one run in four
     lab.fleet("kill", *gone)
     override = "broker", "override", *gone, "--accept-loss", "--profile", lab.dir / "operator.toml"
-    wait_for(lambda: not lab.convoy(*override).returncode)
+    until(lambda: not lab.convoy(*override).returncode)
 
     def states():
         return {
             run["state"] for run in json.loads(lab.convoy("status", batch, "--json").stdout).get("runs", [])
         }
 
-    wait_for(lambda: states() == {"finished", "failed"})
+    until(lambda: states() == {"finished", "failed"})
     for words in ("results", batch, "-o", "out"), ("rerun", batch), ("compare", batch, later):
         done = lab.convoy(*words)
         assert done.returncode and "the run was lost" in done.stdout + done.stderr, done

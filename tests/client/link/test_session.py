@@ -16,7 +16,7 @@ from convoy import Client
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model.definition import Scenario, Unit
 from convoy.wire.link.server import listen
-from convoy.wire.messages import requests
+from convoy.wire.messages import admin, requests
 
 SCENARIO = Scenario("run", "test", 0.1, 1.0, {"u": Unit("acme/m")})
 
@@ -30,9 +30,7 @@ class Scripted(Recorder):
         self.tickets = 0
         self.thaw = threading.Event()
         self._loop = asyncio.new_event_loop()
-        starting = listen(
-            "127.0.0.1:0", credentials, lambda peer: (self, requests.AnyRequest | requests.Shown)
-        )
+        starting = listen("127.0.0.1:0", credentials, lambda peer: (self, admin.AnyRequest | requests.Shown))
         self.server = self._loop.run_until_complete(starting)
         self._thread = threading.Thread(target=self._loop.run_forever)
         self._thread.start()

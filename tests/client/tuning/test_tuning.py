@@ -8,12 +8,13 @@ import pytest
 from msgspec.structs import replace
 from support.scenario import MODELS, plans, refusal, unit, vehicle, wire
 
-from convoy.client.tuning import errors, family, files, moves
+from convoy.client.tuning import errors, family, files, moves, scatter
 from convoy.client.tuning.choice import Choice, Outcome, mended
 from convoy.client.tuning.moves import Move, Moves
 from convoy.client.tuning.pilots import Pilot
 from convoy.client.tuning.yardstick import Yardstick
 from convoy.errors import Refused
+from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.tuning import Declaration, applied
 from convoy.scenario.read.file import load
 from convoy.scenario.resolve.resolver import resolve
@@ -81,10 +82,15 @@ def test_the_pilots_are_the_least_alike_runs_of_one_wiring(tmp_path):
     grid = '[sweep.grid]\npack.soc0 = [0.1, 0.2, 0.9]\npack.model = ["voltcell/cells", "voltcell/cells_lfp"]'
     cases = scenarios(tmp_path, vehicle(LOOP + grid))
     chosen = [
-        (u.parameters["soc0"], u.model[-3:]) for each in family.varied(cases, 3) for u in [each.units["pack"]]
+        (u.parameters["soc0"], u.model[-3:])
+        for each in family.varied(cases, 3, {})
+        for u in [each.units["pack"]]
     ]
     assert chosen[:2] == [(0.1, "lls"), (0.9, "lfp")] and len(set(chosen)) == 3
-    assert family.varied(cases[:1], 3) == cases[:1]
+    assert family.varied(cases[:1], 3, {}) == cases[:1]
+    for costly in "voltcell/cells", "voltcell/cells_lfp":
+        chosen = family.varied(cases, 3, {costly: 1e-3})
+        assert [each.units["pack"].model == costly for each in chosen] == [False, True, False]
     family.require_one(cases)
     with pytest.raises(Refused, match="another wiring"):
         family.require_one([*cases, *scenarios(tmp_path, vehicle())])
@@ -181,12 +187,12 @@ def test_a_pilots_pace_counts_from_when_it_left_the_queue():
     assert measured.steps_per_s == 100
 
 
-def moves_for(folder, **more):
+def moves_for(folder, models=MODELS, wires=LOOP, **more):
     (scenario,) = scenarios(
         folder,
-        vehicle(LOOP + '[figures.e]\nsignal = "pack.T"\ntake = "mean"', top="step = 0.1\nstop = 1000"),
+        vehicle(wires + '[figures.e]\nsignal = "pack.T"\ntake = "mean"', top="step = 0.1\nstop = 1000"),
     )
-    plan = resolve(scenario, [replace(each, scouts=True) for each in MODELS])
+    plan = resolve(scenario, [replace(each, scouts=True) for each in models])
     rows = {column.name: 0 * RAMP for column in plan.columns}
     rows |= {"pack.voltage": 400 - RAMP, "inverter.current": 5000 * np.sin(1000 * RAMP)}
     return Moves(scenario, plan, [rows | more], 0.01)
@@ -207,12 +213,31 @@ def test_a_signal_of_that_range_that_creeps_is_rounded_more_finely(possible):
     assert possible.rounded(0.1)["inverter.dc_voltage"].resolution == 0.003
 
 
+def test_a_unit_that_gives_only_whole_numbers_gets_finer_inputs(tmp_path):
+    models = [*MODELS[:-1], replace(MODELS[-1], outputs=(Variable("current", "Int32"),))]
+    possible = moves_for(tmp_path, models, LOOP.replace("resolution = 0.5", ""))
+    assert possible.rounded(0.1)["inverter.dc_voltage"].resolution == 0.0002  # for 0.003
+
+
 def test_only_what_changes_slowly_is_slowed(possible):
     *_, steps, periods = possible.offered([], [])
     assert steps.changes == {"pack": Declaration(step=1.0)}
-    assert possible.slower("pack").changes == {"pack": Declaration(step=2.0)}
-    assert not possible.slower("inverter").changes
     assert periods.changes["inverter.dc_voltage"].period == 0.4 and "pack.current" not in periods.changes
+
+
+def test_a_costly_units_longer_steps_are_tried_though_its_outputs_are_quick(possible):
+    for name, steps_s in ("pack", [2.0, 0.5, 0.2]), ("inverter", [0.5, 0.2]):
+        move = possible.slower(name)
+        assert move.saves_cpu and [each[name].step for each in (move.changes, *move.milder)] == steps_s
+
+
+def test_a_unit_is_costly_if_it_is_so_in_any_run_at_its_own_step(tmp_path):
+    cases = scenarios(
+        tmp_path, vehicle('[sweep.grid]\npack.model = ["voltcell/cells", "voltcell/cells_lfp"]')
+    )
+    probed_s = {"voltcell/cells": 1e-5, "voltcell/cells_lfp": 1.5e-4, "driveline/inverter": 5e-5}
+    assert family.costly(cases, probed_s) == ["pack"]
+    assert not family.costly([applied(each, {"pack": TUNING["pack"]}) for each in cases], probed_s)
 
 
 def test_signals_that_stop_the_proof_are_rounded_and_no_others(possible):
@@ -250,6 +275,26 @@ def test_noise_excuses_only_its_own_output():
     assert [each.name for each in errors.beyond(found, 0.01, 1, excused)] == ["a", "c"]
 
 
+@pytest.mark.parametrize(
+    ("found", "own_twin", "other_twin", "is_scatter"),
+    [({"a": 6, "b": 0.9}, {"a": 5}, {}, {"a": True}),
+     ({"a": 16}, {"a": 5}, {}, {"a": False}),
+     ({"a": 1.2}, {"a": 0.9}, {"b": 5}, {"a": False}),  # last bits keep the tolerance, so a tuning might
+     ({"a": 6}, {}, {"a": 5}, {"a": True}),
+     ({"a": 6, "b": 2, "c": 1.5}, {"a": 5, "b": 0.9, "c": 0.2}, {}, {"a": True, "b": True, "c": True}),
+     ({"a": 6, "b": 2, "c": 1.5}, {"a": 5, "b": 0.9, "c": 0.1}, {}, {"a": True, "b": True, "c": False}),
+     ({"a": 6, "b": 4, "c": 1.5}, {"a": 5, "b": 0.9, "c": 0.2}, {}, {"a": False, "b": False, "c": False}),
+     ({"a": 6, "figure": 0.2}, {"a": 5}, {}, {"a": True, "figure": False}),
+     ({"verdict": 100}, {"verdict": 100}, {}, {"verdict": False})],
+)  # fmt: skip
+def test_an_excess_is_scatter_only_if_last_bits_move_it_about_as_far(found, own_twin, other_twin, is_scatter):
+    def listed(shares):
+        return [errors.Error(n if len(n) > 1 else "output", n, n, each / 100) for n, each in shares.items()]
+
+    over = scatter.excesses([listed(found)], [listed(own_twin), listed(other_twin)], 0.01)
+    assert {each.error.name: each.is_scatter for each in over} == is_scatter
+
+
 def test_mending_undoes_the_moves_that_gained_least_and_ends_with_none():
     gains = {"a": 1.0, "b": 2.2, "c": 1.2, "d": 1.1, "e": 1.05, "f": 1.5}
     kept = [Outcome(Move(name, {}, (TUNING,)), gain, True) for name, gain in gains.items()]
@@ -259,13 +304,14 @@ def test_mending_undoes_the_moves_that_gained_least_and_ends_with_none():
 
 
 def test_a_round_keeps_its_best_move_and_the_others_return_as_they_deserve():
-    def move(name, worth=1.0):
-        return moves.move_of(name, ({name: Declaration(step=each)} for each in (2, 1)), worth)
+    def move(name, saves_cpu=False):
+        bold, mild = ({name: Declaration(step=each)} for each in (2, 1))
+        return Move(name, bold, (mild,), saves_cpu=saves_cpu)
 
     def untried():
         return {each.words: each.changes[each.words].step for each in choice.untried(offered)}
 
-    offered = [*map(move, ["best", "good", "far", "idle", "best", "forbidden"]), move("cpu", 1.5)]
+    offered = [*map(move, ["best", "good", "far", "idle", "best", "forbidden"]), move("cpu", True)]
     choice = Choice({}, lambda tuning: {} if "forbidden" in tuning else tuning)
     best, good, far, idle, cpu = choice.untried(offered)
     assert not choice.note([Outcome(far, 9, False), Outcome(idle, 1.05, True)])
@@ -277,3 +323,9 @@ def test_a_round_keeps_its_best_move_and_the_others_return_as_they_deserve():
     assert untried() == {"good": 2, "far": 1, "idle": 2} and choice.tuning == best.changes
     both = moves.merged(TUNING, {"inverter.dc_voltage": Declaration(period=0.2, resolution=1.0)})
     assert both == TUNING | {"inverter.dc_voltage": Declaration(period=0.4, resolution=1.0)}
+
+
+def test_a_gain_that_may_be_chance_neither_keeps_a_move_nor_beats_an_earlier_one():
+    first, second = (Move(name, {name: Declaration(resolution=1)}) for name in "ab")
+    assert not Choice({}, dict).note([Outcome(first, 1.15, True)])
+    assert Choice({}, dict).note([Outcome(first, 3.1, True), Outcome(second, 3.3, True)]) == [first]

@@ -17,7 +17,7 @@ from convoy.reference.results import reference_results
 from convoy.scenario.model.plan import Ending
 from convoy.scenario.read import file
 from convoy.scenario.resolve import resolver, unresolve
-from convoy.scenario.semantics.stop_watch import Lookout
+from convoy.scenario.semantics.stop_watch import StopWatcher
 
 
 def ends_at(lab, time_s, version=3):
@@ -115,7 +115,7 @@ def test_the_last_row_does_not_depend_on_how_rows_are_cut_into_blocks(lab, kind,
         met = (
             k for k in range(3 + allowed, 36) if all(v - base in (0, 3) for v in values[k - allowed : k + 1])
         )
-        lookout = Lookout(replace(plan, endings=(ending,)))
-        while not lookout.stop and (block := values[lookout.next_step :][: rng.randint(1, 9)]):
-            lookout.take(b"".join(struct.pack(f"<{code}", value) for value in block))
-        assert (lookout.stop and lookout.stop.step) == next(met, None)
+        stop_watcher = StopWatcher(replace(plan, endings=(ending,)))
+        while not stop_watcher.stop and (block := values[stop_watcher.next_step :][: rng.randint(1, 9)]):
+            stop_watcher.take(b"".join(struct.pack(f"<{code}", value) for value in block))
+        assert (stop_watcher.stop and stop_watcher.stop.step) == next(met, None)

@@ -125,7 +125,19 @@ def test_a_host_that_lacks_cpu_takes_no_more_while_runs_keep_ending_but_for_a_ne
     host.ask("b", 1)
     assert host.review() == {"b": 1}
     host.places.tick(0.5, False)
-    assert host.review()["a"] == 7
+    assert host.review()["a"] == 3
+    host.places.tick(2.0, False)
+    assert host.review()["a"] == 11  # as none has ended since
+
+
+def test_long_runs_that_cannot_all_have_places_get_in_only_while_there_is_cpu():
+    (host := Host()).ask("a", 600)
+    host.places.tick(0.5, True)
+    assert host.fill() == {"a": 8}
+    for _ in range(90):
+        host.places.tick(0.5, False)
+        host.fill()
+    assert host.fill()["a"] > 490
 
 
 @pytest.mark.parametrize("newcomer", [{"customer": "b"}, {"customer": "a", "person": 1}])

@@ -5,9 +5,9 @@ import re
 
 import pytest
 from support.lab import GAIN, U, Y
-from support.solvers import PARTS, until
+from support.solvers import PARTS
 from support.solvers import port as port
-from support.trust import wait_for
+from support.waiting import until
 
 SLOW = ("m", "parameters = { gain = 2 }")
 
@@ -22,7 +22,7 @@ def with_library(lab, monkeypatch, **snippets):
 
     def reinstall():
         lab.write("new", library).replace(lab.folder / "local/libprops.so")
-        wait_for(lambda: "prepared again" in (lab.dir / "nodes/s-1/log.txt").read_text())
+        until(lambda: "prepared again" in (lab.dir / "nodes/s-1/log.txt").read_text())
 
     return reinstall
 
@@ -47,7 +47,7 @@ def test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none(lab, mo
     lab.submit(lab.scenario("short", {"a": "m"}))
     config, log = lab.dir / "nodes/s-1/host.toml", lab.dir / "nodes/s-1/log.txt"
     config.write_text(config.read_text().replace("instances = 5", "instances = 6"))
-    wait_for(lambda: "the policy has changed" in log.read_text())
+    until(lambda: "the policy has changed" in log.read_text())
     step = lab.status(long)["saved_step"]
     lab.wait(long, lambda status: status["saved_step"] > step + 999, seconds=40)
     assert not lab.status(long)["recoveries"]
@@ -56,20 +56,20 @@ def test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none(lab, mo
 
 
 def test_a_starting_run_that_waits_for_another_supplier_holds_its_seats_only_once(lab):
-    def until(name):
+    def awaiting(name):
         return f'while (access("{lab.folder}/{name}", F_OK)) usleep(10000);'
 
-    enter = f"if (R[3] == 3 && !R[6]) {{ {until('begin')} return 3; }}"
-    step = f"R[2] += h; if (R[3] == 2 && t > 0.5) {{ {until('end')} }}"
+    enter = f"if (R[3] == 3 && !R[6]) {{ {awaiting('begin')} return 3; }}"
+    step = f"R[2] += h; if (R[3] == 2 && t > 0.5) {{ {awaiting('end')} }}"
     lab.fmu("m", [U, Y, GAIN], setup="R[6] = has_stop;", enter=enter, step=step)
-    hang = f'if (R[3] == 2) {{ fclose(fopen("{lab.folder}/there", "w")); {until("never")} }}'
+    hang = f'if (R[3] == 2) {{ fclose(fopen("{lab.folder}/there", "w")); {awaiting("never")} }}'
     lab.fmu("far", [U, Y, GAIN], supplier="t", leave=hang)
     lab.up(more="cores = 8\ndefaults.seats = 2\ndefaults.hang_timeout_s = 600")
     lab.submit(lab.scenario("early", {"a": ("m", "parameters = { gain = 3 }"), "b": ("t/far", SLOW[1])}))
     late = lab.submit(lab.scenario("late", {"a": SLOW}))
     lab.wait(late, lambda status: status["saved_step"] not in (None, -1))
     lab.write("begin", "")
-    wait_for((lab.folder / "there").exists)
+    until((lab.folder / "there").exists)
     lab.write("end", "")
     assert lab.wait(late, seconds=40)["state"] == "finished"
 

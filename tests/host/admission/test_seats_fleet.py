@@ -1,10 +1,10 @@
 """Instances of real models, counted by a lock that each holds for as long as its process lives."""
 
 import json
-import time
 
 import pytest
 from support.lab import GAIN, U, Y
+from support.waiting import until
 
 
 def licensed(lab, name, when, **snippets):
@@ -44,13 +44,6 @@ def endless(lab):
     run = lab.submit(lab.scenario("run", {"x": ("cell", "parameters = { gain = 2 }")}, stop=100_000))
     lab.wait(run, lambda status: (status["saved_step"] or 0) > 0)
     return run
-
-
-def until(holds):
-    deadline_s = time.monotonic() + 120
-    while not holds():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.1)
 
 
 def logged(lab, words):

@@ -97,6 +97,22 @@ def test_a_copy_takes_no_turns_while_it_has_a_scout(gives_up):  # bug 1460
     assert waiting.gate.held == [2]
 
 
+def test_on_a_host_with_a_backlog_scouts_go_one_at_a_time_and_a_newcomers_waits_for_none():  # bug 1711
+    core, got, guess = Core(), [], Guess("copy", 0, 1, 100, b"")
+    gates = [Worker(core, customer).gate for customer in ("big", "big", "small")]
+    core.turns.use.add(gates[0].account, 1.0)
+    core.turns.tick(0.5, True, has_backlog=True)
+    for number, gate in enumerate(gates):
+        gate._send = lambda _, number=number: got.append(number)
+    for gate in gates:
+        gate.send(guess)
+        gates[0].note_answer([], 0.001, False, 0.0)  # of its real units
+        core.now_s += 0.1
+    for number, expected in (0, [0, 2]), (2, [0, 2, 1]):
+        gates[number].note_answer([Scouted("copy", 0, 0, b"", 0.1)], 0.1, False, 0.0)
+        assert got == expected
+
+
 def test_a_worker_that_sleeps_through_its_turn_keeps_the_core_idle_only_briefly():
     core, timers = Core(), []
     core.turns.call_later = lambda delay_s, call: timers.append((delay_s, call))

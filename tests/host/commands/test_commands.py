@@ -20,7 +20,7 @@ from convoy.examples.build import build
 from convoy.host.commands import check
 from convoy.host.commands.joining import Answers, join
 from convoy.host.owner import config, status_file
-from convoy.host.owner.access_log import Audit
+from convoy.host.owner.access_log import AccessLog
 from convoy.wire.link.enrolment import Invitation
 from convoy.wire.link.server import listen
 from convoy.wire.messages.access_policy import Terms
@@ -225,7 +225,7 @@ def test_drain_waits_until_the_agent_has_seen_the_order_and_is_empty(write, conv
 
 
 def test_a_reference_leads_to_the_details_which_stay_text(write, convoy, tmp_path):
-    audit = Audit(write())
+    audit = AccessLog(write())
     audit.record("started", customer="korvath", run="b1-0", models=["cells"])
     reference = audit.record(
         "failed", customer="rival", run="b2-0\x1b[2J", log="cell.r0 < 0\n\x1b[31mgiving up"

@@ -7,9 +7,10 @@ import time
 import fmpy.util
 import pytest
 from support.lab import GAIN, Lab, U, Y, source
+from support.waiting import find
 
+from convoy.host.base import checked_file
 from convoy.host.base.replay_files import QUESTION, REPLAYS, page_file
-from convoy.host.models import unpacked
 from convoy.host.owner import config
 from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
 
@@ -37,7 +38,7 @@ def lab(tmp_path_factory):
 
 
 def host_file(lab, supplier="s"):
-    return next(lab.dir.rglob(f"{supplier}-1/host.toml"))
+    return next(find(lab.dir, f"{supplier}-1/host.toml"))
 
 
 def host(lab, *words):
@@ -94,8 +95,8 @@ def test_a_supplier_gets_the_inputs_of_no_unit_but_its_own(lab):
     run, pages = ended(lab, 20)["id"], {}
     for unit in "a", "other":
         (folder := config.load(host_file(lab, "t")).data / REPLAYS / unit).mkdir(parents=True)
-        unpacked.write(folder / QUESTION, AskInputs(run, unit))
-        while not (page := unpacked.read(page_file(folder, 0), SavedInputs)):
+        checked_file.write(folder / QUESTION, AskInputs(run, unit))
+        while not (page := checked_file.read(page_file(folder, 0), SavedInputs)):
             time.sleep(0.05)
         pages[unit] = page
     assert pages["a"] == SavedInputs(AskInputs(run, "a"), pages["a"].problem) and pages["other"].count == 20

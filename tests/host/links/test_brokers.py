@@ -7,6 +7,7 @@ import pytest
 import tomli_w
 from support import front
 from support.brokers import Cluster, until
+from support.losses import reopen_all
 
 from convoy.broker.upkeep.host_lists import HostLists
 from convoy.host.links.brokers import BrokerBook
@@ -83,6 +84,7 @@ def test_a_running_host_dials_a_removed_broker_that_a_restore_has_brought_back(l
     cluster.restore("broker-1")
     cluster.fleet.start("broker-1")
     assert until(lambda: not cluster.operator("override", "--accept-loss").returncode, 60)
+    reopen_all(lab.dir)
     assert finishes(cluster)
 
 

@@ -4,7 +4,7 @@ import json
 
 import psutil
 from support.lab import ENDED, var
-from support.trust import wait_for
+from support.waiting import until
 
 from convoy.fleet.fleet import Fleet
 
@@ -36,7 +36,7 @@ def test_a_host_whose_block_of_rows_takes_many_seconds_does_not_pass_for_dead(la
     lab.up(hosts=4, more="link_mbit_s = 1")
     submit(lab, runs=4, steps=200)
     seen = []
-    wait_for(lambda: seen.extend(now := batch(lab)) or all(run["state"] in ENDED for run in now))
+    until(lambda: seen.extend(now := batch(lab)) or all(run["state"] in ENDED for run in now))
     assert not [run for run in seen if run["state"] in ("stalled", "failed") or run["recoveries"]]
 
 
@@ -48,7 +48,7 @@ def test_a_grant_that_waits_behind_rows_stalls_no_run(lab):
         lab.scenario(f"runs/{name}", {"a": "noisy"}, step=1, stop=steps)
     assert not lab.convoy("submit", "runs").returncode
     seen = set()
-    wait_for(lambda: seen.update(now := {run["state"] for run in batch(lab)}) or now <= set(ENDED))
+    until(lambda: seen.update(now := {run["state"] for run in batch(lab)}) or now <= set(ENDED))
     assert seen <= {"queued", "running", "finished"}
 
 
@@ -63,6 +63,6 @@ def test_workers_wait_for_a_full_link_and_go_on_when_it_has_room(lab):
         sizes.append(agent.memory_info().rss)
         return {run["state"] for run in batch(lab)}
 
-    wait_for(lambda: states() <= set(ENDED))
+    until(lambda: states() <= set(ENDED))
     assert states() == {"finished"}
     assert max(sizes) - sizes[0] < 35 << 20

@@ -107,7 +107,7 @@ def test_a_host_dials_a_newcomer_beside_its_broker_and_no_other_service(tmp_path
         assert all("not dialled" in service._report().brokers[name] for name in others)
         for each in service._dialers.values():
             each.stop()
-        for each in *servers, service._nursery, service._audit:
+        for each in *servers, service._supervisor, service._audit:
             each.close()
 
     asyncio.run(main())

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.lab import U, Y
-from support.trust import wait_for
+from support.waiting import until
 
 # Opening a file in a host's credentials folder waits for as long as the file `hangs` exists.
 SHIM = """
@@ -40,12 +40,12 @@ def test_a_host_that_missed_a_replacement_does_not_make_the_old_build_current(la
     lab.up(hosts=2)
     lab.fleet(fault, "s-2")
     new = build(lab, 1)
-    wait_for(lambda: json.loads(lab.convoy("models", "--json").stdout)["models"][0]["sha256"] == new)
+    until(lambda: json.loads(lab.convoy("models", "--json").stdout)["models"][0]["sha256"] == new)
     assert lab.run({"a": "m"})["a.y"][1] == 0.1
     hold = lab.write("hold-1", "")
     lab.fleet("kill", "s-1")
     lab.fleet(cure, "s-2")
-    wait_for(lambda: connected_hosts(lab) == {"s-2"})
+    until(lambda: connected_hosts(lab) == {"s-2"})
     run = lab.submit(lab.scenario("later", {"a": "m"}))
     hold.unlink()
     assert lab.columns(run)["a.y"][1] == 0.1
@@ -60,7 +60,7 @@ def test_a_run_is_accepted_while_its_only_host_probes_the_model_again(lab):
     hold = lab.write("hold-1", "")
     with ThreadPoolExecutor() as pool:
         pool.submit(lab.fleet, "start", "s-1")  # it returns only once the host is ready
-        wait_for(lambda: connected_hosts(lab))
+        until(lambda: connected_hosts(lab))
         done = lab.convoy("submit", lab.scenario("later", {"a": "m"}))
         hold.unlink()
     assert not done.returncode, done.stderr
@@ -72,14 +72,14 @@ def test_so_is_a_rerun_while_the_host_probes_its_replaced_build_again(lab):
     first = lab.submit(lab.scenario("run", {"a": "m"}))
     lab.wait(first)
     new = build(lab, 1)
-    wait_for(lambda: json.loads(lab.convoy("models", "--json").stdout)["models"][0]["sha256"] == new)
+    until(lambda: json.loads(lab.convoy("models", "--json").stdout)["models"][0]["sha256"] == new)
     lab.fleet("kill", "s-1")
     hold = lab.write("hold-7", "")
     for record in lab.dir.glob("nodes/s-1/data/models/*/prepared-*"):  # as an upgrade outdates them
         record.unlink()
     with ThreadPoolExecutor() as pool:
         pool.submit(lab.fleet, "start", "s-1")
-        wait_for(lambda: connected_hosts(lab))
+        until(lambda: connected_hosts(lab))
         lab.run({"a": "m"})
         done = lab.convoy("rerun", first, "--json")
         hold.unlink()
@@ -113,7 +113,7 @@ def test_a_revoked_host_ends_its_units(lab):
 def test_nor_does_a_host_that_missed_a_rollback_and_still_has_both_builds(lab):
     def put(gain):
         (lab.folder / f"gain-{gain}").rename(lab.folder / "models/s/m.fmu")
-        wait_for(lambda: models()["models"][0]["sha256"] == builds[gain])
+        until(lambda: models()["models"][0]["sha256"] == builds[gain])
 
     def models():
         return json.loads(lab.convoy("models", "--json").stdout)
@@ -124,12 +124,12 @@ def test_nor_does_a_host_that_missed_a_rollback_and_still_has_both_builds(lab):
         shutil.copy(lab.folder / "models/s/m.fmu", lab.folder / f"gain-{gain}")
     lab.up(hosts=2, more="defaults.seats = 1")
     put(7)
-    wait_for(lambda: models()["hosts"]["s/m"] == 2)
+    until(lambda: models()["hosts"]["s/m"] == 2)
     lab.fleet("kill", "s-2")
     put(1)
     long = lab.submit(lab.scenario("long", {"a": "m"}, stop=100_000))  # its seat holds up s-2's probe
     lab.wait(long, lambda status: status["saved_step"])
     lab.fleet("start", "s-2")
     lab.fleet("kill", "s-1")
-    wait_for(lambda: connected_hosts(lab) == {"s-2"})
+    until(lambda: connected_hosts(lab) == {"s-2"})
     assert models()["models"][0]["sha256"] == builds[1]

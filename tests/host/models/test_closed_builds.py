@@ -13,15 +13,15 @@ from msgspec import structs
 from support.lab import GAIN, U, Y, var
 from support.library import hurry, offered, opened, pin, put, refresh_until, settle
 from support.supplier import host_config
-from support.trust import wait_for
+from support.waiting import until
 
 from convoy.broker.directory import closings
 from convoy.fleet.fleet import Fleet
-from convoy.host.models import unpacked
+from convoy.host.base import checked_file
 from convoy.host.models.library import Library
 from convoy.host.models.model_folder import scan
 from convoy.host.owner.config import Policy
-from convoy.host.policy_watcher import Rulebook
+from convoy.host.policy_watcher import PolicyWatcher
 from convoy.scenario.model.plan import GroupSpec, UnitSpec
 from convoy.wire.messages.access_policy import Terms
 
@@ -101,7 +101,7 @@ def test_a_build_from_the_vault_keeps_both_the_vaults_terms_and_the_directorys(t
 
     async def main():
         library = await opened(config)
-        await library._depot._tasks.idle()
+        await library._vault_sync._tasks.idle()
         library.close()
         shutil.rmtree(config.data)
         if mark == "forged":
@@ -121,7 +121,7 @@ def test_a_build_from_the_vault_keeps_both_the_vaults_terms_and_the_directorys(t
 
 
 def as_left_by_0_4(config, index):
-    unpacked.write(config.data / "models" / "index", index)
+    checked_file.write(config.data / "models" / "index", index)
 
 
 @pytest.mark.parametrize("file", ["replaced before", "replaced meanwhile", "unchanged"])
@@ -158,7 +158,7 @@ def test_what_0_5_stored_of_other_hosts_terms_for_a_build_still_holds(tmp_path, 
             "outlived": [],
             "revision": 3,
         }
-        unpacked.write(
+        checked_file.write(
             config.data / "models/index", [{"name": "lag", "sha256": old[1], "stamp": None} | stored]
         )
         put(config, "new")
@@ -174,13 +174,13 @@ def test_an_edit_opens_nothing_on_other_hosts_before_a_look_at_the_folder(tmp_pa
 
     async def main():
         library = await opened(config)
-        rulebook = Rulebook(agent := Mock(config=config, library=library))
-        rulebook.offer()
+        watcher = PolicyWatcher(agent := Mock(on_hold=set(), config=config, library=library))
+        watcher.offer()
         put(config, "new")
-        rulebook._take(structs.replace(config, defaults=OPEN))
+        watcher._take(structs.replace(config, defaults=OPEN))
         assert agent.statement.files == (old,) and not agent.statement.undone
         await library._tasks.idle()
-        rulebook.offer()
+        watcher.offer()
         assert agent.statement.builds == (old,) and agent.statement.undone
 
     asyncio.run(main())
@@ -260,11 +260,11 @@ def test_no_broker_stores_what_a_misspelt_table_or_a_file_with_an_error_would_hi
     sound = file.read_text()
     (copy := file.with_name("sound.toml")).write_text(sound)
     file.write_text(sound + "\n[policy.pump]\nparamters = []\n")
-    wait_for(lambda: "paramters" in status())
+    until(lambda: "paramters" in status())
     lab.fmu("pump", [U, Y, secret])
-    wait_for(lambda: "waits until the error" in status() or "s/pump" in lab.convoy("models").stdout)
+    until(lambda: "waits until the error" in status() or "s/pump" in lab.convoy("models").stdout)
     file.write_text(sound.replace("batery", "battery") + "\n[policy.pump]\nparameters = []\n")
-    wait_for(lambda: all(name in lab.convoy("models").stdout for name in ("s/pump", "s/battery_cell")))
+    until(lambda: all(name in lab.convoy("models").stdout for name in ("s/pump", "s/battery_cell")))
     lab.run({"x": "pump", "y": "battery_cell"})
     stored = b"".join(path.read_bytes() for path in lab.dir.glob("nodes/broker-1/data/*") if path.is_file())
     assert b"battery_cell" in stored and b"silicon_share" not in stored
@@ -279,22 +279,22 @@ def test_older_terms_in_the_vault_open_nothing(tmp_path, monkeypatch, host):  # 
 
     async def main():
         library = await opened(config)
-        await library._depot._tasks.idle()
+        await library._vault_sync._tasks.idle()
         (path,) = tmp_path.glob("vault/*/models-in-use/*")
         older = path.read_bytes()
         await change(library, config, NARROW)
         await refresh_until(library, lambda: b"rival" not in path.read_bytes())
-        agent = Mock(config=config, library=library, statement=None)
-        Rulebook(agent).offer()
+        agent = Mock(on_hold=set(), config=config, library=library, statement=None)
+        PolicyWatcher(agent).offer()
         (record := closings.Closings()).take("s-1", agent.statement)
         library.close()
-        await library._depot._tasks.idle()
+        await library._vault_sync._tasks.idle()
         shutil.rmtree(config.data)
         path.write_bytes(older)
         put(config, "new")
         config.defaults = OPEN
         library = await opened(config)
-        Rulebook(agent := Mock(config=config, library=library)).offer()
+        PolicyWatcher(agent := Mock(on_hold=set(), config=config, library=library)).offer()
         record.retire("s-1") if host == "revoked" else record.take("s-1", agent.statement)
         config.elsewhere = {"/".join(old): frozenset(record.terms_of("/".join(old)))}
         pin(library, old)
@@ -339,12 +339,12 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
         for path in map(file.with_name("data").joinpath, ("models/index", "stated-s-1"))
     }
     file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
-    wait_for(lambda: not current(lab))
+    until(lambda: not current(lab))
     new = build(lab, 1)
     file.write_text(opening)
     if closer != "stays":  # bug 541
         lab.fleet("start", "s-2")
-        wait_for(lambda: current(lab) == [(new, 2)])
+        until(lambda: current(lab) == [(new, 2)])
         lab.fleet("kill", "s")
     if closer == "is revoked":
         lab.convoy("revoke", "s", "s-1", "--profile", Fleet(lab.dir).operator_profile).check_returncode()
@@ -354,10 +354,10 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
         path.write_bytes(backup[path])
     if closer in ("is emptied", "is restored"):
         lab.fleet("start", "s-1")
-        wait_for(lambda: current(lab) == [(new, 1)])
+        until(lambda: current(lab) == [(new, 1)])
     if other_host == "is down":
         lab.fleet("start", "s-2")
-    wait_for(lambda: current(lab) == [(new, 1 if closer == "is revoked" else 2)])
+    until(lambda: current(lab) == [(new, 1 if closer == "is revoked" else 2)])
     assert lab.convoy("submit", pinning).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
 
@@ -368,17 +368,17 @@ def test_a_replaced_build_stays_closed_if_its_host_is_revoked_before_it_opens_th
     lab.fleet("kill", "s-2")
     file = lab.dir / "nodes/s-1/host.toml"
     file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", file.read_text()))
-    wait_for(lambda: not current(lab))
+    until(lambda: not current(lab))
     new = build(lab, 1)
-    wait_for(lambda: any(new.encode() in path.read_bytes() for path in lab.dir.glob("nodes/b*/data/logs.*")))
+    until(lambda: any(new.encode() in path.read_bytes() for path in lab.dir.glob("nodes/b*/data/logs.*")))
     lab.fleet("kill", "s-1")
     lab.convoy("revoke", "s", "s-1", "--profile", Fleet(lab.dir).operator_profile).check_returncode()
     lab.fleet("start", "s-2")
     other = "--config", lab.dir / "nodes/s-2/host.toml"
-    wait_for(lambda: "closed: lag: it is limited by s-1" in lab.convoy("host", "status", *other).stdout)
+    until(lambda: "closed: lag: it is limited by s-1" in lab.convoy("host", "status", *other).stdout)
     assert "did you mean" in lab.convoy("host", "reopen", "lga", *other).stderr
     assert f"{new[:12]} is open to korvath" in lab.convoy("host", "reopen", "lag", *other).stdout
-    wait_for(lambda: current(lab) == [(new, 1)])
+    until(lambda: current(lab) == [(new, 1)])
     assert lab.convoy("submit", lab.scenario("old", {"a": ("lag", f'version = "{old}"')})).returncode == 2
     assert lab.run({"a": "lag"})["a.y"][1] == 0.1
 
@@ -395,11 +395,11 @@ def test_an_accepted_loss_opens_no_build_on_a_host_that_never_heard_of_its_closi
     operator = "--profile", Fleet(lab.dir).operator_profile
     file = lab.dir / "nodes/s-1/host.toml"
     file.write_text(re.sub(r"customers = \[[^]]*\]", "customers = []", opening := file.read_text()))
-    wait_for(lambda: not current(lab))
+    until(lambda: not current(lab))
     old_file = (model := lab.folder / "models/s/lag.fmu").read_bytes()
     new = build(lab, 1)
     file.write_text(opening)
-    wait_for(lambda: current(lab) == [(new, 1)])
+    until(lambda: current(lab) == [(new, 1)])
     lab.run({"a": "lag"})
     lab.fleet("kill", "s-1", *brokers)
     for name in brokers:
@@ -408,15 +408,15 @@ def test_an_accepted_loss_opens_no_build_on_a_host_that_never_heard_of_its_closi
     shutil.rmtree(file.with_name("data"))
     model.write_bytes(old_file)
     lab.fleet("start", "s-2", *brokers)
-    wait_for(lambda: lab.convoy("status") and "data lost" in lab.convoy("broker", "list", *operator).stdout)
-    wait_for(lambda: lab.convoy("broker", "override", "--accept-loss", *operator).returncode == 0)
+    until(lambda: lab.convoy("status") and "data lost" in lab.convoy("broker", "list", *operator).stdout)
+    until(lambda: lab.convoy("broker", "override", "--accept-loss", *operator).returncode == 0)
     other = "--config", lab.dir / "nodes/s-2/host.toml"
-    wait_for(lambda: "s-1 may know of a closing" in lab.convoy("host", "status", *other).stdout)
-    assert "s-1 may know of a closing" in " ".join(lab.convoy("host", "check", *other).stdout.split())
+    until(lambda: "the brokers have lost data" in lab.convoy("host", "status", *other).stdout)
+    assert "the brokers have lost data" in " ".join(lab.convoy("host", "check", *other).stdout.split())
     run = lab.submit(pinning)
     lab.fleet("start", "s-1")
-    wait_for(lambda: "keeps the limits with which it left s-1" in lab.convoy("host", "status", *other).stdout)
-    assert lab.convoy("submit", pinning).returncode == 2
+    until(lambda: "the brokers have lost data" in lab.convoy("host", "status", "--config", file).stdout)
+    assert not any(hosts for _, hosts in current(lab))
     assert lab.wait(run, lambda status: status["state"] != "running")["saved_step"] == -1
     lab.convoy("host", "reopen", "lag", *other).check_returncode()
     assert lab.columns(lab.submit(pinning))["a.y"][1] == pytest.approx(0.7)
@@ -428,7 +428,7 @@ def test_a_host_that_a_roll_out_has_not_reached_takes_over_a_run_of_the_new_buil
     lab.fleet("kill", "s-2")
     old = (file := lab.folder / "models/s/lag.fmu").read_bytes()
     new = build(lab, 1)
-    wait_for(lambda: current(lab) == [(new, 1)] and any(lab.dir.glob(f"vaults/s/s/models/*{new}/*.whole")))
+    until(lambda: current(lab) == [(new, 1)] and any(lab.dir.glob(f"vaults/s/s/models/*{new}/*.whole")))
     lab.fleet("kill", "s-1")
     run = lab.submit(lab.scenario("new", {"a": "lag"}))
     file.write_bytes(old)

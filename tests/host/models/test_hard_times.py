@@ -15,7 +15,8 @@ from support.supplier import host_config
 
 from convoy.examples.build import build
 from convoy.host import distrusted_builds, service
-from convoy.host.models import library, preparer, schedule, unpacked
+from convoy.host.base import checked_file
+from convoy.host.models import library, preparer, schedule
 from convoy.host.service import Service
 from convoy.objects import threads
 from convoy.vault import access
@@ -47,7 +48,7 @@ def test_work_is_done_by_standing_threads_or_waits_for_a_new_one(monkeypatch, tm
 def test_an_agent_waits_for_its_disk_and_forgets_nothing(tmp_path, monkeypatch, from_the_start):
     config, errors, failing = host_config(tmp_path), [], set()
     config.data.mkdir(parents=True)
-    unpacked.write(config.data / distrusted_builds.FILE, ["build"])
+    checked_file.write(config.data / distrusted_builds.FILE, ["build"])
     monkeypatch.setattr(service, "_CHORES_S", 0.02)
 
     def break_method(name):
@@ -94,9 +95,9 @@ def test_a_model_is_soon_prepared_again_after_a_long_fault_of_the_disk(tmp_path,
         return preparer.prepare(order)
 
     monkeypatch.setattr("convoy.fmi.package.checksums.take_stock", fail_to_stock)
-    monkeypatch.setattr(library.Workshop, "prepare", prepare_here)
+    monkeypatch.setattr(library.PreparerPool, "prepare", prepare_here)
     monkeypatch.setattr(
-        schedule.Rota, "failed", lambda _, work, longest_s: waits_s.update({work[0]: longest_s})
+        schedule.Schedule, "failed", lambda _, work, longest_s: waits_s.update({work[0]: longest_s})
     )
 
     async def main():

@@ -12,6 +12,7 @@ from support import snippets
 from support.library import offered, opened, pin, settle, sha256
 from support.net import until
 from support.supplier import host_config
+from support.waiting import find
 
 from convoy.examples.build import build
 from convoy.host.models import library as library_module
@@ -141,11 +142,11 @@ def test_a_restart_prepares_a_damaged_model_again(tmp_path, fmus, patterns):
 
     def on_offer():
         model = asyncio.run(opened(config)).model(*key)
-        return model, [path.read_bytes() for name in ("*.so", "*.fmu") for path in config.data.rglob(name)]
+        return model, [path.read_bytes() for name in ("*.so", "*.fmu") for path in find(config.data, name)]
 
     sound = on_offer()
     for pattern in patterns:
-        (path,) = config.data.rglob(pattern)
+        (path,) = find(config.data, pattern)
         path.write_bytes(path.read_bytes().replace(b"lag2", b"lag4").replace(b"DoStep", b"DoStop"))
     assert on_offer() == sound
 
@@ -159,7 +160,7 @@ def test_a_host_with_an_emptied_disk_gets_a_replaced_version_from_the_vault(tmp_
         first = await opened(config)
         first.keep([old])
         await first.refresh()
-        await until(lambda: any((tmp_path / "vault").rglob("*.whole")))
+        await until(lambda: any(find(tmp_path / "vault", "*.whole")))
         first.close()
         shutil.rmtree(config.data)
         (config.models / "lag.fmu").write_bytes(fmus["lag3"])
@@ -174,7 +175,7 @@ def test_a_host_with_an_emptied_disk_gets_a_replaced_version_from_the_vault(tmp_
         stranger = await opened(host_config(tmp_path / "other", "voltcell-2", vault=config.vault))
         pin(stranger, ("lag", old))
         await stranger.refresh()
-        await stranger._depot._tasks.idle()
+        await stranger._vault_sync._tasks.idle()
         assert stranger.offers() == [], "it was never given that model"
 
     asyncio.run(main())
@@ -205,7 +206,10 @@ def test_an_fmu_that_ends_the_helper_does_not_stop_the_next(tmp_path, fmus, monk
         return helpers[-1]
 
     async def main():
-        shop, order = preparer_pool.Workshop(), Order(str(tmp_path / "lag.fmu"), 256, str(tmp_path), 0, 60)
+        shop, order = (
+            preparer_pool.PreparerPool(),
+            Order(str(tmp_path / "lag.fmu"), 256, str(tmp_path), 0, 60),
+        )
         return await asyncio.gather(shop.prepare(order), shop.prepare(order))
 
     monkeypatch.setattr(asyncio, "create_subprocess_exec", first_one_dies)

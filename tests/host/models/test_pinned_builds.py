@@ -10,13 +10,13 @@ import pytest
 from support.lab import U, Y
 from support.library import hurry, offered, opened, pin, put, refresh_until, settle, sha256
 from support.supplier import host_config
-from support.trust import wait_for
+from support.waiting import find, until
 
 from convoy.host.models import library as library_module
 from convoy.host.models import preparer_pool, vault_builds
 from convoy.host.models.pins import Pinned
 from convoy.host.models.unpacked import Answer
-from convoy.host.models.vault_builds import Archive
+from convoy.host.models.vault_builds import VaultBuilds
 from convoy.host.owner.config import Policy
 from convoy.objects.store import DirectoryStore
 from convoy.wire.messages.hosting import Pin, Pins
@@ -92,17 +92,17 @@ def test_an_open_build_reaches_the_vault_before_any_run_pins_it_and_a_closed_one
     async def main():
         library = await opened(config)
         await refresh_until(library, lambda: stored(tmp_path, old))
-        await library._depot._tasks.idle()
+        await library._vault_sync._tasks.idle()
 
     asyncio.run(main())
     assert not stored(tmp_path, secret)
 
 
-@pytest.mark.parametrize("source", ["vault", "shelf"])
+@pytest.mark.parametrize("source", ["vault", "store"])
 def test_a_preparer_that_is_killed_costs_only_a_retry(tmp_path, monkeypatch, source):
     config, prepare, killed = (
         host_config(tmp_path, models_in_vault=source == "vault"),
-        preparer_pool.Workshop.prepare,
+        preparer_pool.PreparerPool.prepare,
         [],
     )
 
@@ -120,7 +120,7 @@ def test_a_preparer_that_is_killed_costs_only_a_retry(tmp_path, monkeypatch, sou
             (await opened(config)).close()
             put(config, "new")
             next(config.data.glob("models/*/prepared-*")).unlink()  # as after an upgrade
-        monkeypatch.setattr(preparer_pool.Workshop, "prepare", killed_twice)
+        monkeypatch.setattr(preparer_pool.PreparerPool, "prepare", killed_twice)
         library = await opened(config)
         pin(library, old)
         await refresh_until(library, lambda: (*old, False) in offered(library))
@@ -149,7 +149,7 @@ def test_an_index_that_cannot_be_read_just_now_loses_no_build(tmp_path, monkeypa
     asyncio.run(main())
 
 
-def test_a_damaged_file_on_the_shelf_is_not_taken_for_another_build(tmp_path):
+def test_a_damaged_file_in_the_store_is_not_taken_for_another_build(tmp_path):
     config = host_config(tmp_path)
 
     async def main():
@@ -179,7 +179,7 @@ def test_one_bad_read_deletes_nothing_and_a_holder_replaces_a_damaged_copy(tmp_p
         return get(store, name) + b"?" * (not name.endswith(".parts"))
 
     async def main():
-        vault = Archive(host_config(tmp_path))
+        vault = VaultBuilds(host_config(tmp_path))
         assert await vault.keep(*key, file)
         with monkeypatch.context() as patch:
             patch.setattr(DirectoryStore, "get", garbled)
@@ -197,11 +197,11 @@ def test_the_vault_loses_a_build_only_once_it_is_old_unpinned_and_left_alone(tmp
     config = host_config(tmp_path)
 
     def age():
-        for path in tmp_path.glob("vault/**/*"):
+        for path in find(tmp_path / "vault"):
             os.utime(path, (time.time() - 60 * 3600,) * 2)
 
     async def main():
-        old, vault = await deposited(tmp_path, config), Archive(config)
+        old, vault = await deposited(tmp_path, config), VaultBuilds(config)
 
         async def survives(*answers):
             for needed in answers:
@@ -224,12 +224,12 @@ def test_a_waiting_run_finishes_after_a_long_outage_with_a_new_file_and_an_empty
 
     lab.fmu("cell", [U, Y], step="R[2] += 1;")
     lab.up(brokers=3)
-    wait_for(lambda: list(lab.dir.glob("vaults/s/s/models/*/*.whole")))
+    until(lambda: list(lab.dir.glob("vaults/s/s/models/*/*.whole")))
     lab.fleet("kill", "s")
     run = lab.submit(lab.scenario("run", {"x": "cell"}))
     lab.fmu("cell", [U, Y], step="R[2] += 2;")
     shutil.rmtree(lab.dir / "nodes/s-1/data")
-    for path in lab.dir.glob("vaults/s/**/*"):
+    for path in find(lab.dir / "vaults/s"):
         os.utime(path, (time.time() - 60 * 3600,) * 2)
     lab.fleet("start", "s")
     assert lab.columns(run)["x.y"][-1] == 10

@@ -2,13 +2,13 @@
 
 import json
 import shutil
-import time
 
 import pytest
 from msgspec.structs import replace
 from support import toys
 from support.lab import U, Y
 from support.stepping import World
+from support.waiting import until
 
 from convoy.errors import Refused
 from convoy.fmi.probe.describe import unpack
@@ -23,13 +23,6 @@ LATE = ["double density(double t) { return t; }", "double density(double t) { re
 def platform(lab, name):
     listed = json.loads(lab.convoy("models", "--json").stdout)["models"]
     return next((each["platform"] for each in listed if each["name"].endswith(name)), None)
-
-
-def until(condition):
-    deadline_s = time.monotonic() + 90
-    while not condition():
-        assert time.monotonic() < deadline_s
-        time.sleep(0.2)
 
 
 def test_a_platform_follows_libraries_and_first_rows_and_nothing_else(lab, monkeypatch):
@@ -49,16 +42,16 @@ def test_a_platform_follows_libraries_and_first_rows_and_nothing_else(lab, monke
         return {name for name in before if now[name] != before[name]}
 
     lab.write("system/new", second).replace(library)
-    until(lambda: changed() == {"linked", "loading"})
+    until(lambda: changed() == {"linked", "loading"}, 90)
     lab.fleet("kill", "s-1")
     lab.write("system/new", first).replace(library)
     shutil.rmtree(lab.dir / "nodes/s-1/data/models")
     lab.fleet("start", "s-1")
-    until(lambda: not changed())
+    until(lambda: not changed(), 90)
     lab.fleet("kill", "s-1")
     monkeypatch.setenv("COOLANT", "glycol")
     lab.fleet("start", "s-1")
-    until(lambda: changed() == {"reading"})
+    until(lambda: changed() == {"reading"}, 90)
     machine = before["plain"].rsplit("/", 1)[0]
     assert lab.run({"a": ("plain", f'platform = "{machine}"')})["a.y"][-1] == pytest.approx(1)
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import tomli_w
 from support.lab import U, Y, var
-from support.trust import wait_for
+from support.waiting import until
 
 from convoy.client.api import Client
 from convoy.fleet.fleet import Fleet
@@ -18,13 +18,13 @@ def test_a_run_that_waited_while_text_bytes_was_raised_gives_its_rows(lab):
     path = Path(Fleet(lab.dir).status("s-1")[0].config)
     assert not lab.convoy("host", "drain", "--config", path).returncode
     with Client(lab.dir / "profile.toml") as client:
-        wait_for(lambda: client.hosts()[0].draining)
+        until(lambda: client.hosts()[0].draining)
         run = lab.submit(lab.scenario("run", {"x": "bms"}, step=1, stop=3))
         document = tomllib.loads(path.read_text())
         document["defaults"]["text_bytes"] = 1024
         path.with_suffix(".new").write_text(tomli_w.dumps(document))
         path.with_suffix(".new").replace(path)
-        wait_for(lambda: client.models().models[0].outputs[0].cells == 129)
+        until(lambda: client.models().models[0].outputs[0].cells == 129)
     assert lab.status(run)["state"] != "finished"
     lab.convoy("host", "undrain", "--config", path)
     columns = lab.columns(run)

@@ -1,6 +1,7 @@
 """What an engineer is told of a model that cannot be used, and what its owner can do about it."""
 
 from support.lab import U, Y, var
+from support.waiting import find
 
 
 def refusal(lab, model):
@@ -33,5 +34,5 @@ def test_an_output_that_never_repeats_itself_does_no_harm_unless_it_is_published
     columns = lab.columns(run)
     assert not lab.status(run)["notes"], "nor does it keep the initial values from settling"
     assert columns["a.y"] == list(range(11)) and "a.CPUtime" not in columns
-    told = " ".join(lab.convoy("host", "check", "--config", next(lab.dir.rglob("host.toml"))).stdout.split())
+    told = " ".join(lab.convoy("host", "check", "--config", next(find(lab.dir, "host.toml"))).stdout.split())
     assert told.count("leave CPUtime out of its `outputs`") == 1

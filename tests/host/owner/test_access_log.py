@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 import pytest
 from support.lab import GAIN, Y
+from support.waiting import find
 
 from convoy.host.owner import access_log
 
@@ -24,9 +25,9 @@ def config(tmp_path):
 
 @pytest.fixture
 def disk_answers(monkeypatch):
-    answers, append = threading.Event(), access_log.Audit._append
+    answers, append = threading.Event(), access_log.AccessLog._append
     monkeypatch.setattr(
-        access_log.Audit, "_append", lambda *arguments: answers.wait(60) and append(*arguments)
+        access_log.AccessLog, "_append", lambda *arguments: answers.wait(60) and append(*arguments)
     )
     yield answers
     answers.set()
@@ -38,7 +39,7 @@ def references(config):
 
 def test_a_stuck_disk_holds_up_those_who_wait_for_it_but_not_the_agent(config, disk_answers):
     async def main():
-        log = access_log.Audit(config)
+        log = access_log.AccessLog(config)
         made = [log.record("started", run=f"run-{number}") for number in range(100)]
         given_up, patient = asyncio.create_task(log.written()), asyncio.create_task(log.written())
         await asyncio.sleep(0.1)
@@ -55,7 +56,7 @@ def test_a_stuck_disk_holds_up_those_who_wait_for_it_but_not_the_agent(config, d
 
 def test_a_disk_that_is_stuck_for_long_is_a_problem_until_it_answers(config, disk_answers, monkeypatch):
     monkeypatch.setattr(access_log, "_STUCK_S", 0.01)
-    log = access_log.Audit(config)
+    log = access_log.AccessLog(config)
     log.record("started")
     assert not asyncio.run(log.written())
     time.sleep(0.02)
@@ -66,7 +67,7 @@ def test_a_disk_that_is_stuck_for_long_is_a_problem_until_it_answers(config, dis
 
 
 def test_a_full_queue_keeps_every_entry_but_refusals_and_counts_those(config, disk_answers):
-    log = access_log.Audit(config)
+    log = access_log.AccessLog(config)
     for _ in range(10_500):
         log.record("refused")
     log.record("ended")
@@ -82,7 +83,7 @@ def test_closing_on_a_stuck_disk_ends_and_gives_the_entries_to_the_agents_log(
     config, disk_answers, monkeypatch, caplog
 ):
     monkeypatch.setattr(access_log, "_CLOSING_S", 0.01)
-    log = access_log.Audit(config)
+    log = access_log.AccessLog(config)
     reference = log.record("ended")
     log.close()
     assert reference in caplog.text
@@ -98,14 +99,14 @@ def test_a_write_that_fails_is_tried_again_and_repeats_no_entry(config, monkeypa
 
     monkeypatch.setattr(os, "fsync", failing)
     monkeypatch.setattr(access_log, "_RETRY_S", 0.01)
-    log = access_log.Audit(config)
+    log = access_log.AccessLog(config)
     made = [log.record("started"), log.record("ended")]
     log.close()
     assert not failures and references(config) == made
 
 
 def test_a_line_that_a_power_cut_tore_does_not_spoil_the_next(config):
-    log = access_log.Audit(config)
+    log = access_log.AccessLog(config)
     first = log.record("started")
     asyncio.run(log.written())
     with next(config.audit.iterdir()).open("a") as file:
@@ -135,7 +136,7 @@ def test_a_kill_at_any_write_counts_each_copys_noted_cpu_once(tmp_path, monkeypa
     monkeypatch.setattr(os, "fsync", killing)
     clock = SimpleNamespace(now=lambda _: datetime(2030, 1, day[0], tzinfo=UTC))
     monkeypatch.setattr(access_log, "datetime", clock)
-    log = access_log.Audit(SimpleNamespace(name="ash-1", audit=live))
+    log = access_log.AccessLog(SimpleNamespace(name="ash-1", audit=live))
     for number in range(12):
         running.add(f"c{number}")
         used |= {copy: used.get(copy, 0) + 1 for copy in running}
@@ -149,18 +150,18 @@ def test_a_kill_at_any_write_counts_each_copys_noted_cpu_once(tmp_path, monkeypa
         safe |= used
     log.close()
     for live, safe, used in list(kills):  # noqa: B007  # The next life is killed too.
-        access_log.Audit(SimpleNamespace(name="ash-1", audit=live)).close()
+        access_log.AccessLog(SimpleNamespace(name="ash-1", audit=live)).close()
     monkeypatch.setattr(os, "fsync", fsync)
     for folder, least, most in kills:
         config = SimpleNamespace(name="ash-1", audit=folder)
         while_dead = billed(config, "ended", "running")
-        access_log.Audit(config).close()
+        access_log.AccessLog(config).close()
         assert billed(config, "ended") == while_dead and not billed(config, "running")
         assert all(least.get(copy, 0) <= while_dead.get(copy, 0) <= most[copy] for copy in most)
 
 
 def test_noting_cpu_does_not_make_the_folder_grow(config):
-    log, sizes = access_log.Audit(config), []
+    log, sizes = access_log.AccessLog(config), []
     for cpu_s in range(10, 30):
         log.note_running({"copy": f"c{number}", "cpu_s": cpu_s} for number in range(300))
         log.record("started")
@@ -176,7 +177,7 @@ def test_a_killed_host_bills_what_it_had_used_even_inside_one_long_step(lab):
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
 
     def entries(event):
-        done = lab.convoy("host", "audit", run, "--json", "--config", next(lab.dir.rglob("host.toml")))
+        done = lab.convoy("host", "audit", run, "--json", "--config", next(find(lab.dir, "host.toml")))
         return [
             each for each in json.loads(done.stdout or '{"entries": []}')["entries"] if each["event"] == event
         ]

@@ -7,7 +7,7 @@ import psutil
 import pytest
 from support.lab import GAIN, Y
 from support.solvers import needs_namespaces
-from support.trust import wait_for
+from support.waiting import until
 
 from convoy.fmi.sandbox import landlock
 
@@ -54,10 +54,10 @@ def test_none_outlives_a_probe_a_run_or_the_reference(lab, solvers):
         before = len(solvers.started())
         deed()
         assert len(solvers.started()) > before
-        wait_for(lambda: not solvers.alive())
+        until(lambda: not solvers.alive())
 
 
-@pytest.mark.parametrize("generations_up", [0, 1, 2], ids=["worker", "nursery", "agent"])
+@pytest.mark.parametrize("generations_up", [0, 1, 2], ids=["worker", "fork server", "agent"])
 def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, generations_up):
     lab.up()
     pairs = []
@@ -69,9 +69,9 @@ def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, gene
     assert {others, solver} <= solvers.alive()
     process = psutil.Process(worker)
     [process, *process.parents()][generations_up].kill()
-    wait_for(lambda: solver not in solvers.alive())
+    until(lambda: solver not in solvers.alive())
     if generations_up:
-        wait_for(lambda: others not in solvers.alive())
+        until(lambda: others not in solvers.alive())
     else:
         assert others in solvers.alive()
 
@@ -83,7 +83,7 @@ def test_nor_a_host_of_a_fleet_whose_processes_are_all_killed_at_once(lab, solve
     lab.wait(run, lambda status: status["saved_step"])
     assert solvers.alive()
     lab.fleet(*command)
-    wait_for(lambda: not solvers.alive())
+    until(lambda: not solvers.alive())
 
 
 @needs_namespaces

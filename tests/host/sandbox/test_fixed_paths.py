@@ -14,7 +14,7 @@ import pytest
 from support import refusing
 from support.lab import GAIN, U, Y, var
 from support.solvers import needs_namespaces
-from support.trust import wait_for
+from support.waiting import until
 
 from convoy.errors import Refused
 from convoy.fmi.sandbox import confinement, landlock, namespaces
@@ -136,13 +136,17 @@ def test_a_models_program_links_files_and_moves_folders_between_all_of_its_folde
 
 
 @needs_namespaces
-def test_every_instance_has_the_same_short_folders(lab):
+@pytest.mark.parametrize(
+    "options", [["--once"], pytest.param([], marks=pytest.mark.xfail(strict=True, reason="bug 1950"))]
+)
+def test_every_instance_has_the_same_short_folders(lab, options):
     start = """char all[9000], here[3000];
         sprintf(all, "%s %s %s %s", getcwd(here, 3000), getenv("HOME"), getenv("TMPDIR"), m->resources);
         R[2] = !strcmp(all, "@/work @/home @/tmp file://@/fmu/resources");""".replace("@", "/instance/unit-1")
     lab.fmu("m", [U, Y], leave=start)
     found = lab.run(dict.fromkeys("abc", "m"), [("a.y", "b.u"), ("b.y", "a.u")])
-    assert [found[f"{unit}.y"][-1] for unit in "abc"] == [1, 1, 1] and found == lab.reference()
+    assert [found[f"{unit}.y"][-1] for unit in "abc"] == [1, 1, 1]
+    assert found == lab.reference(*options)  # a runner's folders have other names, so hosts give it none
 
 
 @needs_namespaces
@@ -178,7 +182,7 @@ def test_a_later_mount_of_the_host_cannot_be_written(lab, has_landlock):
         touch {tools}/state || true; test -e {tools}/table"""
     with ThreadPoolExecutor() as pool:
         status = pool.submit(shell, lab, script)
-        wait_for((lab.folder / "started").exists)
+        until((lab.folder / "started").exists)
         (mount(tools) / "table").touch()
         lab.write("mounted", "")
     assert os.listdir(tools) == ["table"]
@@ -230,7 +234,7 @@ def test_where_namespaces_are_refused_so_is_a_model_that_needs_them_until_its_ow
         assert done.returncode == 2 and line in " ".join(done.stderr.split())
     with host_file(lab).open("a") as file:
         file.write('\n[policy."m"]\nunconfined = true\n')
-    wait_for(lambda: not lab.convoy("models", "s/m").returncode)
+    until(lambda: not lab.convoy("models", "s/m").returncode)
     assert lab.run({"a": "m"})["a.y0"] == COUNTS
     assert "it runs unconfined" in findings(lab)
     monkeypatch.setenv(confinement.UNCONFINED, "1")
@@ -244,7 +248,7 @@ def test_a_host_that_restarts_without_namespaces_withdraws_such_a_model(lab):
     lab.fleet("kill", "s-1")
     lab.prefix = refusing.prefix("unshare")
     lab.fleet("start", "s-1")
-    wait_for(lambda: "`unconfined = true`" in (lab.dir / "nodes/s-1/log.txt").read_text())
+    until(lambda: "`unconfined = true`" in (lab.dir / "nodes/s-1/log.txt").read_text())
 
 
 @needs_namespaces
@@ -263,7 +267,7 @@ def test_a_model_is_probed_again_once_its_licence_folder_is_shared(lab):
     assert not restores()
     with host_file(lab).open("a") as file:
         file.write(f'\n[policy.m]\nshared_paths = ["{log.parent}", "/no/such/folder"]\n')
-    wait_for(restores)
+    until(restores)
     assert lab.run({"a": "m"})["a.y"] == [0] * 11
     assert "/no/such/folder does not exist" in findings(lab)
 

@@ -12,8 +12,9 @@ import pytest
 from host.sandbox.test_fixed_paths import findings, host_file
 from msgspec.structs import replace
 from support.lab import GAIN, U, Y
-from support.solvers import OWN, SOLVER, needs_namespaces, two_runs, until
+from support.solvers import OWN, SOLVER, needs_namespaces, two_runs
 from support.solvers import port as port
+from support.waiting import until
 
 from convoy.fmi.package.model import Access
 from convoy.fmi.probe.describe import unpack

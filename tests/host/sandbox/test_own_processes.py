@@ -6,6 +6,7 @@ import random
 
 import pytest
 from support.lab import GAIN, U, Y, var
+from support.waiting import find
 
 from convoy.fmi.sandbox import namespaces
 
@@ -177,7 +178,7 @@ def test_such_a_group_recovers_from_its_snapshot(lab):
     lab.up(more="exact_state = true\nrecovery_target_s = 0.1\ndefaults.images = false")
     wires = [("a.y", "b.u", "delay_steps = 7"), ("b.y", "c.u", "sample_steps = 3"), ("c.y", "a.u")]
     run = lab.submit(lab.scenario("run", pair("m") | {"c": "sharer"}, wires, step=0.01, stop=500))
-    assert lab.wait(run, lambda _: any(lab.dir.glob("vaults/**/snapshots/*/*.whole")))["state"] == "running"
+    assert lab.wait(run, lambda _: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))["state"] == "running"
     burning.unlink()
     lab.wait(run, lambda status: status["saved_step"] > 40_000)
     lab.fleet("kill", "s-1")

@@ -11,7 +11,8 @@ from contextlib import suppress
 import psutil
 from host.sandbox.test_fixed_ports import CLIENT, licence_server
 from support.lab import GAIN, U, Y, var
-from support.solvers import OWN, PARTS, SOLVER, needs_namespaces, until
+from support.solvers import OWN, PARTS, SOLVER, needs_namespaces
+from support.waiting import until
 
 from convoy.fleet import startup
 from convoy.fleet.layout import Node

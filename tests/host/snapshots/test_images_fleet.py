@@ -5,7 +5,7 @@ import json
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y
-from support.solvers import until
+from support.waiting import find, until
 
 from convoy.fmi.runner import continuity
 
@@ -37,7 +37,7 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
     rows = lab.run({"a": ("late", "parameters = { gain = 2 }")}, stop=100)
     assert rows == lab.reference() and rows["a.y"][-1] > 500
     node = lab.dir / "nodes/s-1"
-    assert "without images, as it writes /tmp/convoy-test-state" in next(node.rglob("*.jsonl")).read_text()
+    assert "without images, as it writes /tmp/convoy-test-state" in next(find(node, "*.jsonl")).read_text()
     said = lab.convoy("host", "check", "--config", node / "host.toml").stdout
     assert said.count("it has no images") == said.count("it has no images: it calls clone") == 1
 
@@ -58,12 +58,61 @@ def test_a_host_that_starts_again_with_no_room_for_runners_does_without(lab):  #
     assert lab.run({"a": "m"}) == lab.reference()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1644: all runners have the same addresses")
-def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab):
-    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
+def test_the_reference_names_a_unit_whose_late_rows_follow_addresses_or_unset_memory(lab):  # bug 1644
+    habits = {
+        "heap": "R[2] = (long)m;",
+        "stack": "volatile unsigned char a[4096]; for (int i = 0; i < 4096; i++) R[2] += a[i];",
+    }
+    for name, habit in habits.items():
+        lab.fmu(name, [Y, GAIN], step=f"if (R[3] > 1 && t > 49.5) {{ {habit} }}")
+    for name in habits:
+        rows = lab.run({"a": (name, "parameters = { gain = 2 }")}, step=1, stop=60)
+        done = lab.convoy("reference", "run.toml", "-o", "right.csv")
+        assert done.returncode
+        assert "a failed at step 51: it does not repeat itself" in " ".join(
+            (done.stdout + done.stderr).split()
+        )
+        assert lab.reference("--to", "50")["a.y"] == rows["a.y"][:51]
+        assert len(lab.reference("--once")["a.y"]) == 61
+
+
+STACK = "volatile double all[2000], *a = all + 500;"
+HEAP = "volatile double *a = malloc(1000); free((void *)a);"
+STILL_SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: a group shares these")
+
+
+@pytest.mark.parametrize(
+    ("unset", "leaves", "reads"),
+    [(STACK, "step", "step"), pytest.param(STACK, "new", "leave", marks=STILL_SHARED),
+     pytest.param(HEAP, "step", "step", marks=STILL_SHARED)],
+    ids=["stack", "stack at the start", "heap"],
+)  # fmt: skip
+def test_no_accepted_reference_differs_by_what_a_neighbour_left(lab, unset, leaves, reads):  # bug 1931
+    fills = unset + "for (int i = 9; i < 120; i++) a[i] = {};"
+    lab.fmu("unset", [U, Y, GAIN], **{reads: unset + "if (R[3] > 1) R[2] = a[64] == 7.5;"})
+    lab.fmu("near", [U, Y], **{leaves: fills.format(7.5)})
+    lab.fmu("far", [U, Y], supplier="z", **{leaves: fills.format(0)})
+    units = {"a": ("unset", "parameters = { gain = 2 }"), "b": "near", "c": "z/far"}
+    rows = lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")])
+    assert lab.convoy("reference", "run.toml", "-o", "right.csv").returncode or rows == lab.read("right.csv")
+
+
+def test_a_groups_sixteenth_unit_has_a_whole_stack(lab):  # bug 1931
+    step = "volatile char a[7500 << 10]; for (int i = sizeof a - 1; i >= 0; i -= 1024) a[i] = 1; R[2] = 1;"
+    lab.fmu("deep", [U, Y], step=step)
+    lab.fmu("plain", [U, Y])
+    wires = [(f"u{n:02}.y", f"u{(n + 1) % 16:02}.u") for n in range(16)]
+    assert lab.run({f"u{n:02}": "plain" for n in range(15)} | {"u15": "deep"}, wires)["u15.y"][-1] == 1
+
+
+def test_an_open_unit_whose_late_rows_follow_addresses_fails_its_run_on_one_host(lab):  # bug 1644
+    for kind in "auto", "static":
+        step = f'{kind} int x; if (t == 0) system("true"); if (R[3] > 1 && t > 50) R[2] = (long)&x;'
+        lab.fmu(kind, [Y, GAIN], step=step)
     lab.up()
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
-    assert lab.wait(run)["state"] == "failed" or lab.columns(run) == lab.reference()
+    for kind in "auto", "static":
+        run = lab.submit(lab.scenario(kind, {"a": (kind, "parameters = { gain = 2 }")}, stop=60))
+        assert "does not repeat itself" in (lab.wait(run)["error"] or "")
 
 
 @pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
@@ -74,7 +123,7 @@ def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_it
     lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
     lab.up(hosts=2)
     assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
-    entries = [json.loads(line) for file in lab.dir.rglob("*-s-?.jsonl") for line in file.open()]
+    entries = [json.loads(line) for file in find(lab.dir, "*-s-?.jsonl") for line in file.open()]
     sample_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")
     assert sample_s < first_s / 3
     late = lab.scenario("late", {"a": ("m", "parameters = { gain = 2 }")}, step=0.01, stop=30.1)

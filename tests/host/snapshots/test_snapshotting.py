@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from convoy.host.base.worker_messages import Saved
-from convoy.host.load.shared_replay_cost import Crowd
+from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.snapshots.schedule import Snapshotting, take_due
 
 MB = 1_000_000
@@ -77,8 +77,8 @@ def tick(machine, copies, cpu_s, saved=True):
         copy.step += 1000
         copy.own.cost.note_steps(copy.step - 999, 1000, cpu_s - 0.001)  # the rest is the master's
         copy.own.note_saved(copy.step if saved else 0)
-    crowd = Crowd([copy.own.cost.replay_s for copy in copies], machine.heir_cores)
-    take_due([copy.own for copy in copies], crowd, machine.config, machine.time_s)
+    replays = SharedReplays([copy.own.cost.replay_s for copy in copies], machine.heir_cores)
+    take_due([copy.own for copy in copies], replays, machine.config, machine.time_s)
     for copy in copies:
         copy.answer()
 
@@ -160,19 +160,19 @@ def test_a_cheap_copy_among_costly_ones_takes_no_snapshot_that_costs_more_than_i
     for copy in costly:
         copy.own.cost.note_steps(1, 1000, 1.0)
     cheap.own.cost.note_steps(1, 1000, 0.01)
-    crowd = Crowd([copy.own.cost.replay_s for copy in (cheap, *costly)], 1)
-    assert [copy.own.is_due(crowd, 0.5, 0.0) for copy in (cheap, costly[0])] == [False, True]
+    replays = SharedReplays([copy.own.cost.replay_s for copy in (cheap, *costly)], 1)
+    assert [copy.own.is_due(replays, 0.5, 0.0) for copy in (cheap, costly[0])] == [False, True]
 
 
 @given(st.lists(st.integers(1, 40), min_size=1, max_size=12), st.integers(1, 4))
 @settings(derandomize=True)
 def test_a_crowds_estimate_is_never_longer_than_sharing_the_cores_takes_and_exact_for_one(replays_s, cores):
-    left_s, now_s, crowd = sorted(replays_s), 0.0, Crowd(replays_s, cores)
+    left_s, now_s, replays = sorted(replays_s), 0.0, SharedReplays(replays_s, cores)
     for replay_s in sorted(replays_s):
         now_s += left_s[0] * max(len(left_s) / cores, 1)
         left_s = [each - left_s[0] for each in left_s[1:]]
-        assert replay_s <= crowd.shared_s(replay_s) <= now_s + 1e-9
-        assert cores > 1 or crowd.shared_s(replay_s) == pytest.approx(now_s)
+        assert replay_s <= replays.shared_s(replay_s) <= now_s + 1e-9
+        assert cores > 1 or replays.shared_s(replay_s) == pytest.approx(now_s)
 
 
 def test_a_snapshot_is_stored_as_soon_as_its_step_is_saved_and_the_next_lies_a_margin_later():
@@ -182,7 +182,7 @@ def test_a_snapshot_is_stored_as_soon_as_its_step_is_saved_and_the_next_lies_a_m
     for copy.step in range(1, 300):
         copy.own.cost.note_steps(copy.step, 1, 1.0)
         copy.own.note_saved(copy.step - 1)
-        take_due([copy.own], Crowd([], 1), machine.config, 0.0)
+        take_due([copy.own], SharedReplays([], 1), machine.config, 0.0)
         copy.answer()
         for step, done in machine.uploads[len(steps) :]:
             assert step == copy.step - 1

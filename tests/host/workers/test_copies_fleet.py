@@ -1,7 +1,7 @@
 """On a real fleet, the copies that scouts and snapshots need change no real unit's inputs or rows."""
 
 from support.lab import ENDED, U, Y
-from support.trust import wait_for
+from support.waiting import find, until
 
 from convoy.scenario.model.interface import SCOUT_DIFFERS
 
@@ -35,9 +35,9 @@ def test_taking_snapshots_changes_no_row_of_a_model_that_is_disturbed_by_it(lab)
     step = f"R[3] = t > 2; {burn} R[2] += h; R[5] = t > 2;"
     lab.fmu("m", [U, Y], step=step, save="R[2] += R[5];")
     lab.up(more="exact_state = true\nrecovery_target_s = 0.1")
-    before = set(lab.dir.glob("vaults/**/snapshots/*/*.whole"))
+    before = set(find(lab.dir / "vaults", "snapshots/*/*.whole"))
     run = lab.submit(lab.scenario("run", {"a": "m"}, step=0.01, stop=500))
-    status = lab.wait(run, lambda _: set(lab.dir.glob("vaults/**/snapshots/*/*.whole")) - before)
+    status = lab.wait(run, lambda _: set(find(lab.dir / "vaults", "snapshots/*/*.whole")) - before)
     assert status["state"] == "running"
     lab.write("seen", "")
     assert lab.columns(run) == lab.reference()
@@ -69,9 +69,9 @@ def test_nor_does_one_whose_scout_differed_in_a_run_even_after_all_have_restarte
     lab.fmu("lag", [U, Y], supplier="q", step=LAG)
     lab.up(round_trip_ms=4, more="scouts = true")
     assert_scouts_end(lab, "late", "disagreed")
-    wait_for(lambda: list(lab.dir.glob("nodes/*/data/builds-without-scouts")))
+    until(lambda: list(lab.dir.glob("nodes/*/data/builds-without-scouts")))
     for verb in "kill", "start":
         assert not lab.fleet(verb, "p", "broker-1").returncode
-    wait_for(lambda: SCOUT_DIFFERS in lab.convoy("models", "--json").stdout)
+    until(lambda: SCOUT_DIFFERS in lab.convoy("models", "--json").stdout)
     assert_scouts_end(lab, "late", f"p: {SCOUT_DIFFERS}")
     assert len(list(lab.dir.glob("nodes/*/data/builds-without-scouts"))) == 1

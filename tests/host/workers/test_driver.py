@@ -16,7 +16,7 @@ from convoy.fmi.probe.describe import unpack
 from convoy.fmi.runner import process
 from convoy.host.base.worker_messages import Create, Opened
 from convoy.host.workers import driver as drivers
-from convoy.host.workers.supervisor import Nursery
+from convoy.host.workers.supervisor import Supervisor
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.formats.row_deltas import Changes, pack_rows, unpack_rows
 from convoy.wire.messages.stepping import Exchange, Guess, Inputs, Outputs, Reading, Scouted, Start
@@ -35,10 +35,10 @@ class Copy:
 
     has_images = True
 
-    def __init__(self, nursery, model):
+    def __init__(self, supervisor, model):
         self.answers, self.exit_code = asyncio.Queue(), asyncio.get_running_loop().create_future()
         self.ended, self.steps = self.exit_code.set_result, 0
-        self.worker = nursery.start(self)
+        self.worker = supervisor.start(self)
         self.worker.send(
             Create(Start("c", 1, False), GroupSpec(STEP_S, (unit(model)[1],), 1, 1), [model], False)
         )
@@ -82,14 +82,14 @@ def play(model, tmp_path):
     """Gives a scene two started copies, their one driver, and a way to start more."""
 
     async def main(scene):
-        nursery = Nursery(tmp_path / "work", lambda: asyncio.sleep(0, True))
+        supervisor = Supervisor(tmp_path / "work", lambda: asyncio.sleep(0, True))
         try:
-            first, second = (Copy(nursery, model) for _ in "12")
+            first, second = (Copy(supervisor, model) for _ in "12")
             assert [await first.take(1), await second.take(2)] == [1, 2]
-            (driver,) = psutil.Process(nursery._process.pid).children()
-            await asyncio.wait_for(scene(first, second, driver, lambda: Copy(nursery, model)), 60)
+            (driver,) = psutil.Process(supervisor._process.pid).children()
+            await asyncio.wait_for(scene(first, second, driver, lambda: Copy(supervisor, model)), 60)
         finally:
-            nursery.close()
+            supervisor.close()
 
     return lambda scene: asyncio.run(main(scene))
 
@@ -104,7 +104,7 @@ def test_a_hung_model_holds_up_no_other_and_is_killed_alone(play):
         hung.give(HANG)
         await until(lambda: hung.worker.progress()[:2] == (0, 2))
         assert await sound.take(3) == 5
-        hung.worker._nursery.kill(1)
+        hung.worker._supervisor.kill(1)
         assert await hung.exit_code == -signal.SIGKILL
         assert await sound.take(4) == 9 and len(driver.children()) == 1
 
@@ -168,7 +168,7 @@ def test_a_stopped_driver_is_noticed_gets_no_copy_and_ends_at_a_kill(play):
         os.kill(driver.pid, signal.SIGSTOP)
         await until(lambda: first.worker.is_stopped() and driver.status() == "stopped")
         assert await start().take(6) == 6
-        first.worker._nursery.kill(1)
+        first.worker._supervisor.kill(1)
         assert await first.exit_code is None
 
     play(scene)

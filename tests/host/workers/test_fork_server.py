@@ -12,7 +12,7 @@ import pytest
 from convoy.fmi.run import progress
 from convoy.host.base.io_interface import DISK_FULL
 from convoy.host.workers import supervisor
-from convoy.host.workers.supervisor import Nursery
+from convoy.host.workers.supervisor import Supervisor
 
 SECOND_FORK_FAILS = """
 import errno, itertools, os
@@ -47,19 +47,19 @@ def test_a_fork_that_fails_costs_only_its_own_worker(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
 
     async def exit_codes():
-        nursery, workers = (
-            Nursery(tmp_path / "work", lambda: asyncio.sleep(0, True)),
+        pool, workers = (
+            Supervisor(tmp_path / "work", lambda: asyncio.sleep(0, True)),
             [Events(), Events(), Events()],
         )
         try:
             for events in workers:
-                nursery.start(events)
+                pool.start(events)
             await workers[1].exit_code
-            nursery.kill(1)
-            nursery.kill(3)
+            pool.kill(1)
+            pool.kill(3)
             return [await events.exit_code for events in workers]
         finally:
-            nursery.close()
+            pool.close()
 
     assert asyncio.run(exit_codes()) == [-9, None, -9]
 
@@ -69,24 +69,24 @@ def test_a_worker_that_finds_the_disk_full_says_so(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
 
     async def exit_code():
-        nursery, events = Nursery(tmp_path / "work", lambda: asyncio.sleep(0, True)), Events()
+        pool, events = Supervisor(tmp_path / "work", lambda: asyncio.sleep(0, True)), Events()
         try:
-            nursery.start(events)
+            pool.start(events)
             return await events.exit_code
         finally:
-            nursery.close()
+            pool.close()
 
     assert asyncio.run(exit_code()) == DISK_FULL
 
 
 def test_a_worker_that_is_not_cleared_counts_as_one_that_could_not_start(tmp_path):
     async def exit_code():
-        nursery, events = Nursery(tmp_path / "work", lambda: asyncio.sleep(0, False)), Events()
+        pool, events = Supervisor(tmp_path / "work", lambda: asyncio.sleep(0, False)), Events()
         try:
-            nursery.start(events)
+            pool.start(events)
             return await events.exit_code
         finally:
-            nursery.close()
+            pool.close()
 
     assert asyncio.run(exit_code()) is None
 
@@ -95,15 +95,15 @@ def test_no_worker_is_forked_while_too_many_killed_ones_have_not_ended(tmp_path,
     monkeypatch.setattr(supervisor, "_MOST_DYING", 1)
 
     async def main():
-        nursery, first = Nursery(tmp_path, lambda: asyncio.sleep(0, True)), Events()
-        parent = psutil.Process(nursery._process.pid)
+        pool, first = Supervisor(tmp_path, lambda: asyncio.sleep(0, True)), Events()
+        parent = psutil.Process(pool._process.pid)
         try:
-            folder = nursery.start(first).folder
+            folder = pool.start(first).folder
             while not folder.exists():
                 await asyncio.sleep(0.01)
             parent.suspend()  # so the killed worker stays
-            nursery.kill(1)
-            unwanted, wanted = nursery.start(Events()), nursery.start(Events())
+            pool.kill(1)
+            unwanted, wanted = pool.start(Events()), pool.start(Events())
             await asyncio.sleep(0.2)
             assert wanted._transport is None
             unwanted.stop()
@@ -111,10 +111,10 @@ def test_no_worker_is_forked_while_too_many_killed_ones_have_not_ended(tmp_path,
             assert await first.exit_code == -signal.SIGKILL
             while not wanted.folder.exists():
                 await asyncio.sleep(0.01)
-            assert list(nursery.processes.values()) == [wanted]
+            assert list(pool.processes.values()) == [wanted]
             assert len(parent.children()) == 1
         finally:
-            nursery.close()
+            pool.close()
 
     asyncio.run(main())
 
@@ -125,8 +125,8 @@ def test_a_worker_outwaits_a_lack_of_files_or_is_reported_lost(tmp_path, monkeyp
     monkeypatch.setattr(supervisor, "_SHORTAGE_S", 0 if lasts else 600)
 
     async def main():
-        nursery, events, refused = (
-            Nursery(tmp_path, lambda: asyncio.sleep(0, True)),
+        pool, events, refused = (
+            Supervisor(tmp_path, lambda: asyncio.sleep(0, True)),
             Events(),
             asyncio.Event(),
         )
@@ -138,14 +138,14 @@ def test_a_worker_outwaits_a_lack_of_files_or_is_reported_lost(tmp_path, monkeyp
         try:
             with monkeypatch.context() as patch:
                 patch.setattr(*lacking, refuse)
-                worker = nursery.start(events)
+                worker = pool.start(events)
                 await refused.wait()
                 assert worker.progress().calls == 0 and not worker.is_held_up()
             while not (worker.folder.exists() or events.exit_code.done()):
                 await asyncio.sleep(0.01)
-            nursery.kill(1)
+            pool.kill(1)
             return await events.exit_code
         finally:
-            nursery.close()
+            pool.close()
 
     assert asyncio.run(main()) == (None if lasts else -signal.SIGKILL)

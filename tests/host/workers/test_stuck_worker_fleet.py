@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 from support.lab import GAIN, U, Y
 
-from convoy.host.workers.stuck_worker import Standstill
+from convoy.host.workers.stuck_worker import StuckWatch
 
 
 def start(lab, step):
@@ -49,7 +49,7 @@ def test_a_hanging_disk_stalls_a_run_that_waits_but_a_slow_step_does_not(lab):
         lab.wait(run, lambda status: status.get("held_up") or status["state"] != "running")["state"]
         == "running"
     )
-    pipe, draft = lab.folder / "pipe", lab.dir / "nodes/s-1/data/status.draft"
+    pipe, draft = lab.folder / "pipe", lab.dir / "nodes/s-1/data/.status.json.draft"
     os.mkfifo(pipe)
     while not draft.is_fifo():
         with suppress(FileExistsError):
@@ -63,10 +63,10 @@ def test_a_hanging_disk_stalls_a_run_that_waits_but_a_slow_step_does_not(lab):
 
 @pytest.mark.parametrize(("ticks", "why"), [(8, None), (12, "disk")])
 def test_a_long_wait_in_the_kernel_counts_though_the_agents_own_disk_answers(ticks, why):
-    standstill = Standstill(SimpleNamespace(is_held_up=lambda: True, is_stopped=lambda: False))
+    watch = StuckWatch(SimpleNamespace(is_held_up=lambda: True, is_stopped=lambda: False))
     for _ in range(ticks):
-        standstill.tick(0.5, is_still=True, disk_hangs=False)
-    assert standstill.why == why
+        watch.tick(0.5, is_still=True, disk_hangs=False)
+    assert watch.why == why
 
 
 @pytest.mark.parametrize("in_a_call", [True, False])

@@ -13,6 +13,7 @@ from support import toys
 from support.front import CUSTOMER, SUPPLIERS, batch_of
 
 from convoy.broker.archive import files
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from sim import admission
 from sim.archive.world import ArchivingCluster
@@ -153,9 +154,9 @@ class Archiving(Operations):
         self.cluster.run(8.0)
         if len(self.lost) == 1:
             self.add(1)
-            self.insist(rq.RemoveBroker(self.lost[0]))
+            self.insist(admin.RemoveBroker(self.lost[0]))
         else:
-            statement = self.insist(rq.Override(self.lost, True)).text
+            statement = self.insist(admin.Override(self.lost, True)).text
             require("and fail" not in statement, statement)
             self.add(len(self.lost))
         self.wait(lambda: set(self.directory(self.up()).brokers) == set(self.names), "their removal")
@@ -213,7 +214,7 @@ class Archiving(Operations):
     def accept_loss(self):
         self.wait(self.is_halted, "the halt")
         self.cluster.run(8.0)
-        self.insist(rq.Override([], True))
+        self.insist(admin.Override([], True))
         self.cluster.run(1.0)
         self.trouble()
 

@@ -8,7 +8,7 @@ from itertools import count
 from support.closings import PolicyHost, recorded
 from support.front import OPERATOR, Cluster
 
-from convoy.wire.messages import requests as rq
+from convoy.wire.messages import admin
 from convoy.wire.messages.hosting import Elsewhere
 
 CUSTOMERS = "abc"
@@ -26,7 +26,7 @@ def attach(host, customers):
 
     def receive(broker, message):
         if isinstance(message, Elsewhere):
-            policy.rulebook.hear(broker, message, host.links)
+            policy.watcher.hear(broker, message, host.links)
             host.agent.statement = policy.statement
         deliver(broker, message)
 
@@ -110,7 +110,7 @@ class Story:
         elif len(self.hosts) > 2:
             link.cut = True  # a real broker's server shuts a revoked host out, and these have none
             link.hang_up()
-            self.cluster.demand(rq.Revoke("ash", host.name), who=OPERATOR)
+            self.cluster.demand(admin.Revoke("ash", host.name), who=OPERATOR)
             own = self.closed.pop(self.hosts.pop(host.name).name)
             self.closed[host.name] = own.difference(*self.closed.values())
         link.hang_up()
@@ -123,7 +123,8 @@ class Story:
 
         def is_saved():
             saved = [
-                cluster[name].broker.cluster.directory.statements.get("ash", {}) for name in cluster.live()
+                cluster[name].broker.cluster.directory.suppliers.statements.get("ash", {})
+                for name in cluster.live()
             ]
             return all(
                 h.name in s and s[h.name].revision == h.statement.revision for s in saved for h in linked
@@ -137,7 +138,7 @@ class Story:
             directory = cluster[name].broker.cluster.directory
             made = {
                 (host, "".join(terms.customers))
-                for host, terms in directory.closings["ash"].by_subject["toy"]
+                for host, terms in directory.suppliers.closings["ash"].by_subject["toy"]
             }
             assert made == {(host, each) for host, lists in self.closed.items() for each in lists}
             assert all(set(recorded(directory, build)) <= most for build, most in self.ceilings.items())

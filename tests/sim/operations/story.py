@@ -13,6 +13,7 @@ from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
 
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from sim import admission
 from sim.checker import require
@@ -153,7 +154,7 @@ class Operations:
     def add(self, count):
         new = [f"b{len(self.cluster.machines) + number + 1}" for number in range(count)]
         for name in new:
-            self.insist(rq.AddBroker(name, f"{name}:443", name))
+            self.insist(admin.AddBroker(name, f"{name}:443", name))
             self.cluster.start_machine(name)
         self.names += new
         return new
@@ -165,7 +166,7 @@ class Operations:
 
     def remove(self, name):
         self.names.remove(name)
-        self.insist(rq.RemoveBroker(name))
+        self.insist(admin.RemoveBroker(name))
 
     def scrap_once_removed(self, leaving, copies):
         """Each is destroyed as soon as any broker drops it, when the others must hold so many copies."""
@@ -250,7 +251,7 @@ class Operations:
             self.add(1)
             self.remove(name)
             self.cluster.run(self.random.choice([0.0, 3.0, 6.0]))
-            self.insist(rq.SetRetention(30), "a change beside the dead")
+            self.insist(admin.SetRetention(30), "a change beside the dead")
         self.scrap_once_removed(leaving, self.replicas // 2 + 1)
 
     def write_off(self):
@@ -276,7 +277,7 @@ class Operations:
             self.cluster[name].disk.sync_s = self.random.choice([0.004, 0.3])
         self.check_sound()
         for name in leaving:
-            self.insist(rq.RemoveBroker(name))
+            self.insist(admin.RemoveBroker(name))
         self.cluster.run(self.random.uniform(0.0, 3.0))
         staying = [name for name in self.names if name not in leaving]
         self.lose(self.some([name for name in self.names if name != staying[0]], 1, 3))
@@ -302,7 +303,7 @@ class Operations:
 
     def override(self, at=None):
         whole, lost = self.what_is_left()
-        statement = self.insist(rq.Override(self.lost, True), at=at).text
+        statement = self.insist(admin.Override(self.lost, True), at=at).text
         named = "".join(line for line in statement.splitlines() if "and fail" in line)
         require(not lost or int("0" + named.partition(" ")[0]) >= len(lost), f"{lost} are lost: {statement}")
         self.disturb(self.names, spared=[at or self.names[0]])()
@@ -346,10 +347,10 @@ class Operations:
             cluster[name].boot()
         cluster.run(15.0)
         if dead:
-            self.insist(rq.Override(dead, True), at=whole_disk)
+            self.insist(admin.Override(dead, True), at=whole_disk)
             cluster.run(10.0)
         if self.is_halted():
-            self.insist(rq.Override([], True))
+            self.insist(admin.Override([], True))
             cluster.run(10.0)
         self.check_losses(whole, lost)
         self.add(max(self.replicas - len(self.names), 0))
@@ -373,7 +374,7 @@ class Operations:
         if strays := sorted({name for time in times for name in time.disks}.difference(self.names)):
             name = random.choice(strays)
             self.note(f"{name} is added again, on the disk that it had")
-            self.insist(rq.AddBroker(name, f"{name}:443", name))
+            self.insist(admin.AddBroker(name, f"{name}:443", name))
             cluster[name].boot()
             self.names.append(name)
             self.check_sound()
@@ -395,7 +396,7 @@ class Operations:
             self.cluster[name].boot()
         self.wait(self.is_halted, "the halt")
         self.cluster.run(8.0)
-        self.insist(rq.Override([], True))
+        self.insist(admin.Override([], True))
         self.cluster.run(3.0)
         self.check_closed()
         self.work()
@@ -414,7 +415,7 @@ class Operations:
             cluster[name].boot()
         cluster.run(15.0)
         if len(victims) > self.replicas // 2 and self.is_halted():
-            self.insist(rq.Override([], True))
+            self.insist(admin.Override([], True))
             cluster.run(10.0)
         self.check_losses(whole, [])
         self.check_closed()
@@ -426,7 +427,7 @@ class Operations:
         """One broker's is wrong by more than the retention, while runs end and brokers come and go."""
         if self.replicas == 1:
             return
-        self.insist(rq.SetRetention(30))
+        self.insist(admin.SetRetention(30))
         master = self.cluster[self.up()].logs.master(DIRECTORY)
         machine = self.cluster[master if master and self.random.random() < 0.7 else self.up()]
         machine.skew_s = self.random.choice([-100, 100]) * DAY_S
@@ -444,7 +445,7 @@ class Operations:
         cluster, random, period_s = self.cluster, self.random, self.random.uniform(10, 40)
         self.check_long_run()
         self.long_run = None
-        self.insist(rq.SetRetention(period_s / DAY_S))
+        self.insist(admin.SetRetention(period_s / DAY_S))
         [slow] = cluster.submit([ring(random.randint(1, 200))], self.up())
         self.unended_at_s[batch_of([slow])] = cluster.now_s
         due_s = {
@@ -483,7 +484,7 @@ class Operations:
             cluster[name].skew_s = 101 * DAY_S
         self.wait(are_gone, "the deletion of every batch")
         self.finished = []
-        self.insist(rq.SetRetention(None))
+        self.insist(admin.SetRetention(None))
         for name in self.names:
             cluster[name].skew_s = 0.0
 

@@ -15,6 +15,7 @@ from support.front import CUSTOMER, Cluster, ring
 from convoy.log.model import DIRECTORY, Members, OwnKind
 from convoy.log.replication import Replication
 from convoy.wire.formats.records import Kind
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from sim import admission
 from sim.checker import require
@@ -68,7 +69,7 @@ class Sites(Operations):
     def add_to(self, site):
         name = f"b{len(self.cluster.machines) + 1}"
         self.site_of[name] = site
-        self.insist(rq.AddBroker(name, f"{name}:443", name, site=site))
+        self.insist(admin.AddBroker(name, f"{name}:443", name, site=site))
         self.cluster.start_machine(name)
         self.names.append(name)
 
@@ -141,7 +142,7 @@ class Sites(Operations):
         self.names = [name for name in self.names if name not in gone]
         while len(self.names) < self.replicas or min(map(len, map(self.brokers_of, self.sites()))) < 2:
             self.add_to(min(self.sites(), key=lambda each: len(self.brokers_of(each))))
-        steps = [lambda: self.add_to(new), lambda: self.insist(rq.RetireSite(site))]
+        steps = [lambda: self.add_to(new), lambda: self.insist(admin.RetireSite(site))]
         for step in self.random.sample(steps, 2):
             step()
             self.cluster.run(self.random.choice([0.0, 8.0]))
@@ -155,7 +156,7 @@ class Sites(Operations):
         self.tell_sites()
 
     def tell_sites(self):
-        self.insist(rq.SetSites({name: self.site_of[name] for name in self.names}))
+        self.insist(admin.SetSites({name: self.site_of[name] for name in self.names}))
         if self.random.random() < 0.5:
             self.disturb(self.names, spared=self.names[:1])()
         else:

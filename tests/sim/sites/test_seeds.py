@@ -4,7 +4,7 @@ import pytest
 
 from convoy.broker.base.topology import Topology
 from convoy.broker.runs import survival
-from convoy.broker.upkeep.rereplication import Rehoming
+from convoy.broker.upkeep.rereplication import Rereplication
 from convoy.wire.messages.peers import Exposure
 from sim.admission import WAITING_FROM
 from sim.seeds import failure
@@ -34,14 +34,14 @@ def placement_knows_only_machines(patch):
 
 
 def repair_forgets_a_lost_site(patch):
-    look = Rehoming._look_at_brokers
+    look = Rereplication._look_at_brokers
 
     def look_past_the_lost(self):
         look(self)
         staying = self._cluster.directory.staying()
         self._topology = self._cluster.topology({n: staying[n] for n in staying if n not in self._lost})
 
-    patch.setattr(Rehoming, "_look_at_brokers", look_past_the_lost)
+    patch.setattr(Rereplication, "_look_at_brokers", look_past_the_lost)
 
 
 def survival_is_judged_by_the_layout(patch):

@@ -236,16 +236,16 @@ def leftovers(machines, hosts, deleted_runs):
     for machine in machines:
         masters, held = machine.broker.cluster.masters, machine.broker.held
         tables[machine.name] = {
-            "runs": masters._runs, "tenures": masters._tenures, "copies": masters._copies,
+            "runs": masters._runs, "leaderships": masters._leaderships, "copies": masters._copies,
             "led runs": held.led, "arriving jobs": held._arriving, "awaited tables": held._awaiting,
-            "promised bytes": machine.broker.stock.promised_bytes, "memory": held.room.held_bytes,
+            "promised bytes": machine.broker.disk_budget.promised_bytes, "memory": held.room.held_bytes,
             "waiting for memory": held.room.waiting,
             "deleted runs": machine.runs() & deleted_runs,
         }  # fmt: skip
     for host in hosts:
         agent, places = host.agent, host.agent.places
         tables[host.name] = {
-            "copies": agent.tenants, "runs": agent._by_run, "reservations": agent._reservations,
+            "copies": agent.copies, "runs": agent._by_run, "reservations": agent._reservations,
             "queue": places._queue, "grants": places._told, "units": agent.units,
             "cores": places.started.cores + places.queued_cores, "memory": places.started.memory_bytes,
             "workers": [worker for worker in host.workers if worker.events], "files": host.files,

@@ -8,12 +8,16 @@ from collections import defaultdict
 from msgspec import msgpack, structs
 from support.front import CUSTOMER, OPERATOR, batch_of
 
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from sim.checker import require
 
 _HEDGE_S = 0.75
 _LATE_S = 12.0
-_decode_request, _decode_reply = msgpack.Decoder(rq.AnyRequest).decode, msgpack.Decoder(rq.AnyReply).decode
+_decode_request, _decode_reply = (
+    msgpack.Decoder(admin.AnyRequest).decode,
+    msgpack.Decoder(admin.AnyReply).decode,
+)
 
 
 class Clients:
@@ -212,7 +216,7 @@ class Clients:
 
         if not self._setting:
             days, self._setting = self._random.uniform(1, 100), True
-            self.operate(rq.SetRetention(days), done)
+            self.operate(admin.SetRetention(days), done)
 
     def _is_about_deleted(self, failure):
         return "deleted" in failure.text and any(batch in failure.text for batch in self.deleted)
@@ -225,7 +229,7 @@ class Clients:
             self._note(f"{request}: {reply.text}")
             then()
 
-        if not isinstance(request, rq.Override):
+        if not isinstance(request, admin.Override):
             self._insist(request, answered, OPERATOR)
             return
 

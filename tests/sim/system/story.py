@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from support import toys
 
 from convoy.log.model import DIRECTORY
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from sim import admission
 from sim.checker import require
@@ -37,8 +38,8 @@ SMALL_LIMITS = {
     "convoy.master.exact.sheet._READ_BYTES": 1,
     "convoy.master.scouts.window._FIRST_STEPS": 16,
     "convoy.master.scouts.account._LEAST_REST": 4,
-    "convoy.master.copies.crew._MOVE_S": 3.0,
-    "convoy.master.copies.crew._STANDBY_FROM_S": 0.0,
+    "convoy.master.copies.supervisor._MOVE_S": 3.0,
+    "convoy.master.copies.supervisor._STANDBY_FROM_S": 0.0,
     "convoy.wire.formats.packed_batch._SHARED_FROM_BYTES": 0,
     "convoy.host.snapshots.schedule._ORIGIN_FROM_BYTES": 0,
     "convoy.host.snapshots.schedule.WHOLE_BYTES": 0,
@@ -50,7 +51,7 @@ REPEAT_LIMITS = {
     "convoy.master.copies.repeats._TRAIL_STEPS": 4,
     "convoy.master.copies.repeats._WINDOW_BYTES": 1000,
 }
-SNAPSHOT_MODULES = ["master.copies.crew", "host.snapshots.schedule"]
+SNAPSHOT_MODULES = ["master.copies.supervisor", "host.snapshots.schedule"]
 # The moments at which a fault is most likely to fall between two halves of something.
 AMBUSHED = [
     "Reserve", "Reserved", "Declined", "Start", "Reading", "Attach", "Attach", "Attached", "Failed", "Failed",
@@ -243,7 +244,7 @@ class Story(Faults):
         if len(self.brokers) < 8:
             self.names.append(name)
             self.cluster.start_machine(name)
-            self.clients.operate(rq.AddBroker(name, f"{name}:443", name), added)
+            self.clients.operate(admin.AddBroker(name, f"{name}:443", name), added)
 
     def replace_broker(self, name):
         """One that works, or one that has just died for good."""
@@ -264,7 +265,7 @@ class Story(Faults):
     def remove_when_replaced(self, name):
         """Brokers refuse a removal that would leave too few, so the other newcomers must be added first."""
         if len(self.listed - self.leaving) >= self.replicas or not self.clients.unanswered:
-            self.clients.operate(rq.RemoveBroker(name))
+            self.clients.operate(admin.RemoveBroker(name))
         else:
             self.cluster.after(1.0, self.remove_when_replaced, name)
 
@@ -277,7 +278,7 @@ class Story(Faults):
     def pick_host(self):
         """Mostly one at work."""
         hosts = list(self.hosts.values())
-        busy = [host for host in hosts if host.process.alive and host.agent.tenants]
+        busy = [host for host in hosts if host.process.alive and host.agent.copies]
         return self.random.choice(busy if busy and self.random.random() < 0.8 else hosts)
 
     def colleagues(self, host):
@@ -395,7 +396,7 @@ class Story(Faults):
         """Hosts come back by themselves, if at all. Models go on misbehaving."""
         super().heal()
         if self.lost:
-            self.clock.after(5.0, self.clients.operate, rq.Override([self.lost], True))
+            self.clock.after(5.0, self.clients.operate, admin.Override([self.lost], True))
 
     def wait(self, condition, describe, limit_s=PATIENCE_S):
         if not self.clock.run_until(condition, limit_s, 0.25):

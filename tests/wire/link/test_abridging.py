@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 
 from convoy.log.messages import BriefEnvelope, Envelope
+from convoy.log.model import Origin
 from convoy.wire.link.abridging import Abridging
 
 LIVES = {f"broker-{number}": 1 << 60 for number in range(96)}
@@ -15,9 +16,10 @@ LIVES = {f"broker-{number}": 1 << 60 for number in range(96)}
 def test_every_envelope_is_restored_and_only_a_change_is_long(values):
     sender, receiver, last = Abridging(Envelope, BriefEnvelope), Abridging(Envelope, BriefEnvelope), None
     for serial, (hears, life, commits) in enumerate(values):
-        envelope = Envelope(7, serial, hears, LIVES | {"broker-1": life}, (), [], commits=commits)
+        lives, origin = LIVES | {"broker-1": life}, Origin(entries=commits)
+        envelope = Envelope(7, serial, hears, lives, (), [], commits=commits, origin=origin)
         data = msgpack.encode(sender.abridged(envelope))
-        assert (len(data) < 16) == ((hears, life) == last)
+        assert (len(data) < 28) == ((hears, life) == last)
         if isinstance(message := msgpack.decode(data, type=Envelope | BriefEnvelope), Envelope):
             receiver.received = message
         assert (message if message is receiver.received else receiver.restored(message)) == envelope

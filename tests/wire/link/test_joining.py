@@ -10,7 +10,7 @@ import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 from support.fleets import convoy, running
 from support.net import Keys, broker, free_port, on_uvloop
-from support.trust import wait_for
+from support.waiting import until
 
 from convoy.client.api import Client
 from convoy.errors import Refused, Unavailable
@@ -103,7 +103,7 @@ def test_a_customer_and_a_host_join_a_running_cluster_and_are_revoked(tmp_path):
             file = Path(host.config)
             file.write_text(file.read_text().replace('"korvath"', '"korvath", "acme"'))
         with Client(profile) as acme:
-            wait_for(lambda: len(acme.models().models) == len(night.client.models().models))
+            until(lambda: len(acme.models().models) == len(night.client.models().models))
         convoy("submit", *night.scenarios, "--wait", profile=profile)
         assert "has been used" in convoy("join", text, "-o", tmp_path / "bob.toml", expect=2).stderr
         operator("revoke", "acme", expect=2)

@@ -7,6 +7,7 @@ Nothing here need outlast a change of master, as the directory decides which mov
 from collections import Counter, defaultdict
 from contextlib import suppress
 from itertools import islice
+from math import ceil, exp
 
 import msgspec
 from msgspec import Struct
@@ -18,7 +19,7 @@ from convoy.broker.directory.backlog import Moves, Stage
 from convoy.broker.directory.batches import run_id, split
 from convoy.broker.directory.entries import Admitted
 from convoy.broker.runs import disk_budget
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.errors import Refused, Unavailable
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.peers import Glance
@@ -26,8 +27,10 @@ from convoy.wire.messages.status import State
 
 PERIOD_S = 0.1
 QUEUE_RUNS = 32  # for each broker: those of a batch that may be admitted, and have yet to get their places
+# That is at first. Then it is as many as start in this time, from a quarter of that to three times it.
+_QUEUE_S, _LEAST_QUEUE, _MOST_QUEUE = 2.0, 0.25, 3.0
 _ANSWER_S = 1.0
-_GLANCED_RUNS = 300  # in one round, by turns. Masters tell of ends unasked, so this finds only what was lost
+_GLANCES = 1800  # runs times brokers, in one round. Masters tell of ends unasked, so this finds what was lost
 _ENDS_S = 2.0  # ends alone are worth an entry only so often
 _ASKING_S = 30.0  # a run that has waited longer may lack something that others do not need
 _LOOKS_A_SLICE = 250
@@ -60,9 +63,10 @@ class _End(Struct):
         return Stage.WARNED if self.state == "finished" and self.warnings else Stage[self.state.upper()]
 
 
-async def answer(cluster: Cluster, held: Held, question: Glance) -> Sight:
+async def answer(cluster: Cluster, held: LocalRuns, question: Glance) -> Sight:
     logs, sight, tasks, directory = cluster.logs, Sight(), cluster.tasks, cluster.directory
-    sight.saved = [run for run in question.unopened if logs.ended(run) or logs.last_index(run, Kind.JOB)]
+    begun = filter(logs.saved_index, dict.fromkeys(question.unopened))
+    sight.saved = [run for run in begun if logs.ended(run) or logs.last_index(run, Kind.JOB)]
 
     def look(run: str) -> None:
         if end := logs.end(run):
@@ -97,6 +101,7 @@ class Admitter:
         self._ended: dict[str, Stage] = {}  # that the directory has yet to hear of
         self._unasked: list[str] = []  # open runs whose turn in a `Glance` is yet to come
         self._overrides = 0
+        self._queue = 1.0  # times QUEUE_RUNS
 
     async def review(self) -> None:
         cluster, directory, overrides = self._cluster, self._directory, self._cluster.logs.overrides
@@ -104,6 +109,7 @@ class Admitter:
         if cluster.directory_log.epoch is None or directory.settled_overrides < overrides:
             return
         if not (batches := [batch for batch, each in directory.backlogs.items() if not each.is_over]):
+            self._queue, self._reviewed_s = 1.0, cluster.tasks.now_s
             return
         known = self._ended if overrides == self._overrides else {}
         self._overrides, self._ended = overrides, {r: known[r] for r in known if self._is_open(r)}
@@ -115,6 +121,7 @@ class Admitter:
             self._ended |= sight.ended
         claims, now_s = self._claims(sights), cluster.tasks.now_s
         self._shares.note(claims, now_s - self._reviewed_s)
+        self._queue *= exp((self._reviewed_s - now_s) / (2 * _QUEUE_S))
         self._reviewed_s = now_s
         with suppress(Refused, Unavailable):  # the rest wait for disks or brokers
             self._admit(claims, moves)
@@ -129,17 +136,25 @@ class Admitter:
         return self._directory.stage(run) is Stage.OPEN
 
     async def _glance(self, batches: list[str]) -> list[Sight]:
-        cluster, question, is_through = self._cluster, Glance([], []), not self._unasked
+        """An unopened run is asked of its likely master. By turns, every live run is asked of all brokers."""
+        cluster, willing, is_through = self._cluster, self._cluster.peers.willing(), not self._unasked
+        unopened: defaultdict[str | None, list[str]] = defaultdict(list)  # by broker, or None for all
         for batch in batches:
             backlog = self._directory.backlogs[batch]
-            question.unopened += (run_id(batch, index) for index in backlog.at(Stage.ADMITTED))
+            for index in backlog.at(Stage.ADMITTED):
+                likely = next(filter(willing.__contains__, backlog.members[index]), None)
+                unopened[likely].append(run_id(batch, index))
             if is_through:
                 self._unasked += (run_id(batch, index) for index in backlog.live)
-        asked_now, self._unasked[-_GLANCED_RUNS:] = self._unasked[-_GLANCED_RUNS:], []
-        question.opened = [run for run in asked_now if self._is_open(run) and run not in self._ended]
+        count = max(_GLANCES // len(cluster.peers.beats), 1)
+        asked_now, self._unasked[-count:] = self._unasked[-count:], []
+        stages = {run: self._directory.stage(run) for run in asked_now if run not in self._ended}
+        unopened[None] += [run for run, stage in stages.items() if stage is Stage.ADMITTED]
+        opened = [run for run, stage in stages.items() if stage is Stage.OPEN]
+        questions = {peer: Glance(unopened[peer] + unopened[None], opened) for peer in cluster.peers.beats}
         asked = [
-            cluster.tasks.spawn(cluster.peers.ask(peer, question, Sight, _ANSWER_S))
-            for peer in sorted(cluster.peers.beats)
+            cluster.tasks.spawn(cluster.peers.ask(peer, questions[peer], Sight, _ANSWER_S))
+            for peer in sorted(questions)
         ]
         return [sight for each in asked if (sight := await each)]
 
@@ -173,19 +188,22 @@ class Admitter:
 
     def _admit(self, claims: list[Claim], moves: defaultdict[str, Moves]) -> None:
         cluster, directory, placer = self._cluster, self._directory, None
-        queue_runs = QUEUE_RUNS * len(cluster.peers.willing())
+        first_runs = QUEUE_RUNS * len(cluster.peers.willing())
+        queue_runs = max(round(first_runs * min(self._queue, _MOST_QUEUE)), ceil(first_runs * _LEAST_QUEUE))
         for batch_id, count in self._shares.deal(claims, directory.shares, queue_runs):
             batch, placer = directory.batches[batch_id], placer or disk_budget.placer(cluster)
             with suppress(Refused):  # smaller runs of another batch may still fit
                 for index in islice(directory.backlogs[batch_id].at(Stage.WAITING), count):
-                    members = placer.place(run_id(batch_id, index), batch.kind(index).size_bytes)
+                    kind = batch.kind(index)
+                    members = placer.place(run_id(batch_id, index), kind.size_bytes, kind.loops)
                     if self._would_work(members):
                         moves[batch_id].admitted[index] = members
+                        self._queue += 0.5 / max(first_runs, 1)
 
     def _would_work(self, members: tuple[str, ...]) -> bool:
         """The choice is final. Beside a dead member, brokers that have not caught up may never get a vote."""
         peers, names = self._cluster.peers, set(members)
-        caught_up = [name for name, beat in peers.ready().items() if name in names <= beat.brokers.keys()]
-        if names <= peers.willing().keys() or len(caught_up) >= majority(members):
+        caught_up = [beat for beat in peers.ready(names).values() if names <= beat.brokers.keys()]
+        if len(peers.willing(names)) == len(names) or len(caught_up) >= majority(members):
             return True
         return self._cluster.logs.could_begin(members)

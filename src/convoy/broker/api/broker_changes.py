@@ -12,11 +12,11 @@ from convoy.broker.directory.entries import Location
 from convoy.errors import Refused
 from convoy.text import listed, quoted, suggestion
 from convoy.wire.link.route import split_address
-from convoy.wire.messages import requests as rq
+from convoy.wire.messages import admin
 from convoy.wire.trust.identity import check_name
 
 
-def add(cluster: Cluster, request: rq.AddBroker) -> Proposal:
+def add(cluster: Cluster, request: admin.AddBroker) -> Proposal:
     directory, name = cluster.directory, request.name
     location = _location(directory.brokers, request)
     check_location(name, location)
@@ -77,7 +77,7 @@ def require_broker(cluster: Cluster, name: str) -> None:
         raise Refused(f"there is no broker {quoted(name)}{suggestion(name, cluster.directory.brokers)}")
 
 
-def _location(known: Mapping[str, Location], request: rq.AddBroker) -> Location:
+def _location(known: Mapping[str, Location], request: admin.AddBroker) -> Location:
     """A new broker is taken to be on the machine of those that have its HOST, and in its machine's site."""
     host = split_address(request.address)[0]
     beside = {each.machine for each in known.values() if split_address(each.address)[0] == host}

@@ -103,13 +103,13 @@ class CustomerRequests:
         return rq.Statuses(statuses, rest=rest)
 
     async def status(
-        self, who: Identity, request: rq.GetStatus, doubt: Unavailable | None, probation: str | None
+        self, who: Identity, request: rq.GetStatus, doubt: Unavailable | None, startup_check: str | None
     ) -> rq.Statuses:
         """With a `doubt` about the directory, the only thing worth saying is that runs lack their brokers.
 
-        On `probation` too, which the text explains.
+        During the `startup_check` too, which the text explains.
         """
-        doubt = Unavailable(probation) if probation else doubt
+        doubt = Unavailable(startup_check) if startup_check else doubt
         try:
             runs, older_runs = self._select(who, request)
         except Refused as refusal:

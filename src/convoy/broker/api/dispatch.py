@@ -15,13 +15,14 @@ from convoy.broker.cluster import adoption, read_barrier
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Tickets
 from convoy.broker.directory import batches
-from convoy.broker.restore.probation import Probation
+from convoy.broker.restore.startup_check import StartupCheck
 from convoy.broker.runs import survival
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Gone, Resolution, Submissions
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import PEOPLE, Identity
 from convoy.wire.trust.revocation import Holder
@@ -29,21 +30,21 @@ from convoy.wire.trust.revocation import Holder
 T = TypeVar("T")
 
 _REDEEMING_S = 3.0  # a handshake has only a little longer
-_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, rq.Override)
+_WHILE_HALTED = (rq.GetStatus, rq.GetBrokers, rq.GetTicket, admin.Override)
 
 
-def _asks_why(request: rq.AnyRequest) -> bool:
+def _asks_why(request: admin.AnyRequest) -> bool:
     return isinstance(request, rq.GetStatus) and read_barrier.bears_doubt(request)
 
 
-class Desk:
+class Dispatcher:
     """Serves one broker's requests."""
 
     def __init__(
         self,
         cluster: Cluster,
-        probation: Probation,
-        held: Held,
+        startup_check: StartupCheck,
+        held: LocalRuns,
         verdicts: Verdicts,
         random: Random,
         resolve: Callable[[Order], Resolution],
@@ -51,16 +52,16 @@ class Desk:
         self.stopping = False
         self._cluster = cluster
         self._logs, self._tasks = cluster.logs, cluster.tasks
-        self._probation = probation
+        self._startup_check = startup_check
         self._held = held
         self._verdicts = verdicts
         self._submissions = Submissions(cluster, random, resolve)
         self._tickets = Tickets(cluster, random)
         self._tokens = Tokens(cluster)
         self.customers = CustomerRequests(cluster, held.tables)
-        self.operators = OperatorRequests(cluster, self._tickets, probation)
+        self.operators = OperatorRequests(cluster, self._tickets, startup_check)
 
-    def ask(self, who: Identity, request: rq.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
+    def ask(self, who: Identity, request: admin.AnyRequest, gone: Gone = lambda: False) -> Future[rq.Reply]:
         """`gone` says whether the caller has hung up, so that long work for it can stop."""
 
         def replied(reply: rq.Reply | ConvoyError) -> None:
@@ -78,7 +79,7 @@ class Desk:
         self, token_sha256: str, name: str, key_sha256: str, enforced: Iterable[str] = ()
     ) -> Future[Holder | ConvoyError]:
         async def redeem() -> Holder:
-            await self._probation.require_no_doubt(_REDEEMING_S)
+            await self._startup_check.require_no_doubt(_REDEEMING_S)
             return await self.operators.membership.redeem(token_sha256, name, key_sha256, enforced)
 
         return self._attempt(redeem())
@@ -95,21 +96,21 @@ class Desk:
 
         return self._tasks.spawn(attempt())
 
-    async def _require_standing(self, who: Identity, request: rq.AnyRequest) -> str | None:
+    async def _require_standing(self, who: Identity, request: admin.AnyRequest) -> str | None:
         """Raises Unavailable while the brokers may have lost data, but for what shows or ends that state.
 
         Gives the doubt that such a request meets.
         """
         operating = who.role == "operator" and self.operators.is_served_in_doubt(request)
         if operating or isinstance(request, rq.GetBrokers) or _asks_why(request):
-            await self._probation.settle()
+            await self._startup_check.settle()
         else:
-            await self._probation.require_no_doubt()
+            await self._startup_check.require_no_doubt()
         if self._logs.losses and not isinstance(request, _WHILE_HALTED):
             raise Unavailable(halt.explanation(self._logs))
-        return self._probation.doubt()
+        return self._startup_check.doubt()
 
-    async def _serve(self, who: Identity, request: rq.AnyRequest, gone: Gone) -> rq.Reply:
+    async def _serve(self, who: Identity, request: admin.AnyRequest, gone: Gone) -> rq.Reply:
         if who.role not in PEOPLE:
             raise Refused(f"{who} may make no requests")
         is_about_tokens = isinstance(request, rq.MakeToken | rq.RevokeToken)
@@ -117,14 +118,14 @@ class Desk:
             raise Refused(f"a viewer can change nothing, and these are the credentials of {who}")
         if self.stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
-        probation = await self._require_standing(who, request)
+        startup_check = await self._require_standing(who, request)
         if isinstance(request, rq.Submit | rq.Check | rq.GetModels | rq.GetHosts):
             await self._cluster.catalogue.apply_terms(self._tasks)
         doubt = await read_barrier.establish(self._cluster.directory_log, request, gone)
-        if doubt is None and not isinstance(request, rq.Override):
-            await self._probation.find_shown_entries()
+        if doubt is None and not isinstance(request, admin.Override):
+            await self._startup_check.find_shown_entries()
         # The majority may have come back meanwhile.
-        probation = await self._require_standing(who, request) or probation
+        startup_check = await self._require_standing(who, request) or startup_check
         adoption.require(self._cluster, request.needs, "this request")
         customer, customers, tickets = customer_of(who), self.customers, self._tickets
         match request:
@@ -138,7 +139,7 @@ class Desk:
             case rq.Check():
                 return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
-                return await customers.status(who, request, doubt, probation)
+                return await customers.status(who, request, doubt, startup_check)
             case rq.GetRows():
                 return await customers.rows(customer, request)
             case rq.GetJob():

@@ -11,7 +11,7 @@ from convoy.broker.directory.identities import name_is_taken
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused, Unavailable
 from convoy.text import quoted, suggestion
-from convoy.wire.messages import requests as rq
+from convoy.wire.messages import admin
 from convoy.wire.trust.identity import Identity, InvitedRole, check_name
 from convoy.wire.trust.revocation import Holder, Key, Revocation
 
@@ -47,9 +47,9 @@ class Membership:
         """Of a party that has proven its key. A refusal is not final, as this broker may lag."""
         if holder.role == "broker":
             return
-        if self._directory.register.is_taken_from(holder):
+        if self._directory.identities.is_taken_from(holder):
             raise Unavailable(f"another key holds the name {holder.name}; ask the operator for an invitation")
-        if self._directory.register.needs_invitation(holder):
+        if self._directory.identities.needs_invitation(holder):
             raise Unavailable(f"the name {holder.name} was revoked; ask the operator for an invitation")
         self._unrecorded[holder] = True
         self._versions[holder.company, holder.name] = software.version
@@ -59,14 +59,16 @@ class Membership:
     async def record(self, limit_s: float = 8.0) -> None:
         """Tells the directory of the revocations and the keys that only this broker knows of."""
         for revocation in self.kept:
-            if revocation.id not in self._directory.register.revocation_ids:
+            if revocation.id not in self._directory.identities.revocation_ids:
                 await self._propose(entries.RevokedAgain(revocation, keeps_closings=True), limit_s)
         if not all(self._unrecorded.values()):
             await self._cluster.directory_log.catch_up()  # or it could bring back a host that has left
-        register, seen = self._directory.register, dict(self._unrecorded)
-        present = (each for each in seen if seen[each] or each.key_sha256 not in register.left_keys)
-        unknown = (each for each in present if not register.knows(each))
-        new = [each for each in unknown if not (register.is_revoked(each) or register.needs_invitation(each))]
+        identities, seen = self._directory.identities, dict(self._unrecorded)
+        present = (each for each in seen if seen[each] or each.key_sha256 not in identities.left_keys)
+        unknown = (each for each in present if not identities.knows(each))
+        new = [
+            each for each in unknown if not (identities.is_revoked(each) or identities.needs_invitation(each))
+        ]
         noted = set(self._keys)
         keys = tuple(key for key in self._keys if not self._directory.keys.has(key))
         if (versions := self._new_versions()) or new or keys:
@@ -87,20 +89,20 @@ class Membership:
 
     def discard_what_was_sent(self, linked: Mapping[str, str]) -> None:
         """By hosts that are revoked or have left. `linked` has the supplier of each host that has a link."""
-        register, catalogue = self._directory.register, self._cluster.catalogue
+        identities, catalogue = self._directory.identities, self._cluster.catalogue
 
         def is_revoked(supplier: str, host: str) -> bool:
             holder = self._dialled.get((supplier, host))
-            if register.has_left(supplier, host):
+            if identities.has_left(supplier, host):
                 return not (holder and self._returns(holder))
-            return register.is_revoked(holder) if holder else register.has_revoked("host", supplier, host)
+            return identities.is_revoked(holder) if holder else identities.has_revoked("host", supplier, host)
 
         catalogue.statements.forget(is_revoked)
         for host, supplier in linked.items():
             if is_revoked(supplier, host):
                 catalogue.offer(host, [])
-        hostless = {supplier for supplier, hosts in self._directory.statements.items() if not hosts}
-        for supplier in {each.company for each in register.revocations} | hostless:
+        hostless = {supplier for supplier, hosts in self._directory.suppliers.statements.items() if not hosts}
+        for supplier in {each.company for each in identities.revocations} | hostless:
             catalogue.forget_unoffered(supplier)
 
     def _returns(self, holder: Holder) -> bool:
@@ -112,67 +114,69 @@ class Membership:
 
     def _traces(self) -> set[tuple[InvitedRole, str, str]]:
         """The role, company and name of those that have acted, and whose keys the register does not have."""
-        directory, register = self._directory, self._directory.register
+        directory, identities = self._directory, self._directory.identities
         traces: set[tuple[InvitedRole, str, str]] = set()
         traces.update(("customer", b.customer, b.submitted_by or "") for b in directory.batches.values())
         traces.update(("host", host.supplier, host.name) for host in self._cluster.masters.hosts)
         traces.update(
-            ("host", owner, host) for owner, hosts in directory.statements.items() for host in hosts
+            ("host", owner, host) for owner, hosts in directory.suppliers.statements.items() for host in hosts
         )
         return {
             (role, company, name)
             for role, company, name in traces
             if name
-            and not register.holders_of(company, name)
-            and not register.has_revoked(role, company, name)
-            and not register.has_left(company, name)
+            and not identities.holders_of(company, name)
+            and not identities.has_revoked(role, company, name)
+            and not identities.has_left(company, name)
         }
 
-    def listing(self) -> rq.Members:
-        register, now_s = self._directory.register, self._cluster.unix_s()
+    def listing(self) -> admin.Members:
+        identities, now_s = self._directory.identities, self._cluster.unix_s()
         members = {
-            (company, role, name): rq.Member(role, company, name, None)
+            (company, role, name): admin.Member(role, company, name, None)
             for role, company, name in self._traces()
         }
-        for each in register.holders():
+        for each in identities.holders():
             assert each.role != "broker"
             joined_at = each.issued_unix_s if each.token_sha256 else None
-            members[each.company, each.role, each.name] = rq.Member(
+            members[each.company, each.role, each.name] = admin.Member(
                 each.role, each.company, each.name, joined_at
             )
         versions, keys = self._directory.versions | self._versions, self._directory.keys
         for member in members.values():
-            member.short_lived = register.is_short_lived(member.company, member.name)
+            member.short_lived = identities.is_short_lived(member.company, member.name)
             member.version = versions.get((member.company, member.name))
-            firsts = {each.key_sha256 for each in register.holders_of(member.company, member.name)}
+            firsts = {each.key_sha256 for each in identities.holders_of(member.company, member.name)}
             own = [key for key in keys.of(member.company, member.name) if key.first_sha256 in firsts]
             member.expires_at = max((key.expires_unix_s for key in own), default=None)
             member.keys = len({key.sha256 for key in own if key.expires_unix_s > now_s})
         invitations = [
-            rq.OpenInvitation(rq.invitation_id(token), each.role, each.company, left, each.expires_unix_s)
-            for token, each in register.invitations.items()
-            if (left := register.uses_left(token)) and each.expires_unix_s >= now_s and self._stands(each)
+            admin.OpenInvitation(
+                admin.invitation_id(token), each.role, each.company, left, each.expires_unix_s
+            )
+            for token, each in identities.invitations.items()
+            if (left := identities.uses_left(token)) and each.expires_unix_s >= now_s and self._stands(each)
         ]
         brokers = [
-            rq.BrokerKey(name, held.expires_unix_s, held.intermediate, held.has_root)
+            admin.BrokerKey(name, held.expires_unix_s, held.intermediate, held.has_root)
             if (held := keys.of_brokers.get(name))
-            else rq.BrokerKey(name)
+            else admin.BrokerKey(name)
             for name in sorted(self._directory.brokers)
         ]
-        return rq.Members([members[key] for key in sorted(members)], invitations, brokers)
+        return admin.Members([members[key] for key in sorted(members)], invitations, brokers)
 
     def _stands(self, invitation: entries.Invited) -> bool:
         """What an override gave up may have been this invitation's withdrawal, or its last use."""
         return invitation.waivers >= self._cluster.logs.waivers
 
-    def withdraw(self, request: rq.Withdraw) -> Proposal:
-        for token, invitation in self._directory.register.invitations.items():
-            if rq.invitation_id(token) == request.invitation:
+    def withdraw(self, request: admin.Withdraw) -> Proposal:
+        for token, invitation in self._directory.identities.invitations.items():
+            if admin.invitation_id(token) == request.invitation:
                 text = f"withdrew the invitation of {invitation.company}; those who have joined with it stay"
                 return Proposal(entries.Withdrawn(token), text)
         raise Refused(f"there is no invitation {quoted(request.invitation)}; `convoy members` lists them")
 
-    def invite(self, operator: Identity, request: rq.Invite) -> Proposal:
+    def invite(self, operator: Identity, request: admin.Invite) -> Proposal:
         company = check_name(request.company, "company")
         if not 1 <= request.uses <= _MAX_USES:
             raise Refused(f"an invitation has 1 to {_MAX_USES:,} uses")
@@ -184,7 +188,7 @@ class Membership:
         terms = request.role, company, request.expires_unix_s, request.uses
         return Proposal(entries.Invited(token, *terms, operator, waivers, request.lapse_s))
 
-    def revoke(self, operator: Identity, request: rq.Revoke) -> Proposal:
+    def revoke(self, operator: Identity, request: admin.Revoke) -> Proposal:
         company, name = check_name(request.company, "company"), request.name
         if name is not None:
             check_name(name, "name")
@@ -215,10 +219,10 @@ class Membership:
 
     def _parties(self) -> set[tuple[str, str | None]]:
         """Each company and each name that the brokers have heard of, revoked or not."""
-        register = self._directory.register
-        named = register.ever | {(company, name) for _, company, name in self._traces()}
+        identities = self._directory.identities
+        named = identities.ever | {(company, name) for _, company, name in self._traces()}
         companies = {batch.customer for batch in self._directory.batches.values()}
-        companies.update(invitation.company for invitation in register.invitations.values())
+        companies.update(invitation.company for invitation in identities.invitations.values())
         return {*named, *((company, None) for company in companies)}
 
     async def redeem(self, token_sha256: str, name: str, key_sha256: str, enforced: Iterable[str]) -> Holder:
@@ -228,19 +232,19 @@ class Membership:
         """
         await self._propose(None, _ENROLLING_S)
         await self.record(_ENROLLING_S)
-        ticket = self._directory.register.ticket(token_sha256, name, enforced)
+        ticket = self._directory.identities.ticket(token_sha256, name, enforced)
         entry = entries.Enrolled(token_sha256, name, key_sha256, self._cluster.unix_s(), ticket)
-        if not self._directory.register.granted(entry) and not self._directory.register.objection(entry):
-            invitation = self._directory.register.invitations[token_sha256]
+        if not self._directory.identities.granted(entry) and not self._directory.identities.objection(entry):
+            invitation = self._directory.identities.invitations[token_sha256]
             if not self._stands(invitation):
                 raise Refused(
                     "the brokers have lost data since the invitation; ask the operator for a new one"
                 )
             self._require_unused(invitation, name)
             await self._propose(entry, _ENROLLING_S)
-        if holder := self._directory.register.granted(entry):
+        if holder := self._directory.identities.granted(entry):
             return holder
-        if objection := self._directory.register.objection(entry):
+        if objection := self._directory.identities.objection(entry):
             raise Refused(objection)
         raise Unavailable(f"{name} was revoked while it was joining")
 

@@ -13,11 +13,12 @@ from convoy.broker.base import halt
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal, Tickets
 from convoy.broker.directory import entries
-from convoy.broker.restore.probation import Probation
+from convoy.broker.restore.startup_check import StartupCheck
 from convoy.errors import Refused, Unavailable
 from convoy.log import forks
 from convoy.log.model import DIRECTORY, Position
 from convoy.text import listed
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import AtRisk, Doomed, FindDoomed, GetHistory, Risks
 from convoy.wire.trust import override_code
@@ -34,7 +35,7 @@ _HOW_TO_PROVE = (
     "override-code-* holds, in the credentials folder of a broker that is up. On that broker's machine, as "
     "its user, the command finds it."
 )
-_WITH_CODE = rq.Override, rq.Revoke
+_WITH_CODE = admin.Override, admin.Revoke
 _ENTROPY_BYTES = 16
 _STORING_S = 5.0
 _POLL_S = 0.02
@@ -51,8 +52,8 @@ class _Holding(Struct, array_like=True):
 class OperatorRequests:
     """Lists and changes the brokers and the cluster's settings."""
 
-    def __init__(self, cluster: Cluster, tickets: Tickets, probation: Probation) -> None:
-        self._probation = probation
+    def __init__(self, cluster: Cluster, tickets: Tickets, startup_check: StartupCheck) -> None:
+        self._startup_check = startup_check
         self._tickets = tickets
         self._cluster = cluster
         self._directory = cluster.directory
@@ -81,32 +82,32 @@ class OperatorRequests:
         days = self._directory.retention_in_force(self._cluster.logs.overrides)
         suspended = None if days else self._directory.retention_days
         removed = sorted(self._directory.removed)
-        doubt, shares = self._probation.doubt(), dict(self._directory.shares)
+        doubt, shares = self._startup_check.doubt(), dict(self._directory.shares)
         listing = rq.BrokerList(rows, not current, days, doubt, suspended, removed, shares=shares)
         listing.rows_retention_days = days and self._directory.rows_days
         return listing
 
-    def is_served_in_doubt(self, request: rq.AnyRequest) -> bool:
+    def is_served_in_doubt(self, request: admin.AnyRequest) -> bool:
         """The rest waits: these brokers may be written off, or have forgotten the caller's revocation."""
-        if isinstance(request, rq.Revoke) and request.in_doubt and request.name:
-            holders = self._directory.register.holders_of(request.company, request.name)
+        if isinstance(request, admin.Revoke) and request.in_doubt and request.name:
+            holders = self._directory.identities.holders_of(request.company, request.name)
             return all(each.role == "host" for each in holders)
-        return isinstance(request, rq.GetTicket | rq.Override)
+        return isinstance(request, rq.GetTicket | admin.Override)
 
-    async def administer(self, operator: Identity, request: rq.OperatorRequest) -> rq.Reply:
-        if isinstance(request, rq.GetMembers):
+    async def administer(self, operator: Identity, request: admin.OperatorRequest) -> rq.Reply:
+        if isinstance(request, admin.GetMembers):
             await self.membership.record()
             return self.membership.listing()
         shown = structs.replace(request, code="") if isinstance(request, _WITH_CODE) else request
         log.info("operator request", extra={"operator": operator.name, "request": repr(shown)[:500]})
-        if isinstance(request, rq.Override):
+        if isinstance(request, admin.Override):
             text = await self._tickets.decide_here(request, lambda: self._override(request))
             if request.accept_loss:
                 await self._override_stored()
             elif self._needs_code():
                 text += f"\n{_HOW_TO_PROVE}"
             return rq.Done(text)
-        if isinstance(request, rq.Revoke) and request.in_doubt:
+        if isinstance(request, admin.Revoke) and request.in_doubt:
             self._require_code(request.code)
         return rq.Done(
             await self._tickets.decide(operator, request, lambda: self._prepare(operator, request))
@@ -120,7 +121,7 @@ class OperatorRequests:
 
     def _needs_code(self) -> bool:
         logs = self._cluster.logs
-        return bool(logs.losses or logs.parted()) or self._probation.footing != "sure"
+        return bool(logs.losses or logs.parted()) or self._startup_check.state != "sure"
 
     def _require_code(self, code: str) -> None:
         known = {beat.code_digest for beat in self._cluster.peers.beats.values()}
@@ -130,30 +131,30 @@ class OperatorRequests:
 
     async def _prepare(self, operator: Identity, request: rq.Change) -> Proposal:
         match request:
-            case rq.AddBroker():
+            case admin.AddBroker():
                 return broker_changes.add(self._cluster, request)
-            case rq.RemoveBroker():
+            case admin.RemoveBroker():
                 return broker_changes.remove(self._cluster, request.name)
-            case rq.RetireSite():
+            case admin.RetireSite():
                 return broker_changes.retire(self._cluster, request.site)
-            case rq.SetSites():
+            case admin.SetSites():
                 return broker_changes.set_sites(self._cluster, request.sites)
-            case rq.SetRetention():
+            case admin.SetRetention():
                 return self._set_retention(request.days, request.rows_days)
-            case rq.SetShare():
+            case admin.SetShare():
                 check_name(request.company, "company")
                 if not 1e-3 <= request.share <= 1e3:
                     raise Refused("a share must lie between 0.001 and 1,000")
                 text = f"{request.company} has a share of {request.share:g}; a company that has none has 1"
                 return Proposal(entries.ShareSet(request.company, request.share), text)
-            case rq.Invite():
+            case admin.Invite():
                 return self.membership.invite(operator, request)
-            case rq.Withdraw():
+            case admin.Withdraw():
                 return self.membership.withdraw(request)
-            case rq.Revoke():
+            case admin.Revoke():
                 await self.membership.record()
                 return self.membership.revoke(operator, request)
-        assert isinstance(request, rq.SetMetricsToken)
+        assert isinstance(request, admin.SetMetricsToken)
         return Proposal(entries.MetricsToken(token_digest(request.token_sha256)))
 
     # Overrides
@@ -168,7 +169,7 @@ class OperatorRequests:
             self._cluster.logs.history(DIRECTORY), list(self._cluster.peers.beats), self.set_aside()
         )
 
-    async def _override(self, request: rq.Override) -> Callable[[], str]:
+    async def _override(self, request: admin.Override) -> Callable[[], str]:
         """Gives the action. Until that is called, nothing is given up and no doubt ends."""
         cluster, sites = self._cluster, self._directory.sites()
         meanings = sites | {name: [name] for name in (*self._directory.brokers, *self._directory.removed)}
@@ -219,7 +220,7 @@ class OperatorRequests:
 
         return write_off
 
-    def _choose_history(self, request: rq.Override) -> Callable[[], str]:
+    def _choose_history(self, request: admin.Override) -> Callable[[], str]:
         """Any other override would choose too, by the broker that happens to take it."""
         cluster, logs = self._cluster, self._cluster.logs
         if not logs.parted():
@@ -289,13 +290,13 @@ class OperatorRequests:
         def go_on() -> str:
             log.warning("the loss of saved data was accepted", extra={"losses": logs.losses})
             logs.accept_losses(secrets.token_bytes(_ENTROPY_BYTES))
-            self._probation.end()
+            self._startup_check.end()
             return f"{statement}\nDone."
 
         return go_on
 
     async def _vouch(self, accept: bool) -> Callable[[], str]:
-        if not (doubt := self._probation.doubt()):
+        if not (doubt := self._startup_check.doubt()):
             raise Refused("the brokers know of no missing data; name those that are gone for good")
         statement = f"{halt.statement_of_doubt(doubt)}\n{_SUSPENDS}"
         if not accept:
@@ -306,7 +307,7 @@ class OperatorRequests:
 
         def go_on() -> str:
             log.warning("an operator has vouched for the brokers' data")
-            self._probation.end()
+            self._startup_check.end()
             return f"{statement}\nDone."
 
         return go_on

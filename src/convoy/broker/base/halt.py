@@ -38,8 +38,8 @@ def statement(logs: Logs, outranked: list[str], with_undone_stores: list[str]) -
             "If newer disks exist, start the brokers on those first. Each log goes on from the best copy.",
             "Runs may lose saved steps, which are computed again. Newer batches may be gone, and "
             "cancellations, deletions, enrolments, revocations and settings undone: check and repeat them.",
-            "Every open invitation becomes void. A supplier's runs wait until all its hosts have dialled, "
-            "or it has run `convoy host reopen`.",
+            "Every open invitation becomes void. A supplier's runs wait until it has checked its policy "
+            "and run `convoy host reopen --all`: tell every supplier.",
             *([set_aside] if with_undone_stores else []),
             *([erasure] if outranked else []),
         ]

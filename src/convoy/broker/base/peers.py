@@ -1,7 +1,7 @@
 """The other brokers: which of them are up, and how to put a question to one."""
 
 import itertools
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable, Collection, Container
 from typing import Any
 
 import msgspec
@@ -19,6 +19,7 @@ from convoy.wire.messages.peers import (
     ReadRows,
     ReadTable,
     ReadUndone,
+    State,
     Store,
 )
 
@@ -52,13 +53,17 @@ class Peers:
         self._calls: dict[int, tuple[str, Future[bytes | None]]] = {}
         self._call_ids = itertools.count(first_call_id)
 
-    def ready(self) -> dict[str, Beat]:
+    def ready(self, among: Collection[str] = ()) -> dict[str, Beat]:
         """Those that are up and caught up."""
-        return {name: beat for name, beat in self.beats.items() if beat.state == "up"}
+        return self._in_states(among, "up")
 
-    def willing(self) -> dict[str, Beat]:
+    def willing(self, among: Collection[str] = ()) -> dict[str, Beat]:
         """Those that can take new work. One that starts while another is dead never knows it is caught up."""
-        return {name: beat for name, beat in self.beats.items() if beat.state in ("up", "starting")}
+        return self._in_states(among, "up", "starting")
+
+    def _in_states(self, among: Collection[str], *states: State) -> dict[str, Beat]:
+        beats = self.beats
+        return {name: beats[name] for name in among or beats if name in beats and beats[name].state in states}
 
     def fit_to_lead(self) -> dict[str, Beat]:
         """Those of the willing that as many suppliers, and nearly as many hosts, reach as reach any.

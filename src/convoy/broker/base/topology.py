@@ -6,9 +6,12 @@ Within that limit, replicas share a machine only when no other is left. See jour
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
 
 from convoy.errors import Refused
 from convoy.text import listed
+
+TEAM_BROKERS = 12  # at least, so that a dead master's runs spread over several others
 
 
 class Topology:
@@ -23,6 +26,16 @@ class Topology:
         self.site_names = sorted(filter(None, sizes))
         self._most_in_a_site = max({1: replicas, 2: replicas - 1}.get(len(sizes), replicas // 2), 1)
         self.replicas = self._capacity(sizes.values())  # fewer than wanted, if the brokers allow no more
+
+    @cached_property
+    def teams(self) -> list[list[str]]:
+        """The brokers in parts that each span the sites and machines. A new log's replicas come from one.
+
+        So a broker shares logs with few others, however many there are, and its other links can rest.
+        """
+        names = sorted(self.machines, key=lambda name: (self.sites[name] or "", self.machines[name], name))
+        count = max(len(names) // TEAM_BROKERS, 1)
+        return [names[first::count] for first in range(count)]
 
     def fill(self, chosen: Sequence[str], candidates: Iterable[str]) -> list[str]:
         """Adds the earliest candidates that the rule allows, until a log has all its replicas."""

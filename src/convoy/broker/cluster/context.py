@@ -13,7 +13,10 @@ from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.broker.directory.entries import Location, topology_of
 from convoy.broker.directory.state import Directory
 from convoy.log.logs import Logs
+from convoy.log.model import DIRECTORY
 from convoy.master.masters import Masters
+
+_SPARED_FROM_BROKERS = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,6 +37,10 @@ class Cluster:
 
     def unix_s(self) -> float:
         return self.clock.unix_s()
+
+    def spared(self) -> str | None:
+        """The directory's master, if it is to get no new runs: so many brokers' admissions wait for it."""
+        return self.logs.master(DIRECTORY) if len(self.peers.beats) >= _SPARED_FROM_BROKERS else None
 
     def unheard_suppliers(self) -> set[str]:
         """Those that another broker hears, and this one has not heard for long enough to stall their runs."""

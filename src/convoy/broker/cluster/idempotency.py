@@ -17,6 +17,7 @@ from convoy.broker.directory import batches
 from convoy.broker.directory.entries import Decided, Effect
 from convoy.broker.directory.outcomes import Claim, Outcome
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.identity import Identity
 
@@ -63,7 +64,7 @@ class Tickets:
         subject = _subject(who, request, cluster.directory.batches)[:_MAX_SUBJECT_LENGTH]
         claim = Claim(f"{who.company} {who.name} {ticket.nonce}", subject, ticket.version)
         if cluster.directory.decisions.standing(claim) == "open":
-            revocations = len(cluster.directory.register.revocations)
+            revocations = len(cluster.directory.identities.revocations)
             try:
                 effect, text = await prepare()
                 outcome = Outcome(text, refused=False)
@@ -121,16 +122,16 @@ def _subject(who: Identity, request: rq.Change, known: Mapping[str, batches.Batc
             batch = batches.split(request.target)[0]
             company = known[batch].customer if who.role == "operator" and batch in known else who.company
             return f"{company}: batch {batch}"
-        case rq.AddBroker() | rq.RemoveBroker() | rq.SetSites() | rq.RetireSite():
+        case admin.AddBroker() | admin.RemoveBroker() | admin.SetSites() | admin.RetireSite():
             return "brokers"
-        case rq.Invite() | rq.Revoke():
+        case admin.Invite() | admin.Revoke():
             return f"members of {request.company}"
-        case rq.SetShare():
+        case admin.SetShare():
             return f"share of {request.company}"
         case rq.MakeToken():
             return f"{who.company}: token {request.token_sha256}"
         case rq.RevokeToken():
             return f"{who.company}: token {request.token}"
-        case rq.Withdraw():
+        case admin.Withdraw():
             return f"invitation {request.invitation}"
     return type(request).__name__

@@ -8,14 +8,15 @@ from collections.abc import Callable
 
 from convoy.broker.directory.directory_log import DirectoryLog
 from convoy.errors import Unavailable
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 
 async def establish(
-    directory_log: DirectoryLog, request: rq.AnyRequest, gone: Callable[[], bool]
+    directory_log: DirectoryLog, request: admin.AnyRequest, gone: Callable[[], bool]
 ) -> Unavailable | None:
     """None once the directory is current. Otherwise why not, which is raised unless the request bears it."""
-    if isinstance(request, rq.Override):
+    if isinstance(request, admin.Override):
         return None  # the request for its ticket has just tried, on this broker
     doubt = None
     try:
@@ -29,7 +30,7 @@ async def establish(
     return doubt
 
 
-def bears_doubt(request: rq.AnyRequest) -> bool:
+def bears_doubt(request: admin.AnyRequest) -> bool:
     match request:
         case rq.GetStatus():
             return not request.current and request.targets != ["last"]

@@ -20,6 +20,7 @@ class Slot(Struct, frozen=True, array_like=True):
     units: Raw  # an encoded dict of each unit's model
     has_rules: bool = False  # checks or figures
     memory_bytes: int = 0  # that it takes on its master
+    loops: tuple[tuple[str, int], ...] = ()  # see `distances.Loops`
 
 
 class Later(Struct):

@@ -20,7 +20,14 @@ from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import EVERYONE, Names, Terms, narrowed
 from convoy.wire.messages.hosting import Offer, Offered
-from convoy.wire.messages.offers import MAX_MODELS, MAX_WHOLE_STATEMENT_BYTES, Basket, Malformed, kept, weigh
+from convoy.wire.messages.offers import (
+    MAX_MODELS,
+    MAX_WHOLE_STATEMENT_BYTES,
+    Malformed,
+    OfferBudget,
+    kept,
+    weigh,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -80,7 +87,9 @@ class Catalogue:
         self.statements = Statements(directory)
         self._narrowed: dict[Version, tuple[tuple[Terms, ...], _Narrowed | None]] = {}
         self._builds: dict[Version, _Build] = {}  # as `versions` compares them several times a second
-        self._baskets: dict[str, tuple[Basket, list[_Entry]]] = {}  # by host: what has come of its next offer
+        self._budgets: dict[
+            str, tuple[OfferBudget, list[_Entry]]
+        ] = {}  # by host: what has come of its next offer
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
@@ -99,18 +108,18 @@ class Catalogue:
     @property
     def _known(self) -> Mapping[str, tuple[Version, ...]]:
         """Every model that was ever offered, whether or not its hosts are still there."""
-        return ChainMap(self._directory.models, self._pending)
+        return ChainMap(self._directory.suppliers.models, self._pending)
 
     def gather(self, supplier: str, host: str, models: list[Offered]) -> None:
         """Takes a part of an offer, less models past a limit. Raises Refused for what no host sends."""
-        (basket, entries), problems = self._baskets.setdefault(host, (Basket(), [])), []
+        (budget, entries), problems = self._budgets.setdefault(host, (OfferBudget(), [])), []
         for offered in models:
             interface = offered.interface
             if interface.supplier != supplier:
                 raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
             try:
                 size_bytes = weigh(interface)
-                basket.add(kept(offered), size_bytes)
+                budget.add(kept(offered), size_bytes)
                 entries.append(_entry(offered))
             except Malformed:
                 raise
@@ -125,7 +134,7 @@ class Catalogue:
             len(msgspec.msgpack.encode(last.statement)), MAX_WHOLE_STATEMENT_BYTES, "bytes of policy"
         )
         self.gather(supplier, host, last.models)
-        basket, entries = self._baskets[host]
+        budget, entries = self._budgets[host]
         if last.statement:
             self.statements.hear(supplier, host, last.statement)
         before = self._offers.get(host, [])
@@ -137,11 +146,11 @@ class Catalogue:
         self._withdrawn |= {version for _, version, _ in before}
         self._withdrawn &= {
             version
-            for model, versions in self._directory.models.items()
+            for model, versions in self._directory.suppliers.models.items()
             for version in versions
             if version not in self._offered.get(model, ())
         }
-        return msgspec.structs.replace(last, models=basket.models)
+        return msgspec.structs.replace(last, models=budget.models)
 
     def offer(self, host: str, models: list[Offered]) -> None:
         """Replace what a host offers. A lost host offers nothing."""
@@ -157,7 +166,7 @@ class Catalogue:
         self._drained = Counter(version for _, version, current in offers if current)
 
     def _replace(self, host: str, entries: list[_Entry], unready: Container[str] = ()) -> None:
-        self._baskets.pop(host, None)
+        self._budgets.pop(host, None)
         self._coming.pop(host, None)
         self._unoffered.pop(host, None)
         for model, _, _ in self._offers.get(host, ()):
@@ -172,7 +181,7 @@ class Catalogue:
             self._count(entries, +1)
         if host in self._draining:
             self._count_drained()
-        unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.models.keys()
+        unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.suppliers.models.keys()
         self._pending = dict(catalogue_limit.fitting(self._offered_first(unrecorded)))
         held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
         self._narrowed = {version: each for version, each in self._narrowed.items() if version in held}
@@ -206,7 +215,7 @@ class Catalogue:
         (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
         are draining, it yields to the same build on a host that would take a run.
         """
-        known = self._directory.models.get(model, ())
+        known = self._directory.suppliers.models.get(model, ())
         votes = self._current.get(model)
         if votes and known and model in self._stand_ins:
             votes = votes - self._outdated(model, self._build(known[0]))
@@ -241,7 +250,7 @@ class Catalogue:
 
     def _returning(self, model: str) -> list[Version]:
         """The known versions whose builds no host offers just now, though one is about to."""
-        absent = set(self._directory.models.get(model, ())) - self._offered[model].keys()
+        absent = set(self._directory.suppliers.models.get(model, ())) - self._offered[model].keys()
         if not (absent and self._coming):
             return []
         offered = {self._build(version) for version in self._offered[model]}
@@ -259,16 +268,16 @@ class Catalogue:
         for model, versions in catalogue_limit.fitting(
             self._offered_first(self._current.keys() | self._pending.keys())
         ):
-            known = self._directory.models.get(model, ())
+            known = self._directory.suppliers.models.get(model, ())
             if known[:1] != versions[:1] or not set(versions) <= set(known) or self._lost_one(model, known):
-                yield ModelKnown(model, versions, len(self._directory.register.revocations))
+                yield ModelKnown(model, versions, len(self._directory.identities.revocations))
 
     def _lost_one(self, model: str, known: tuple[Version, ...]) -> bool:
         """Whether one of these versions is on offer no longer, and not just for want of a link."""
         if model not in self._current or not (missing := set(known) - set(self.versions(model))):
             return False
         supplier, _, name = model.partition("/")
-        stated = self._directory.statements.get(supplier, {})
+        stated = self._directory.suppliers.statements.get(supplier, {})
         holders = {
             host
             for host, statement in stated.items()

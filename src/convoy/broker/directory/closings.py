@@ -2,6 +2,7 @@
 
 A closing is terms that hold for a subject on all the supplier's hosts. A subject is a model, or one of its
 builds as `MODEL/SHA256`. Only two acts lift a closing: an edit of the file that made it, and `reopen`.
+An accepted loss may have undone any closing, so each subject is then on hold until it is reopened.
 """
 
 from collections import Counter
@@ -42,7 +43,7 @@ class Closings:
     def __init__(self) -> None:
         self.statements: dict[str, Statement] = {}  # by host
         self.short_lived: set[str] = set()  # of those hosts
-        self.may_have_short_lived = False  # since its first invitation for such hosts
+        self.on_hold: dict[str, Position] = {}  # by subject: since when
         self.by_subject: dict[str, dict[Closing, _Made]] = {}
         self.position: Position = (0, 0)  # of the entry that is being applied, or last was
         self.holders: Counter[str] = Counter()  # by subject: how many statements name it
@@ -52,11 +53,6 @@ class Closings:
     def lasting(self) -> list[str]:
         """The hosts that may be waited for."""
         return sorted(self.statements.keys() - self.short_lived)
-
-    @property
-    def witnesses(self) -> list[str]:
-        """Who must answer after a loss. Short-lived hosts may be gone, so `reopen` answers for them."""
-        return self.lasting + ["a short-lived host"] * self.may_have_short_lived
 
     def terms_of(self, subject: str) -> list[Terms]:
         return list(dict.fromkeys(each.terms for each in self.by_subject.get(subject, ())))
@@ -69,6 +65,17 @@ class Closings:
             of_model = before.terms.get(model_of(subject))
             if terms and not (of_model and terms == unlimited(of_model)):
                 yield subject, terms
+
+    def hold_all(self) -> None:
+        self.on_hold = dict.fromkeys(sorted({*self.holders, *self.by_subject, *self.on_hold}), self.position)
+
+    def hold_unknown(self, host: str, statement: Statement) -> None:
+        """Holds subjects of a lost time, and held models' new builds. Call it before `take`."""
+        lost = statement.recorded_after(self.statements[host].revision if host in self.statements else 0)
+        for subject in statement.subjects:
+            is_known = subject in self.holders or subject in self.by_subject
+            if not is_known and (subject in lost or model_of(subject) in self.on_hold):
+                self.on_hold.setdefault(subject, self.on_hold.get(model_of(subject), self.position))
 
     def take(self, host: str, statement: Statement) -> None:
         """Closes first, so that a build which is replaced opens with nothing that this statement lifts."""
@@ -120,6 +127,8 @@ class Closings:
             self._pass_on(other, host)
         own = self.statements[host].terms.get(model, Terms())
         for subject in model, label:
+            if self.on_hold.get(subject, known) <= known:
+                self.on_hold.pop(subject, None)
             seen = (each for each, when in self.by_subject.get(subject, {}).items() if when.position <= known)
             self.lift(subject, [each for each in seen if subject == label or not own.is_within(each.terms)])
         self.close(model, host, own)
@@ -168,6 +177,7 @@ class Closings:
             oldest = next(iter(self._unheld))
             size_bytes -= self._unheld.pop(oldest)
             del self.by_subject[oldest]
+            self.on_hold.pop(oldest, None)
 
 
 def _changes(before: Statement, statement: Statement) -> Iterator[tuple[str, Terms | None]]:

@@ -61,7 +61,7 @@ class DirectoryLog:
         self._begun: tuple[int | None, GenerationId] | None = None  # the epoch in which it appended that
         self._next_round: Future[str | None] | None = None  # of catching up, until it begins
 
-    def follow(self) -> None:
+    def follow(self) -> list[Effect]:
         """Apply the entries that have been saved since the last call."""
         if self._logs.overrides and self._is_rewritten():
             log.warning("an override has undone entries of the directory; reading it again")
@@ -71,7 +71,7 @@ class DirectoryLog:
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
                 if not capabilities.CAPABILITIES.issuperset(self._directory.adopted):
-                    return  # it might misread the rest, and its broker is about to end
+                    return []  # it might misread the rest, and its broker is about to end
                 self._directory.epoch = record.epoch
                 if effect := self._directory.apply(record.index, _decode(record.data)):
                     effects.append(effect)
@@ -80,6 +80,7 @@ class DirectoryLog:
         if self._directory.version != before:
             self._applied(effects)
             self._changed.fire()
+        return effects
 
     def _is_rewritten(self) -> bool:
         """Whether the last entry that was applied here has left the log."""
@@ -103,7 +104,11 @@ class DirectoryLog:
     def note_generation(self) -> None:
         """The master saves the start of one, before any other entry."""
         begun = self.epoch, self.generation
-        if self.epoch is not None and self.generation != self._directory.generation and begun != self._begun:
+        if (
+            self.epoch is not None
+            and self.generation != self._directory.suppliers.generation
+            and begun != self._begun
+        ):
             entry = msgspec.msgpack.encode(GenerationBegun(self.generation))
             self._begun = begun if self._logs.append(DIRECTORY, _ENTRY_KIND, 0, entry) else None
 
@@ -121,12 +126,11 @@ class DirectoryLog:
         while (left_s := started_s + timeout_s - self._tasks.now_s) > 0:
             if self._logs.losses:
                 raise Unavailable(halt.explanation(self._logs))
-            master = self._logs.master(DIRECTORY)
-            version = (
-                await self._peers.ask(master, question, int, min(left_s, 2 * _TRY_S)) if master else None
-            )
-            if version is not None and await self.reach(version, left_s):
-                return
+            if master := self._logs.master(DIRECTORY):
+                self._logs.peer_needed(master)
+                version = await self._peers.ask(master, question, int, min(left_s, 2 * _TRY_S))
+                if version is not None and await self.reach(version, left_s):
+                    return
             members = self._logs.members(DIRECTORY)
             up = [name for name in members if name in self._peers.beats]
             if len(up) < majority(members) and self._tasks.now_s - started_s > _HOPELESS_S:

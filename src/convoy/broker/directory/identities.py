@@ -10,7 +10,7 @@ from convoy.wire.trust.revocation import Holder, Revocation, Role
 _FOLLOWED = 150  # revocations that one certificate can name, and still fit into a handshake
 
 
-class Register:
+class Identities:
     """A host's name is its own in the whole cluster, and a person's in its company."""
 
     def __init__(self) -> None:
@@ -177,6 +177,10 @@ class Register:
                 tokens.add(token)
         keys = {each.key_sha256 for each in holders}
         return structs.replace(bare, keys=tuple(sorted(keys)), tokens=tuple(sorted(tokens)))
+
+    def revoked_since(self, count: int | None) -> list[Revocation]:
+        """Those that an entry's maker had not seen, if it had seen so many."""
+        return [] if count is None else self.revocations[count:]
 
     def revoke(self, revocation: Revocation) -> list[Holder]:
         """Returns those that it ends."""

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import Refused
-from convoy.wire.trust.identity import write_secret
+from convoy.wire.trust.key_files import write_secret
 from convoy.wire.trust.revocation import Revocation
 
 log = logging.getLogger(__name__)

@@ -40,7 +40,7 @@ class Statements:
         self._told: dict[str, dict[str, Elsewhere]] = {}  # likewise, for hosts that have a link
         self._in_force: dict[str, _InForce] = {}  # by supplier, until something changes
         self._untold: set[str] = set()  # suppliers whose hosts may have news coming
-        self._version = directory.statements_version
+        self._version = directory.suppliers.statements_version
         self._generation = FIRST_GENERATION  # of this broker's store
 
     def note_generation(self, generation: GenerationId) -> None:
@@ -64,7 +64,7 @@ class Statements:
                 self._untold.add(supplier)
 
     def _saved(self, supplier: str) -> Closings:
-        return self._directory.closings.get(supplier) or Closings()
+        return self._directory.suppliers.closings.get(supplier) or Closings()
 
     def _unsaved(self, supplier: str) -> dict[str, Statement]:
         saved, heard = self._saved(supplier).statements, self._heard.get(supplier, {})
@@ -79,8 +79,8 @@ class Statements:
         return {name for each in statements.values() for name in each.held} if statements else None
 
     def _follow_directory(self) -> None:
-        if self._version != self._directory.statements_version:
-            self._version = self._directory.statements_version
+        if self._version != self._directory.suppliers.statements_version:
+            self._version = self._directory.suppliers.statements_version
             self._in_force.clear()
             self._untold.update(self._told)
 
@@ -111,22 +111,21 @@ class Statements:
         """What the directory lacks, and once more the terms of each of its early hosts that has dialled."""
         for supplier in self._heard:
             for host, statement in self._unsaved(supplier).items():
-                yield Stated(supplier, host, statement, len(self._directory.register.revocations))
+                yield Stated(supplier, host, statement, len(self._directory.identities.revocations))
         for supplier, linked in self._told.items():
-            for host in sorted(self._directory.early_hosts.intersection(linked)):
+            for host in sorted(self._directory.suppliers.early_hosts.intersection(linked)):
                 if known := self._known(supplier, host):
-                    yield Stated(supplier, host, known, len(self._directory.register.revocations))
+                    yield Stated(supplier, host, known, len(self._directory.identities.revocations))
 
     def greet(self, supplier: str, host: str) -> Elsewhere:
         """The first message on a host's link."""
         closings, (saved, unsaved, _, files) = self._saved(supplier), self._closings(supplier)
         revision = closings.statements[host].revision if host in closings.statements else 0
         message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
-        message.generation, message.hosts = self._generation, closings.witnesses
-        if self._generation != self._directory.generation:
-            message.awaited = None
-        elif lost := self._directory.lost_closings.get(supplier):
-            message.awaited = lost.awaited
+        message.generation, message.hosts = self._generation, closings.lasting
+        message.on_hold = (
+            list(closings.on_hold) if self._generation == self._directory.suppliers.generation else None
+        )
         self._told.setdefault(supplier, {})[host] = message
         return message
 

@@ -29,7 +29,9 @@ def placer(cluster: Cluster, waiting_bytes: int = 0) -> Placer:
             promised_bytes[machines[name]] += beat.promised_bytes + share_bytes
     room_bytes = {each: int(free * _USABLE_SHARE) - promised_bytes[each] for each, free in free_bytes.items()}
     masters = {name: beat.masters for name, beat in peers.willing().items() if name in machines}
-    return Placer(topology, masters, peers.ready(), peers.fit_to_lead(), room_bytes)
+    spared = cluster.spared()
+    fit_to_lead = {name: beat for name, beat in peers.fit_to_lead().items() if name != spared}
+    return Placer(topology, masters, peers.ready(), fit_to_lead or peers.fit_to_lead(), room_bytes)
 
 
 def waiting_bytes(cluster: Cluster) -> int:
@@ -37,7 +39,7 @@ def waiting_bytes(cluster: Cluster) -> int:
     return sum(each.waiting_bytes for each in cluster.directory.backlogs.values())
 
 
-class Stock:
+class DiskBudget:
     """Counts each committed batch's runs, and founds those of their logs that this broker lacks."""
 
     def __init__(self, cluster: Cluster, counted: Callable[[], None]) -> None:

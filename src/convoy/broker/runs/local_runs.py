@@ -8,13 +8,13 @@ from functools import cache, partial
 
 import msgspec
 
-from convoy.broker.base.tasks import Signal
+from convoy.broker.base.tasks import Future, Signal
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.broker.restore.receipts import ReceiptBook
-from convoy.broker.runs.disk_budget import Stock
-from convoy.broker.runs.memory_budget import Claim, Rest, Room
+from convoy.broker.runs.disk_budget import DiskBudget
+from convoy.broker.runs.memory_budget import Claim, MemoryBudget, Rest
 from convoy.broker.runs.reading import Reader
 from convoy.broker.runs.run_log import OneLog
 from convoy.broker.runs.salvage import Salvage
@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 
 STORE_S = 3.0
 _RETRY_S = 0.5
+_GATHERING_S = 0.03  # so that runs which were admitted together put one question to the directory's master
 _REST_S = 15.0  # a stalled run that lost its room would otherwise take it straight back
 _STRANDED_S = 5.0  # a host that only starts again is back by then, and a batch keeps one platform
 _LEADS_A_SLICE = 64  # a busy broker has few slices a second, and a failover must not take many
@@ -41,21 +42,23 @@ _PAUSED = Rest(frozenset(), is_paused=True)
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 
 
-class Held:
+class LocalRuns:
     """Keeps nothing in memory for a run that has ended."""
 
-    def __init__(self, cluster: Cluster, receipts: ReceiptBook, stock: Stock, salvage: Salvage) -> None:
+    def __init__(
+        self, cluster: Cluster, receipts: ReceiptBook, disk_budget: DiskBudget, salvage: Salvage
+    ) -> None:
         self.led: dict[str, float] = {}  # runs that `masters` has, and since when
         self.suppliers: dict[str, frozenset[str]] = {}  # of each of those
         self.released = 0  # how many have left `led`
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self.ended_lately: deque[str] = deque(maxlen=_MOST_ENDS)  # under this master, until they are told
-        self.room = Room()
+        self.room = MemoryBudget()
         self.room.shares = cluster.masters.shares
         self.tables = TableStore(cluster)
         self.reader = Reader(cluster.logs, cluster.tasks, self.epochs)
-        self._stock = stock
+        self._disk_budget = disk_budget
         self._salvage = salvage
         self._receipts = receipts
         self._cluster = cluster
@@ -77,6 +80,7 @@ class Held:
         self._were_paused: set[str] = set()  # and have not been led since
         self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
+        self._gathering: Future[None] | None = None  # of empty logs
         self._progress = Signal(cluster.tasks)
 
     # Events
@@ -164,7 +168,7 @@ class Held:
         elif run in self.epochs or run in self._arriving:
             self._look_at([run])
         if self._logs.ended(run):
-            self._stock.promise(run, 0)
+            self._disk_budget.promise(run, 0)
             if run in self.epochs:
                 log.info("run ended", extra={"run": run})
                 self.ended_lately.append(run)
@@ -172,12 +176,12 @@ class Held:
 
     def committed(self, batch: str) -> None:
         self._look_at([run for run in self.epochs if run.startswith(batch)])
-        self._stock.committed(batch)
+        self._disk_budget.committed(batch)
 
     def moved_on(self, runs: Sequence[str]) -> None:
         """They have been admitted, or opened."""
         for run in runs:
-            self._stock.take(run)
+            self._disk_budget.take(run)
         self._look_at([run for run in runs if run in self.epochs])
 
     def ends_forgotten(self) -> None:
@@ -251,6 +255,9 @@ class Held:
         """Its log is empty. Only a current directory can say that it has never had its job."""
         directory, is_ours = self._directory, partial(self._is_ours, run, epoch)
         while is_ours() and directory.stage(run) < Stage.OPEN:
+            if self._gathering is None or self._gathering.done:
+                self._gathering = self._tasks.sleep(_GATHERING_S)
+            await self._gathering
             try:
                 await self._directory_log.catch_up()
                 if is_ours() and directory.stage(run) < Stage.ADMITTED:  # the directory has lost that
@@ -311,6 +318,8 @@ class Held:
         term = (run, self.epochs[run])
         if run in self._ending or term in self._awaiting:
             return
+        if self._directory.cancellation(run) and not self._is_new(run):
+            self._masters.forget_snapshots(_decode_job(first_record))
         if self._directory.is_table(run):
             self._end(run, b"")
         elif run not in self._appended and self._logs.overrides and self._salvage.holders():

@@ -4,7 +4,7 @@ import msgspec
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.directory_log import confirmed
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.run_log import OneLog
 from convoy.broker.runs.status import outline, pause_note
 from convoy.master.runlog import Unreadable
@@ -20,7 +20,7 @@ _FINDINGS_BYTES = 4 << 20
 class Reporter:
     """Gives a run's status only from its saved end, or as its proven master."""
 
-    def __init__(self, cluster: Cluster, held: Held) -> None:
+    def __init__(self, cluster: Cluster, held: LocalRuns) -> None:
         self._held = held
         self._cluster = cluster
         self._name = cluster.name

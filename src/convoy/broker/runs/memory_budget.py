@@ -41,7 +41,7 @@ class Rest(NamedTuple):
     is_paused: bool = False  # then only `resume` ends the rest
 
 
-class Room:
+class MemoryBudget:
     """One broker's budget for runs."""
 
     def __init__(self) -> None:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.runs.reading import Cursor, Gone
 from convoy.errors import Unavailable
-from convoy.master.tenure import Comparison
+from convoy.master.leadership import Comparison
 from convoy.scenario.model.definition import Original
 from convoy.scenario.model.plan import Plan
 from convoy.text import quoted

@@ -4,7 +4,7 @@ import msgspec
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.reading import ask_replicas
 from convoy.broker.runs.run_log import OneLog
 from convoy.errors import ConvoyError
@@ -25,7 +25,7 @@ _UNKNOWN = "the brokers have no such run with this unit of yours; it may have be
 class InputService:
     """Any broker takes a host's question, and one that holds the run's log answers it."""
 
-    def __init__(self, cluster: Cluster, held: Held) -> None:
+    def __init__(self, cluster: Cluster, held: LocalRuns) -> None:
         self._cluster, self._held = cluster, held
         self._asking: set[str] = set()  # hosts
 

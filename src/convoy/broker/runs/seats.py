@@ -12,7 +12,7 @@ from convoy.wire.messages.seating import SeatLine
 _ASKING_S = 1.0
 
 
-class SeatDesk:
+class SeatRequests:
     """Call `tell` and `decide` every `seat_owners.PERIOD_S`."""
 
     def __init__(self, cluster: Cluster) -> None:

@@ -7,7 +7,7 @@ so that checks which come later find notes too.
 """
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from typing import Any
 
 from msgspec import Raw, msgpack
@@ -18,7 +18,8 @@ from convoy.broker.cluster.context import Cluster
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.resolve import checks
-from convoy.wire.formats.records import Kind
+from convoy.scenario.resolve.settings import basis, settings
+from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import Judge, Recall
 from convoy.wire.messages.verdicts import Case, Judgement
@@ -32,6 +33,7 @@ _MOST_STRIDES = 64
 _SURVEYED_STEPS = 16_384  # a shorter run is read quickly enough when somebody asks
 _LOOKS_A_SLICE = 100
 _LOOKS_A_PERIOD = 400
+_JOB_BYTES_A_SLICE = 256 << 10
 
 
 def _nobody(case: Case) -> Future[Judgement]:
@@ -94,6 +96,31 @@ class Verdicts:
         for own, answer in asked:
             found.update(zip((case.run for case in own), await answer or (), strict=False))
         return [found.get(case.run) for case in cases]
+
+    async def known_here(self, cases: list[Case]) -> list[Raw | Judgement | None]:
+        """The judgements for which no row need be read."""
+        found: dict[str, Raw | Judgement] = {}
+        found |= await self._cluster.tasks.paced(self._without_rules(cases), _JOB_BYTES_A_SLICE)
+        if rest := [case for case in cases if case.run not in found]:
+            found.update(zip((case.run for case in rest), await self.recall(rest), strict=False))
+        return [found.get(case.run) for case in cases]
+
+    def _without_rules(self, cases: list[Case]) -> Generator[int, None, dict[str, Judgement]]:
+        """Such a run has only its settings to show. The judge would take twenty times as long to get them."""
+        logs, directory, found = self._cluster.logs, self._cluster.directory, {}
+        for run in (case.run for case in cases if case.rules is None):
+            if (
+                logs.holds(run)
+                and directory.fate(run) == "committed"
+                and not directory.slot(run)[1].has_rules
+            ):
+                for record in logs.read(run, Kind.JOB, max(logs.last_mark(run, Kind.JOB), 0), 1):
+                    if len(record.data) <= _JOB_BYTES_A_SLICE:
+                        job = msgpack.decode(record.data, type=Job)
+                        if not (job.shared or job.plan.needs):
+                            found[run] = Judgement(job.plan.step_s, settings(job.plan), basis=basis(job.plan))
+                    yield len(record.data)
+        return found
 
     async def _ask(self, case: Case, brief: bool) -> Judgement:
         cluster, answer = self._cluster, None

@@ -21,6 +21,9 @@ from convoy.log.messages import Envelope
 from convoy.log.model import Batch
 
 WRITE_AGAIN_S = 1.0
+# A commit and the frames that follow it cost about the same for one run as for many. So they are spaced out,
+# but only after more in a row than a lone run needs.
+_COMMIT_GAP_S, _BURST_COMMITS = 0.025, 20
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +56,7 @@ class DiskDriver:
             raise
         self._thread = ThreadPoolExecutor(1, "disk")
         self._woken = asyncio.Event()
+        self._is_gathering = False  # changes, for a commit that is not due yet
         self._batches: asyncio.Queue[Batch] = asyncio.Queue(1)
         self.logs = Logs(name, stored, self._disk, send, events, self._woken.set, secrets.randbits(128))
 
@@ -134,11 +138,12 @@ class DiskDriver:
         while await self._woken.wait():
             self._woken.clear()
             self.logs.flush()
-            if batch := self.logs.take_batch():
+            if not self._is_gathering and (batch := self.logs.take_batch()):
                 self._batches.put_nowait(batch)
             await asyncio.sleep(0)
 
     async def _write(self) -> None:
+        due_s = 0.0
         while True:
             if self._disk.litter and self._batches.empty():
                 await self._commit(Batch([], {}, None))
@@ -146,6 +151,13 @@ class DiskDriver:
             else:
                 await self._commit(await self._batches.get())
                 self.logs.written()
+                now_s = time.monotonic()
+                due_s = max(due_s, now_s - _BURST_COMMITS * _COMMIT_GAP_S) + _COMMIT_GAP_S
+                if due_s > now_s:
+                    self._is_gathering = True
+                    await asyncio.sleep(due_s - now_s)
+                    self._is_gathering = False
+                    self._woken.set()
 
     async def _commit(self, batch: Batch) -> None:
         while True:

@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Raw, Struct, structs
 
 from convoy import capabilities
+from convoy.broker.base.distances import Loops, loops_of
 from convoy.broker.directory import batches
 from convoy.broker.directory.batches import Later, Slot
 from convoy.errors import Refused
@@ -73,11 +74,12 @@ class Resolved(Struct, gc=False):
     units: bytes = msgspec.msgpack.encode({})
     has_rules: bool = False
     memory_bytes: int = 0
+    loops: Loops = ()
 
     def slot(self, members: tuple[str, ...]) -> Slot:
-        size_bytes = self.result_bytes + self.job_bytes
+        size_bytes, units = self.result_bytes + self.job_bytes, Raw(self.units)
         return Slot(
-            self.name, self.steps, size_bytes, members, Raw(self.units), self.has_rules, self.memory_bytes
+            self.name, self.steps, size_bytes, members, units, self.has_rules, self.memory_bytes, self.loops
         )
 
 
@@ -301,6 +303,7 @@ def _facts(plan: Plan, job_bytes: int, shared: dict[str, int]) -> _Facts:
     units = msgspec.msgpack.encode(models)
     memory_bytes = footprint_bytes(plan, job_bytes, shared)
     run = Resolved(b"", job_bytes, "", plan.steps, result_bytes, units, bool(plan.rules), memory_bytes)
+    run.loops = loops_of(plan)
     return _Facts(plan, run, notes(plan), structs.replace(sketch(plan), name=""))
 
 

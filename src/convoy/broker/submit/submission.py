@@ -320,7 +320,8 @@ class Submissions:
 
         def place(log: tuple[str, Resolved]) -> None:
             name, each = log
-            slots.append(each.slot(placer.place(name or str(len(slots)), each.result_bytes + each.job_bytes)))
+            size_bytes = each.result_bytes + each.job_bytes
+            slots.append(each.slot(placer.place(name or str(len(slots)), size_bytes, each.loops)))
 
         def try_lump(first: int) -> None:
             kinds = later.kind_of[first::_LUMPS]

@@ -1,17 +1,19 @@
 """What the directory's new entries mean for the logs and the runs that one broker holds."""
 
+from collections.abc import Iterator
+
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches, entries
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.entries import Effect
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
-from convoy.broker.upkeep.rereplication import Rehoming
+from convoy.broker.upkeep.rereplication import Rereplication
 from convoy.log.model import family
 
 
 def follow(
-    applied: list[Effect], cluster: Cluster, held: Held, verdicts: Verdicts, rehoming: Rehoming
+    applied: list[Effect], cluster: Cluster, held: LocalRuns, verdicts: Verdicts, rereplication: Rereplication
 ) -> None:
     directory, gone = cluster.directory, set[str]()
     for entry in applied:
@@ -23,12 +25,11 @@ def follow(
             held.discard([run for run in cluster.logs.names() if run.startswith(entry.batch)])
         elif isinstance(entry, entries.Admitted):
             for batch_id, moves in entry.moves.items():
-                live = backlog.live if (backlog := directory.backlogs.get(batch_id)) else ()
                 # Even one that has ended since: a member that lacks the log must not found it later.
                 own = [
                     batches.run_id(batch_id, i) for i, each in moves.admitted.items() if cluster.name in each
                 ]
-                opened = [batches.run_id(batch_id, index) for index in moves.opened if index in live]
+                opened = list(_held_here(cluster, batch_id, moves.opened))
                 held.moved_on(own + opened)
                 for run in opened:
                     verdicts.take(run)
@@ -44,6 +45,17 @@ def follow(
         elif isinstance(entry, entries.LossesSettled):
             cluster.logs.close_generation(entry.generation)
             held.ends_forgotten()
-            rehoming.audit_soon()  # a log that was begun again has one replica
+            rereplication.audit_soon()  # a log that was begun again has one replica
     if gone:  # by the logs that are here, as a broker that starts goes through years of batches
         held.discard([log for log in cluster.logs.names() if family(log) in gone])
+
+
+def _held_here(cluster: Cluster, batch_id: str, indexes: list[int]) -> Iterator[str]:
+    """Those of the runs that are live, and whose logs this broker has or should have."""
+    if backlog := cluster.directory.backlogs.get(batch_id):
+        for index in filter(backlog.live.__contains__, indexes):
+            if (
+                cluster.logs.holds(run := batches.run_id(batch_id, index))
+                or cluster.name in backlog.members[index]
+            ):
+                yield run

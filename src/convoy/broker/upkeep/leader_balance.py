@@ -4,10 +4,11 @@ import logging
 from collections import deque
 from collections.abc import Mapping, Sequence, Set
 
+from convoy.broker.base.distances import BUSY_LAG_S
 from convoy.broker.base.replica_placement import ranked
 from convoy.broker.cluster.context import Cluster
-from convoy.broker.runs.local_runs import Held
-from convoy.broker.upkeep.rereplication import Rehoming
+from convoy.broker.runs.local_runs import LocalRuns
+from convoy.broker.upkeep.rereplication import Rereplication
 from convoy.log.model import DIRECTORY
 from convoy.wire.messages.peers import Beat
 
@@ -22,14 +23,13 @@ _DEAF_S = 2.0  # a supplier that returns dials every broker within this time
 _TRANSIT_S = 5.0  # the longest that a run should be between two masters
 _LEVELLING_S = 20.0  # after a broker has come or gone, masters are evened out for at least so long
 _AWAY_S = 2.0  # the others have taken over from a broker that was paused for so long
-_LAG_S = 0.012  # from which a broker is short of CPU, and its runs' scouts give way
 _GIVE_UP_S = 60.0
 
 
 class Balancer:
     """Hands this broker's runs to other masters."""
 
-    def __init__(self, cluster: Cluster, held: Held) -> None:
+    def __init__(self, cluster: Cluster, held: LocalRuns) -> None:
         self._cluster = cluster
         self._held = held
         self._fit_since_s: dict[str, float] = {}
@@ -40,7 +40,7 @@ class Balancer:
         self._totals: deque[int] = deque(maxlen=round(_TRANSIT_S / PERIOD_S))  # of the runs that are led
         self._unheard_since_s: dict[str, float] = {}  # by supplier
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
-        self.rehoming = Rehoming(cluster, self._moves)
+        self.rereplication = Rereplication(cluster, self._moves)
 
     async def spread(self) -> None:
         """Give a few runs to the brokers that lead the fewest, if this one is unfit or leads clearly more.
@@ -61,6 +61,8 @@ class Balancer:
         loads = {
             name: beat.masters for name, beat in fit.items() if now_s - self._fit_since_s[name] >= _STEADY_S
         }
+        if (spared := cluster.spared()) and spared != cluster.name:
+            loads.pop(spared, None)
         if cluster.name in fit:
             self._last_fit_s = now_s
         unfit = now_s - self._last_fit_s >= _UNFIT_S
@@ -144,7 +146,7 @@ class Balancer:
         if cluster.peers.losses != self._losses:
             self._lost_peer_s = now_s
         self._spread_s, self._losses = now_s, cluster.peers.losses
-        if cluster.masters.lag_s < _LAG_S:
+        if cluster.masters.lag_s < BUSY_LAG_S:
             self._last_prompt_s = now_s
         self._fit_since_s = {name: self._fit_since_s.get(name, now_s) for name in fit}
 
@@ -165,7 +167,7 @@ class Balancer:
             if logs.hand_over(run, to):
                 log.info("handing over", extra={"run": run, "to": to})
                 return run
-        if shared or not candidates or len(self._moves) >= _COPIES_AT_ONCE or self.rehoming.busy:
+        if shared or not candidates or len(self._moves) >= _COPIES_AT_ONCE or self.rereplication.busy:
             return None
         run = candidates[-1]  # the youngest has the least to copy
         members = self._with(to, logs.members(run))
@@ -193,7 +195,7 @@ class Balancer:
             if given_up or (logs.change_members(run, members) and logs.hand_over(run, to)):
                 del self._moves[run]
                 if given_up:
-                    self.rehoming.audit_soon()  # it may have been left with a member too many
+                    self.rereplication.audit_soon()  # it may have been left with a member too many
 
     def hand_over_all(self, beats: Mapping[str, Beat]) -> int:
         """To those brokers. Returns how many logs this one still leads that one of them could."""

@@ -8,8 +8,8 @@ from collections.abc import Awaitable, Callable
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.entries import HostLeft
-from convoy.broker.restore.probation import Probation
-from convoy.errors import ConvoyError, Refused
+from convoy.broker.restore.startup_check import StartupCheck
+from convoy.errors import ConvoyError
 from convoy.wire.messages.leaving import Farewell
 from convoy.wire.trust.identity import Identity
 
@@ -21,21 +21,20 @@ PERIOD_S = 1.0
 class LeavingHosts:
     """Call `review` every PERIOD_S, while the broker is in no doubt."""
 
-    def __init__(self, cluster: Cluster, probation: Probation, record: Callable[[], Awaitable[None]]) -> None:
+    def __init__(
+        self, cluster: Cluster, startup_check: StartupCheck, record: Callable[[], Awaitable[None]]
+    ) -> None:
         """`record` tells the directory of the parties that have dialled."""
         self._cluster = cluster
         self._record = record
-        self._probation = probation
+        self._startup_check = startup_check
         self._unheard_s: dict[tuple[str, str], float] = {}  # by supplier and host, counted in reviews
 
     async def leave(self, host: Identity) -> Farewell:
         cluster = self._cluster
         try:
-            await self._probation.require_no_doubt()
+            await self._startup_check.require_no_doubt()
             await cluster.directory_log.catch_up()
-            lost = cluster.directory.lost_closings.get(host.company)
-            if lost and host.name in lost.awaited:
-                raise Refused("the brokers have lost data, and need what it remembers; run its agent first")
             await self._record()  # or that would bring it back
             await cluster.directory_log.propose(HostLeft(host.company, host.name))
         except ConvoyError as error:
@@ -44,11 +43,13 @@ class LeavingHosts:
 
     async def review(self) -> None:
         cluster, before = self._cluster, self._unheard_s
-        hosts, register = cluster.masters.hosts, cluster.directory.register
-        cluster.masters.forget_hosts([each for each in hosts if register.has_left(each.supplier, each.name)])
+        hosts, identities = cluster.masters.hosts, cluster.directory.identities
+        cluster.masters.forget_hosts(
+            [each for each in hosts if identities.has_left(each.supplier, each.name)]
+        )
         self._unheard_s = {}
-        for holder in list(register.holders()) if cluster.directory_log.epoch is not None else ():
-            who, lapse_s = (holder.company, holder.name), register.lapse_s(holder)
+        for holder in list(identities.holders()) if cluster.directory_log.epoch is not None else ():
+            who, lapse_s = (holder.company, holder.name), identities.lapse_s(holder)
             if lapse_s is None or holder.name in hosts.heard or holder.name in hosts.heard_elsewhere:
                 continue
             self._unheard_s[who] = before.get(who, -PERIOD_S) + PERIOD_S

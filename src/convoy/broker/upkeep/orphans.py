@@ -6,7 +6,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import split
 from convoy.broker.directory.entries import Abandoned
-from convoy.broker.runs.local_runs import Held
+from convoy.broker.runs.local_runs import LocalRuns
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 
@@ -18,7 +18,7 @@ _LOOKUPS_A_SLICE = 2000
 class Sweeper:
     """Call `sweep` now and then."""
 
-    def __init__(self, cluster: Cluster, held: Held) -> None:
+    def __init__(self, cluster: Cluster, held: LocalRuns) -> None:
         self._held = held
         self._logs = cluster.logs
         self._directory = cluster.directory

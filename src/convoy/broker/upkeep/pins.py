@@ -1,6 +1,6 @@
 """Tells hosts which builds unfinished runs pin. Each broker speaks for its logs, and for waiting runs."""
 
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 
 import msgspec
 from msgspec import Struct
@@ -59,7 +59,7 @@ class Pinning:
         self._of_run: dict[str, SupplierPins] = {}
         self._by_supplier: dict[str, list[Pin]] = {}
         self._complete = False
-        self._told: dict[str, Pins] = {}
+        self._told: dict[str, Pins] = {}  # by supplier, to all its hosts
 
     @property
     def suppliers(self) -> Set[str]:
@@ -67,16 +67,24 @@ class Pinning:
         return self._by_supplier.keys()
 
     def greet(self, host: str) -> None:
-        self._told.pop(host, None)
-        self._tell(host)
+        pins = self._pins(supplier := self._hosts[host])
+        if self._told.setdefault(supplier, pins) != pins:
+            self._tell([supplier])
+        else:
+            self._send(host, pins)
 
-    def _tell(self, host: str) -> None:
-        supplier, revocations = self._hosts[host], self._cluster.directory.register.revocations
-        revoked = [each for each in revocations if each.company == supplier]
-        message = Pins(self._by_supplier.get(supplier, []), self._complete, revoked)
-        if message != self._told.get(host):
-            self._told[host] = message
-            self._send(host, message)
+    def _pins(self, supplier: str) -> Pins:
+        revoked = [
+            each for each in self._cluster.directory.identities.revocations if each.company == supplier
+        ]
+        return Pins(self._by_supplier.get(supplier, []), self._complete, revoked)
+
+    def _tell(self, suppliers: Iterable[str]) -> None:
+        news = {each: pins for each in suppliers if (pins := self._pins(each)) != self._told[each]}
+        self._told |= news
+        for host, supplier in sorted(self._hosts.items()) if news else ():
+            if supplier in news:
+                self._send(host, news[supplier])
 
     async def survey(self) -> None:
         logs, directory, tasks = self._cluster.logs, self._cluster.directory, self._cluster.tasks
@@ -116,9 +124,7 @@ class Pinning:
         }
         for supplier, pin in sorted(waiting.union(*set(found.values()))):
             self._by_supplier.setdefault(supplier, []).append(pin)
-        self._told = {host: told for host, told in self._told.items() if host in self._hosts}
-        for host in sorted(self._hosts):
-            self._tell(host)
+        self._tell(list(self._told))
 
     def _pins_backlog(self, batch: str) -> bool:
         """Whether all its builds stay pinned. So a run needs no look at its log, which may be empty yet."""

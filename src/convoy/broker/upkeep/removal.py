@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 _COUNT_AGAIN_S = 2.0
 
 
-class Departures:
+class BrokerRemoval:
     """Forgets leaving brokers once the others hold every log, and ends the runs that no broker holds."""
 
     def __init__(self, cluster: Cluster) -> None:

@@ -21,7 +21,7 @@ _WINDOW_BYTES = 64 << 20
 _LEAST_BYTES, _MOST_BYTES = 128 << 10, 2 << 20
 
 
-class Rehoming:
+class Rereplication:
     """Moves the logs that are misplaced, or on brokers that are leaving or long down."""
 
     def __init__(self, cluster: Cluster, exempt: Container[str]) -> None:

@@ -2,6 +2,8 @@
 
 import logging
 from collections.abc import Callable
+from math import ceil
+from operator import attrgetter
 from random import Random
 from statistics import median_high
 
@@ -12,6 +14,7 @@ log = logging.getLogger(__name__)
 
 PERIOD_S = 1.0
 _ASKED = 4  # peers, in each review
+_MEASURED_HOSTS = 12  # of a supplier, at most. Every broker takes the same
 _ASKING_S = 2.0
 _IDLE_REVIEWS = 15  # with no runs, only one in so many is made
 _MARGIN_S, _OTHER_SITES_MARGIN_S = 0.015, 0.15
@@ -41,6 +44,7 @@ class Slowness:
 
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self.cpu_s: Callable[[], float] = float  # of this process, if its shell can tell
+        self.trips_ms: dict[str, int] = {}  # for its heartbeats
         self._cluster = cluster
         self._random = random
         self._strikes = self._reviews = 0
@@ -58,12 +62,15 @@ class Slowness:
         for supplier, own in hosts.by_supplier.items():
             if watch:
                 hosts.watch(supplier)
-            if trips_s := [trip_s for host in own if host.reachable for trip_s in host.trips_s]:
+            some = sorted(own, key=attrgetter("name"))[:: ceil(len(own) / _MEASURED_HOSTS) or 1]
+            if trips_s := [trip_s for host in some if host.reachable for trip_s in host.trips_s]:
                 found[supplier] = Delay(min(trips_s), median_high(trips_s))
         return found
 
     async def review(self) -> None:
         self._reviews += 1
+        if (own := self._cluster.directory.brokers.get(self._cluster.name)) and own.site:
+            self.trips_ms = {name: round(1000 * delay.least_s) for name, delay in self.delays(False).items()}
         if (
             not (self._strikes or self._cluster.peers.beats[self._cluster.name].masters)
             and self._reviews % _IDLE_REVIEWS

@@ -1,6 +1,5 @@
 """`convoy broker`: run a broker, or administer the brokers as an operator."""
 
-import hashlib
 import secrets
 import time
 from collections.abc import Callable
@@ -13,7 +12,9 @@ from convoy.cli.base.options import Json, Profile
 from convoy.cli.base.output import complain, print_json, say, table
 from convoy.errors import ConvoyError, Refused
 from convoy.text import listed, quoted
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
+from convoy.wire.trust.handshake import token_sha256
 
 R = TypeVar("R", bound=rq.Reply)
 
@@ -127,7 +128,7 @@ def add(
     profile: Profile = None,
 ) -> None:
     """Take a new broker into the cluster, or change a broker's address."""
-    _order(profile, rq.AddBroker(name, address, machine, public_address, site=site))
+    _order(profile, admin.AddBroker(name, address, machine, public_address, site=site))
 
 
 @app.command()
@@ -147,7 +148,7 @@ def sites(
                 raise Refused(f"{quoted(group)} is not of the form SITE=MACHINE,MACHINE")
             if by_machine.setdefault(machine, site) != site:
                 raise Refused(f"the machine {quoted(machine)} is given two sites")
-    _order(profile, rq.SetSites(by_machine))
+    _order(profile, admin.SetSites(by_machine))
     if wait:
         _await_moves(profile)
 
@@ -169,7 +170,7 @@ def retire(
 ) -> None:
     """Remove all the brokers of a live or lost site, and move their logs to the other sites."""
     brokers = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).brokers
-    _order(profile, rq.RetireSite(site))
+    _order(profile, admin.RetireSite(site))
     if wait:
         for name in [broker.name for broker in brokers if broker.site == site]:
             _await_removal(profile, name)
@@ -179,7 +180,7 @@ def retire(
 @app.command()
 def remove(name: Name, wait: Wait = False, profile: Profile = None) -> None:
     """Move a live or dead broker's logs to the others, and forget it."""
-    _order(profile, rq.RemoveBroker(name))
+    _order(profile, admin.RemoveBroker(name))
     if wait:
         _await_removal(profile, name)
         say(f"{name} is removed")
@@ -219,7 +220,7 @@ def replace(
     known = [broker.name for broker in _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).brokers]
     if old == name or old not in known:
         raise Refused(f"OLD must be one of {', '.join(known)}, and NEW another name")
-    _order(profile, rq.AddBroker(name, address, machine, public_address, replaces=old, site=site))
+    _order(profile, admin.AddBroker(name, address, machine, public_address, replaces=old, site=site))
     try:
         remove(old, wait, profile)
     except Refused as refusal:  # the cluster has changed meanwhile, and a refusal would say that nothing has
@@ -241,7 +242,7 @@ def override(
     profile: Profile = None,
 ) -> None:
     """Write off lost brokers or, with no name, go on without missing data. Saved steps may be lost."""
-    _order(profile, rq.Override(lost or [], accept_loss, code.strip(), keep))
+    _order(profile, admin.Override(lost or [], accept_loss, code.strip(), keep))
 
 
 @app.command()
@@ -267,7 +268,7 @@ def retention(
             complain(f"An override has suspended the setting of {reply.suspended_retention_days:g} days.")
         return
     try:
-        request = rq.SetRetention(None if days == "off" else float(days), rows)
+        request = admin.SetRetention(None if days == "off" else float(days), rows)
     except ValueError:
         raise Refused(f"{days!r} is neither a number of days nor `off`") from None
     _order(profile, request)
@@ -281,7 +282,7 @@ def share(
 ) -> None:
     """Set a company's share of the hosts, for when large batches compete. With no weight, show the shares."""
     if company and weight is not None:
-        _order(profile, rq.SetShare(company, weight))
+        _order(profile, admin.SetShare(company, weight))
         return
     shares = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).shares
     for name in [company] if company else sorted(shares):
@@ -294,6 +295,6 @@ def share(
 def metrics_token(profile: Profile = None) -> None:
     """Print a new bearer token for /metrics, and void the last one."""
     token = secrets.token_urlsafe(24)
-    _ask(profile, rq.SetMetricsToken(hashlib.sha256(token.encode()).hexdigest()), rq.Done)
+    _ask(profile, admin.SetMetricsToken(token_sha256(token)), rq.Done)
     say(token)
     complain("This opens /metrics on every broker. It is not stored, so keep it now.")

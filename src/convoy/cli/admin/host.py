@@ -199,12 +199,14 @@ def reopen(
 ) -> None:
     """Lift what any host has closed, so that this host's policy holds for the builds in its folder."""
     from convoy.host.commands import reopening
+    from convoy.host.owner.closings import ON_HOLD
 
     if everything == bool(models):
         raise Refused("name the models to reopen, or give --all")
     settings = _load(context, path)
     builds = dict(label.split("/") for label in reopening.reopen(settings, models))
-    closed = status_file.read(settings).closed
+    report = status_file.read(settings)
+    closed = report.closed | {model: [why] for model, why in report.problems.items() if why == ON_HOLD}
     for model, sha256 in builds.items():
         if model not in closed:
             customers = listed(settings.terms_of(model).customers) or "nobody"

@@ -22,7 +22,7 @@ from convoy.errors import Refused
 from convoy.text import listed
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
-from convoy.wire.messages import requests
+from convoy.wire.messages import admin, requests
 from convoy.wire.trust.authority import ROOT_KEY_FILE
 from convoy.wire.trust.handshake import token_sha256
 from convoy.wire.trust.identity import (
@@ -31,8 +31,8 @@ from convoy.wire.trust.identity import (
     Credentials,
     InvitedRole,
     check_name,
-    write_secret,
 )
+from convoy.wire.trust.key_files import write_secret
 
 _MAX_HOURS = 90 * 24
 _SOON_DAYS = 60
@@ -64,7 +64,7 @@ def invite(
     with Client(profile) as client:
         listing = client.session.ask(requests.GetBrokers(current=True), requests.BrokerList)
         lapse_s = None if lapse is None else 60 * lapse
-        client.request(requests.Invite(token_sha256(token), role, company, expires_unix_s, uses, lapse_s))
+        client.request(admin.Invite(token_sha256(token), role, company, expires_unix_s, uses, lapse_s))
     staying = [broker for broker in listing.brokers if not broker.leaving]
     # An address at which nothing has answered may be a service in the supplier's network.
     answering = [broker for broker in staying if broker.state != "down"] if role == "host" else []
@@ -74,7 +74,7 @@ def invite(
     text = enrolment.Invitation(
         role, company, token, expires_unix_s, *cluster, bool(lapse), own.oldest
     ).text()
-    id = requests.invitation_id(token_sha256(token))
+    id = admin.invitation_id(token_sha256(token))
     if as_json:
         print_json({"invitation": text, "id": id, "expires_unix_s": expires_unix_s, "uses": uses})
         return
@@ -140,7 +140,7 @@ def members(
 ) -> None:
     """List who may connect and until when, the open invitations, and the brokers' keys."""
     with Client(profile) as client:
-        reply = client.session.ask(requests.GetMembers(), requests.Members)
+        reply = client.session.ask(admin.GetMembers(), admin.Members)
     joined = [each for each in reply.members if company in (None, each.company)]
     invited = [each for each in reply.invitations if company in (None, each.company)]
     root_ends_at = Credentials.load(profiles.load(profile).credentials).ca.not_valid_after_utc.timestamp()
@@ -182,7 +182,7 @@ def _expiry(unix_s: float | None) -> str | None:
     return moment(unix_s) + (" (expired)" if days < 0 else " (soon)" if days < _SOON_DAYS else "")
 
 
-def _show_authority(brokers: list[requests.BrokerKey], ends_at: float) -> None:
+def _show_authority(brokers: list[admin.BrokerKey], ends_at: float) -> None:
     rows = ([each.name, _expiry(each.expires_at), str(each.intermediate or "none")] for each in brokers)
     table(["broker", "expires", "intermediate"], rows)
     say(f"The authority expires on {_expiry(ends_at)}.")
@@ -207,10 +207,10 @@ def revoke(
     if invitation is not None:
         if company or everyone:
             raise Refused("give either a company or --invitation")
-        request = requests.Withdraw(invitation)
+        request = admin.Withdraw(invitation)
     elif company is None or everyone == (name is not None):
         raise Refused("give a company, and either a name or --all; or --invitation ID")
     else:
-        request = requests.Revoke(company, name, only_known=not force)
+        request = admin.Revoke(company, name, only_known=not force)
     with Client(profile) as client:
         say(client.session.ask(request, requests.Done).text)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
 
 from convoy.cli.base import model_access, options
 from convoy.errors import ConvoyError, Refused
@@ -34,6 +35,7 @@ def reference(
             "--hang-timeout", min=0.1, metavar="SECONDS", help="The longest that one step may take."
         ),
     ] = HANG_TIMEOUT_S,
+    once: Annotated[bool, typer.Option("--once", help="Do not check that models repeat themselves.")] = False,
     shared: model_access.SharedPaths = None,
     forward: model_access.Forward = None,
     network: model_access.WhoseNetwork = None,
@@ -74,7 +76,7 @@ def reference(
         selection,
         hang_timeout_s,
         jobs,
-        model_access.from_options(shared, forward, network),
+        replace(model_access.from_options(shared, forward, network), images=not once),
     ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         at_once = jobs or len(os.sched_getaffinity(0))

@@ -1,5 +1,6 @@
 """`convoy tune`."""
 
+import shlex
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,21 +13,14 @@ from convoy.cli.base.output import print_json, say, table
 from convoy.client.api import Client, load_scenarios
 from convoy.client.api.submitting import files_of
 from convoy.client.base.wording import count, duration
-from convoy.client.tuning import files, search
+from convoy.client.tuning import files, scatter, search
 from convoy.client.tuning.errors import FIGURE_SHARE, in_words, percent
-from convoy.client.tuning.findings import (
-    SHOWN_ERRORS,
-    Checked,
-    Findings,
-    Pace,
-    about_noise,
-    except_options,
-    too_far,
-)
+from convoy.client.tuning.findings import Checked, Findings, Pace
 from convoy.errors import Refused
 from convoy.text import listed
 
-_REFUSED = "refused"  # a folder in DIR, which `convoy submit DIR` passes over
+_REFUSED, _SCATTER = "refused", "within-scatter"  # folders in DIR, which `convoy submit DIR` passes over
+_SHOWN_ERRORS = 8
 
 
 def tune(
@@ -58,7 +52,7 @@ def tune(
         raise Refused(f"--tolerance: must be a share, such as 0.01 or 1%, not {tolerance}") from None
     paths = list(dict.fromkeys(path for source in sources for path in files_of(source)))
     scenarios = load_scenarios(paths)
-    for folder in output, output / _REFUSED:
+    for folder in output, output / _REFUSED, output / _SCATTER:
         files.require_writable(paths, folder)
     texts = list(map(files.read, paths))
     with Client(profile) as client:
@@ -71,7 +65,8 @@ def tune(
             priority=priority,
             say=lambda line: say(f"{time.strftime('%H:%M:%S')} {line}", err=True),
         )
-    output = output / _REFUSED if found.problem else output
+    if found.problem:
+        output /= _SCATTER if found.is_within_scatter else _REFUSED
     if found.tuning:
         ending = files.table(found.tuning, list(_comments(found, excepted or [])))
         tables = {name for each in scenarios for name in each.tables}
@@ -81,26 +76,29 @@ def tune(
     if as_json:
         print_json(found)
     else:
-        _show(found, output, excepted or [])
+        _show(found, output)
     if not found.is_confirmed:
         raise typer.Exit(1)
 
 
 def _comments(found: Findings, excepted: list[str]) -> Iterator[str]:
-    chosen = f" {except_options(excepted)}".rstrip()
+    chosen = "".join(f" --except {shlex.quote(name)}" for name in excepted)
     yield f"By convoy tune --tolerance {found.tolerance:g}{chosen}. Tune again if models or wiring change."
     yield from _outcome(found)
     for run in found.runs:
         yield f"{run.name}, over {_stretch(run)}: at worst {_worst(run, 'output') or 'no output moved'}"
+    for is_scatter, label in (False, "Too far"), (True, "Within scatter"):
+        yield from (f"{label}: {each}" for each in scatter.each_once(found.excesses, is_scatter))
 
 
 def _outcome(found: Findings) -> Iterator[str]:
+    partial = [run for run in found.runs if not run.is_whole]
     if found.problem:
-        yield f"REFUSED: {found.problem}."
-    elif found.is_confirmed:
+        yield f"{'ONLY WITHIN SCATTER' if found.is_within_scatter else 'REFUSED'}: {found.problem}."
+    if found.is_confirmed:
         yield f"The tolerance held over the whole of {count(len(found.runs), 'run')}."
-    else:
-        short = min((run for run in found.runs if not run.is_whole), key=lambda run: run.exact_s / run.stop_s)
+    elif partial:
+        short = min(partial, key=lambda run: run.exact_s / run.stop_s)
         yield (
             f"NOT CONFIRMED: whole runs may exceed the tolerance. Only {short.exact_s:g} of "
             f"{short.stop_s:g} s of {short.name} were held against the untuned run."
@@ -109,8 +107,8 @@ def _outcome(found: Findings) -> Iterator[str]:
         yield f"Nothing was measured of the family's {count(found.unchecked_runs, 'other run')}."
 
 
-def _show(found: Findings, folder: Path, excepted: list[str]) -> None:
-    if found.problem:
+def _show(found: Findings, folder: Path) -> None:
+    if found.problem and not found.is_within_scatter:
         say(f"Found no tuning: {found.problem}.", bold=True)
         if found.files:
             say(f"The files with that refused tuning are in {folder}.")
@@ -142,7 +140,7 @@ def _show(found: Findings, folder: Path, excepted: list[str]) -> None:
         ),
     )
     say()
-    for line in (*_remarks(found), *_advice(found, excepted)):
+    for line in (*_remarks(found), *_advice(found, folder)):
         say(line)
 
 
@@ -170,20 +168,18 @@ def _remarks(found: Findings) -> Iterator[str]:
     yield f"{count(found.pilots, 'pilot')} took {duration(found.took_s)}. A run that is alone may be faster."
 
 
-def _advice(found: Findings, excepted: list[str]) -> Iterator[str]:
-    noise = [each for run in found.runs for each in run.noise]
-    if unkeepable := too_far(noise, found.tolerance):
+def _advice(found: Findings, folder: Path) -> Iterator[str]:
+    if near := scatter.each_once(found.excesses, is_scatter=True):
         yield ""
-        yield f"With no tuning, {about_noise(unkeepable, excepted)}"
-    outside = too_far((each for run in found.runs for each in run.errors), found.tolerance)
-    if others := [each for each in outside if each.name not in {own.name for own in unkeepable}]:
-        options = except_options(excepted, [*unkeepable, *others])
+        for kind in "output", "figure":
+            if own := [str(each) for each in near if each.error.kind == kind]:
+                yield f"Within scatter, {count(len(own), kind)}: {listed(own, _SHOWN_ERRORS)}."
+    if far := scatter.each_once(found.excesses, is_scatter=False):
         yield ""
-        yield f"Too far with this tuning: {listed(map(in_words, others), SHOWN_ERRORS)}."
-        names = {each.name for each in others}
-        if shaky := too_far((each for each in noise if each.name in names), found.tolerance / 10):
-            yield f"Of those, last bits alone move {listed(map(in_words, shaky), SHOWN_ERRORS)}."
-        yield "To allow that, give a larger --tolerance" + f", or {options}" * bool(options)
+        yield f"Too far: {listed(map(str, far), _SHOWN_ERRORS)}."
+    if found.files and (far or found.is_within_scatter) and not any(run.failure for run in found.runs):
+        yield "All else kept to the tolerance, as far as it was compared. Each file lists what did not."
+        yield f"To accept that: convoy submit {shlex.quote(str(folder))}"
 
 
 def _stretch(run: Checked) -> str:

@@ -1,6 +1,5 @@
 """Results' formats, and files that appear whole."""
 
-import os
 import secrets
 import threading
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from convoy.errors import ConvoyError, Refused
+from convoy.file_io import replacing
 from convoy.wire.messages.status import State, Warnings
 
 Format = Literal["parquet", "csv", "mf4"]
@@ -59,11 +59,7 @@ def atomic(path: Path) -> Iterator[Path]:
     except OSError as error:
         raise Refused(f"{path}: cannot write there: {error.strerror}") from error
     try:
-        yield scratch
-        with scratch.open("r+b") as file:  # Windows syncs no file that is open only for reading
-            os.fsync(file.fileno())
-        scratch.replace(path)
+        with replacing(path, scratch):
+            yield scratch
     except OSError as error:
         raise ConvoyError(f"{path}: could not be written: {error.strerror or error}") from error
-    finally:
-        scratch.unlink(missing_ok=True)

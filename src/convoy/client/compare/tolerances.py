@@ -11,7 +11,7 @@ from convoy.scenario.model import measures, patterns
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.plan import STEP_TOLERANCE
-from convoy.scenario.resolve import unit_words
+from convoy.scenario.quantities import unit_words
 from convoy.text import quoted
 
 Amount = float | str

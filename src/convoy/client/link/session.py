@@ -27,17 +27,15 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.link.channel import MESSAGE_LIMIT_BYTES, Link
 from convoy.wire.link.dialer import dial
 from convoy.wire.link.route import Route
+from convoy.wire.messages.admin import AnyReply, Override, Revoke
 from convoy.wire.messages.requests import (
-    AnyReply,
     Change,
     Failure,
     GetTicket,
     Given,
     Issued,
-    Override,
     Reply,
     Request,
-    Revoke,
     Shown,
     Void,
 )

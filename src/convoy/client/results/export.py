@@ -2,7 +2,6 @@
 
 import csv
 import io
-import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -17,6 +16,7 @@ from convoy.client.base.wording import unfinished, warned
 from convoy.client.results import columns
 from convoy.client.results.manifest import MANIFEST_KEY, Manifest
 from convoy.errors import Refused
+from convoy.file_io import sync_file
 from convoy.scenario.model.interface import Variable
 from convoy.scenario.model.plan import Column, Plan
 from convoy.text import printable
@@ -92,8 +92,7 @@ def write_csv(path: Path, batches: Iterable[Scalars], manifest: Callable[[], byt
                     file.write(header.getvalue().removesuffix("\r\n").encode() + b"\n")
                 arrays = [_csv_values(variable, values) for _, variable, values in scalars]
                 pyarrow.csv.write_csv(pa.RecordBatch.from_arrays(arrays, names), file, options)
-            file.flush()
-            os.fsync(file.fileno())  # a network drive may say only now that it is full
+        sync_file(scratch)  # a network drive may say only now that it is full
         with atomic(manifest_beside(path)) as beside:
             beside.write_bytes(manifest() + b"\n")
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from convoy.client.tuning.moves import Move, merged, move_of
 from convoy.scenario.model.tuning import Tuning
 
-_LEAST_GAIN = 1.12  # less is chance, and would spend the tolerance on nothing
+_LEAST_GAIN = 1.2  # less is chance, and would spend the tolerance on nothing
 
 
 class Outcome(NamedTuple):
@@ -34,18 +34,20 @@ class Choice:
         for move in offered:
             forms = map(self._accepted, (move.changes, *move.milder))
             left = move_of(move.words, (each for each in forms if each not in self._refused), move.worth)
+            left = left._replace(saves_cpu=move.saves_cpu)
             if left.changes not in known and merged(self.tuning, left.changes) != self.tuning:
                 found.append(left)
                 known.append(left.changes)
         return found
 
     def note(self, outcomes: Sequence[Outcome]) -> list[Move]:
-        """Keeps the one that gains most, and those that save CPU."""
-        gaining = sorted((each for each in outcomes if each.gain >= _LEAST_GAIN), key=lambda each: -each.gain)
+        """Keeps those that save CPU, and the first that no other clearly beats."""
+        gaining = [each for each in outcomes if each.gain >= _LEAST_GAIN]
         self._useless += [each.move.changes for each in outcomes if each not in gaining]
         self._refused += [each.move.changes for each in gaining if not each.is_within]
         kept = [each for each in gaining if each.is_within and each.move.saves_cpu]
-        if best := next((each for each in gaining if each.is_within and each not in kept), None):
+        if others := [each for each in gaining if each.is_within and each not in kept]:
+            best = next(each for each in others if each.gain * _LEAST_GAIN > max(o.gain for o in others))
             self.tuning, self._useless = merged(self.tuning, best.move.changes), []
             kept.append(best)
         self.kept += kept

@@ -1,15 +1,10 @@
 """What `convoy tune` has measured. `--json` prints it as it is."""
 
-import shlex
-from collections.abc import Iterable, Sequence
-
 from msgspec import Struct
 
-from convoy.client.tuning.errors import END, Error, in_words
+from convoy.client.tuning.errors import Error
+from convoy.client.tuning.scatter import Excess
 from convoy.scenario.model.tuning import Tuning
-from convoy.text import listed
-
-SHOWN_ERRORS = 12
 
 
 class Pace(Struct):
@@ -58,25 +53,6 @@ class Findings(Struct):
     problem: str | None = None
     is_confirmed: bool = False  # there is no problem, and all of `runs` are whole
     unchecked_runs: int = 0  # of the family. Nothing was measured of these.
+    excesses: list[Excess] = []
+    is_within_scatter: bool = False  # the only problem is what last bits alone move about as far
     files: list[str] = []
-
-
-def too_far(found: Iterable[Error], tolerance: float) -> list[Error]:
-    """Each once, and the worst first."""
-    worst: dict[tuple[str, str], Error] = {}
-    for error in sorted(found, key=lambda each: -each.of(tolerance)):
-        if error.of(tolerance) > 1:
-            worst.setdefault((error.kind, error.name), error)
-    return list(worst.values())
-
-
-def except_options(excepted: Iterable[str], more: Iterable[Error] = ()) -> str:
-    """For a shell. Verdicts and the time of a run's end cannot be excepted."""
-    names = sorted(each.name for each in more if each.kind != "verdict" and each.name != END)
-    return " ".join(f"--except {shlex.quote(name)}" for name in dict.fromkeys([*excepted, *names]))
-
-
-def about_noise(unkeepable: Sequence[Error], excepted: Iterable[str]) -> str:
-    moved, options = listed(map(in_words, unkeepable), SHOWN_ERRORS), except_options(excepted, unkeepable)
-    advice = f" To leave that out, give {options}" * bool(except_options((), unkeepable))
-    return f"a change of last bits alone moves {moved}, which no rounding can keep.{advice}"

@@ -27,12 +27,13 @@ _LAST_BITS = 2.0**-40
 # A signal that creeps would cross a threshold many steps late. So its range counts as no more than
 # its change in so many steps, though as at least this share of what it is.
 _CREEP_STEPS, _CREEP_SHARE = 3000, 1 / 16
+_DECIDING = 16  # times as fine, for a unit that gives only whole numbers, which a threshold switches
 _LEADING, _TOGETHER = 0.4, 3  # of the stops at the signal that has most; and at most so many signals
 _MULTIPLES = (2, 5, 10, 20, 50, 100)  # of a period or a step
 _HELD_SHARES = (1 / 20, 1 / 100)  # of the tolerance: how far holding may move a signal
 _STEPPED_SHARES = (1 / 10, 1 / 30)  # the same for a unit's outputs, which its longer step holds and delays
 _UNMOVED = 0.03  # of the middle range in its unit of measure: what a signal gets that has only been 0
-_CPU_WORTH = 1.5  # of a costly unit's longer step, which need not gain any steps a round
+_COSTLY_MULTIPLES = (5, 2)  # of a costly unit's step. These are tried whatever its recorded outputs say.
 _WIDE_WORTH = 0.85  # of a move that changes many signals, some of which will matter only later in the run
 _SAMPLE_ROWS = 50_000
 
@@ -44,10 +45,7 @@ class Move(NamedTuple):
     changes: Tuning
     milder: tuple[Tuning, ...] = ()
     worth: float = 1.0  # its gain in pace counts so many times
-
-    @property
-    def saves_cpu(self) -> bool:
-        return self.worth > 1
+    saves_cpu: bool = False  # so it need not gain any steps a round
 
 
 def merged(*tunings: Tuning) -> Tuning:
@@ -83,6 +81,7 @@ class Moves:
         self._ranges = self._measure()
         lacking = {group.stage for group in plan.groups if not group.scouts}
         self._unscouted = {unit for unit, stage in stages.items() if stage in lacking}
+        self._smooth = {each.unit for each in plan.columns if each.variable.type in FLOATS}
         figures = [each for each in plan.rules.figures.values() if each.take in ("integral", "mean", "final")]
         self._summing = {each.signal.partition(".")[0] for each in figures}
 
@@ -108,7 +107,7 @@ class Moves:
         for name in [n for n, c in self._wires.items() if not c.resolution] if inputs is None else inputs:
             if (wire := self._wires[name]).units[1] in self._unscouted:
                 continue  # only a guess gains by rounding
-            size = self._size(wire)
+            size = self._size(wire) / (1 if wire.units[1] in self._smooth else _DECIDING)
             resolution = float(f"{size * self._tolerance * share:.0e}")
             while resolution > size * self._tolerance * FINEST * 1.5 and self._is_biased(wire, resolution):
                 resolution = float(f"{resolution / 2:.0e}")
@@ -174,10 +173,12 @@ class Moves:
 
     def slower(self, unit: str) -> Move:
         """A costly unit may use up more of the tolerance than the others."""
-        tunings = (self._slowed([unit], share) for share in (1 / 4, 1 / 10))
-        return move_of(f"a longer step for {unit}", tunings, _CPU_WORTH)
+        bold, own = self._slowed([unit], 1 / 4), self._strides[unit]
+        forms = [{unit: Declaration(step=self._seconds(own * each))} for each in _COSTLY_MULTIPLES]
+        forms[:0] = [bold] * (merged(bold, forms[0]) != forms[0])
+        return move_of(f"a longer step for {unit}", forms)._replace(saves_cpu=True)
 
-    def offered(self, stops: Iterable[Mapping[str, float]], costly: Iterable[str]) -> Iterator[Move]:
+    def offered(self, stops: Iterable[Mapping[str, float]], costly: Sequence[str]) -> Iterator[Move]:
         """The most promising first. Noise goes round a cycle until all of its signals hide it."""
         totals = defaultdict[str, float](float)
         for signal, share in (pair for each in stops for pair in each.items()):
@@ -186,12 +187,15 @@ class Moves:
         leading = [name for name in ranked[:_TOGETHER] if totals[name] >= _LEADING * totals[ranked[0]]]
         kinds = {name: (name.partition(".")[0], self._variables[name].unit) for name in ranked}
         groups = [[name for name in ranked if kinds[name] == kinds[each]] for each in leading]
-        yield self.coarser(leading)
+        yield self.coarser(list({name for group in groups for name in group}))
         yield from map(self.slower, costly)
         yield from map(self.coarser, groups)  # such as the loads on four wheels
         yield move_of(
             "longer steps for slow units",
-            (self._slowed(self._strides, s) for s in _STEPPED_SHARES),
+            (
+                self._slowed([each for each in self._strides if each not in costly], s)
+                for s in _STEPPED_SHARES
+            ),
             _WIDE_WORTH,
         )
         periods = (

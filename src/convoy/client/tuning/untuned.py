@@ -42,7 +42,7 @@ class Untuned:
         self, client: Client, chosen: list[Scenario], excepted: Sequence[str], say: Callable[[str], object]
     ) -> None:
         """Returns once they have their first rows."""
-        recorded = list(map(_recording, chosen))
+        recorded = list(map(recording, chosen))
         plans = [job.plan for job in client.check([*chosen, *recorded]).jobs]
         types: list[dict[str, str]] = []
         free: list[set[str]] = []
@@ -77,6 +77,8 @@ class Untuned:
         stands_in = finer and untuned.steps_per_s * self._time_s * _QUICK < run.plan.steps
         if run.twin and not (stands_in or run.stand_in):
             return
+        if stands_in and run.stand_in and run.stand_in.scenario == applied(run.scenario, finer):
+            return
         self._pilots.end(filter(None, (run.stand_in, run.twin)))
         nudged = applied(run.scenario, possible.nudged(finer if stands_in else {}))
         self.runs[place] = run._replace(
@@ -104,7 +106,7 @@ class Untuned:
             return None
 
 
-def _recording(scenario: Scenario) -> Scenario:
+def recording(scenario: Scenario) -> Scenario:
     """With every output kept, as the connected ones give resolutions their scale."""
     if scenario.keep is None:
         return scenario

@@ -31,7 +31,7 @@ enum {
 };
 #define NEVER INT64_MAX
 
-/* An entry of the switchboard, which other processes map too. See switchboard.py. */
+/* An entry of the relay's controls, which other processes map too. See controls.py. */
 typedef struct {
     _Atomic uint64_t cut, sent_bytes, received_bytes, round_trip_ns, side;
     uint64_t padding[3];

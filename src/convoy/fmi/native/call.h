@@ -2,7 +2,7 @@
  *
  * Both are lists of values. A value is an Int64 that gives its kind, and then 8 bytes for a number. A kind of 0 or more
  * is the size of the bytes that follow, which 1 to 8 zeros fill up to a multiple of 8.
- * A command begins with its name, and a reply with a Verdict.
+ * A command begins with its name, and a reply with a Verdict. Commands that come together share one, and stop at a failure.
  */
 #ifndef CONVOY_CALL_H
 #define CONVOY_CALL_H

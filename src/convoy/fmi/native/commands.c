@@ -231,14 +231,16 @@ static const struct {
 
 static bool dispatch(Call *call) {
     const char *name;
-    if (!take(call, "s", &name) || !give(call, "i", DONE)) return false;
+    if (!take(call, "s", &name)) return false;
     for (size_t i = 0; i < sizeof COMMANDS / sizeof *COMMANDS; i++)
         if (!strcmp(name, COMMANDS[i].name)) return COMMANDS[i].carry_out(call);
     return invalid(call, "there is no such command");
 }
 
 void obey(Call *call) {
-    if (dispatch(call) || call->is_refused) return;
+    bool is_done = give(call, "i", DONE) && dispatch(call);
+    while (is_done && call->next < call->end) is_done = dispatch(call);
+    if (is_done || call->is_refused) return;
     call->reply_bytes = 0;
     if (give(call, "i", MODEL_FAILED)) failure(call);
 }

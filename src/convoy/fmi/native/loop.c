@@ -82,14 +82,21 @@ static bool get_outputs(Loop *loop, Unit *unit) {
     return true;
 }
 
+enum { STACK_PART_BYTES = (64 << 10) + 256, STACK_PARTS = 16 }; /* the 256 spreads them over the cache */
+
+/* Each unit has a part of the stack to itself, or one that reads an unset variable would get what its neighbour left. */
+static __attribute__((noinline)) bool as_unit(Loop *loop, Unit *unit, bool (*action)(Loop *, Unit *)) {
+    char *skipped = __builtin_alloca(unit->index % STACK_PARTS * STACK_PART_BYTES);
+    __asm__ volatile("" : "+r"(action) : "r"(skipped)); /* so that the gap stays, and the action lies below it */
+    unit_enter(loop, unit);
+    bool ok = action(loop, unit);
+    unit_leave(loop, unit);
+    return ok;
+}
+
 static bool for_each_unit(Loop *loop, bool (*action)(Loop *, Unit *)) {
-    for (size_t i = 0; i < loop->unit_count; i++) {
-        if (loop->units[i]->asleep) continue;
-        unit_enter(loop, loop->units[i]);
-        bool ok = action(loop, loop->units[i]);
-        unit_leave(loop, loop->units[i]);
-        if (!ok) return false;
-    }
+    for (size_t i = 0; i < loop->unit_count; i++)
+        if (!loop->units[i]->asleep && !as_unit(loop, loop->units[i], action)) return false;
     return true;
 }
 
@@ -112,6 +119,11 @@ bool loop_start(Loop *loop) {
     return true;
 }
 
+static bool take_step(Loop *loop, Unit *unit) {
+    double time = loop->step_time;
+    return set_inputs_for_step(loop, unit, time) && (unit->ended || unit_step(loop, unit, time)) && get_outputs(loop, unit);
+}
+
 bool loop_step(Loop *loop, const char *input_row, char *output_row) {
     loop->progress->step = loop->step + 1;
     stage(loop, input_row, loop->step + 1);
@@ -122,12 +134,8 @@ bool loop_step(Loop *loop, const char *input_row, char *output_row) {
         if (loop->has_same_step_feeds || loop->nudge_count) stage_in_turn(loop, unit, is_due, &turn);
         if (unit->ended || !is_due) continue;
         /* It is rounded here, and not in the unit's modes. */
-        volatile double time = unit->start + (double)(loop->step + 1 - unit->stride) * unit->row_step;
-        unit_enter(loop, unit);
-        bool ok = set_inputs_for_step(loop, unit, time) && (unit->ended || unit_step(loop, unit, time)) &&
-                  get_outputs(loop, unit);
-        unit_leave(loop, unit);
-        if (!ok) return false;
+        loop->step_time = unit->start + (double)(loop->step + 1 - unit->stride) * unit->row_step;
+        if (!as_unit(loop, unit, take_step)) return false;
     }
     loop->step++;
     remember(loop);

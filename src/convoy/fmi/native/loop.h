@@ -163,6 +163,7 @@ typedef struct {
 typedef struct {
     Phase phase;
     int64_t step; /* the last finished one */
+    double step_time; /* at which the step that a unit is taking begins */
     size_t input_cells, output_cells, reading_cells, staged_cells, history_cells;
     Cell *reading; /* the output row, then the outputs that are not kept */
     Cell *staged;  /* every connected input's value */

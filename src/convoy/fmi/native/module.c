@@ -2,7 +2,11 @@
 #include "line.h"
 #include "own_names.h"
 
-enum { SPARE_REPLY_BYTES = 256 };
+#include <sys/mman.h>
+
+enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20, HUGE_PAGE_BYTES = 2 << 20 };
+
+static size_t shift; /* see shift_addresses */
 
 typedef struct {
     PyObject_HEAD
@@ -26,6 +30,7 @@ static PyObject *ask(Resident *self, PyObject *args) {
     call.end = call.next + size;
     self->busy = true;
     PyThreadState *thread = takes_long ? PyEval_SaveThread() : NULL;
+    *(volatile char *)alloca(16 * shift + 1) = 0;
     obey(&call);
     if (thread) PyEval_RestoreThread(thread);
     self->busy = false;
@@ -54,6 +59,21 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+/* A mapping gets the highest gap that fits. So this makes one below all others, and fills the gaps above it. */
+static PyObject *shift_addresses(PyObject *module, PyObject *number) {
+    size_t page_bytes = getpagesize();
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS;
+    shift = PyLong_AsSize_t(number) % SHIFTS;
+    if (PyErr_Occurred()) return NULL;
+    char *lowest = mmap(NULL, LARGEST_GAP_BYTES + shift * (HUGE_PAGE_BYTES + page_bytes), PROT_NONE, flags, -1, 0), *taken;
+    for (size_t size = LARGEST_GAP_BYTES / 2; lowest != MAP_FAILED && size >= page_bytes; size /= 2) {
+        do taken = mmap(NULL, size, PROT_NONE, flags, -1, 0);
+        while (taken != MAP_FAILED && taken > lowest);
+        munmap(taken, size);
+    }
+    Py_RETURN_NONE;
+}
+
 static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
     const char *never_own, *allocating;
     int at_once;
@@ -67,7 +87,7 @@ static PyMethodDef FUNCTIONS[] = {
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("watch_addresses", watch_addresses, METH_NOARGS), METHOD("noted_addresses", noted_addresses, METH_NOARGS),
-    METHOD("cpuid", cpuid, METH_VARARGS),
+    METHOD("cpuid", cpuid, METH_VARARGS), METHOD("shift_addresses", shift_addresses, METH_O),
     METHOD("maths_features", maths_features, METH_NOARGS), METHOD("follow_units", follow_units, METH_NOARGS), {NULL}};
 
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "convoy.fmi._native", .m_size = -1,

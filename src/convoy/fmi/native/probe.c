@@ -12,7 +12,6 @@ static const double MOVED = 0.002; /* of its range: a block whose pin has moved 
 enum { LIVE_PROBES = 32 };
 static const double FAINTER = 1e3; /* than a nudge that was heard, one may not be */
 static const double UNHEARD = 1e-6; /* of an output's answer to all nudges */
-static const double LEAST_SIZE = 0.03; /* of its range: a pin that is nearer to 0 is nudged as if it had this size */
 static const double DRIFT = 0.25, DRIFT_CHANGES = 0.1; /* the slow share of a nudge, and how often that changes */
 static const double DITHER_LEVELS = 4, MOST_DITHER = 0.03;
 /* A Float64 is stepped if it follows nudges, but not ones that are so much finer, in so many tests in a row. */
@@ -210,7 +209,7 @@ static double nudge_size(const Probe *probe, const Pin *pin, double share) {
     const Trace *trace = &pin->trace;
     double most = largest(trace->values), range = trace->high - trace->low;
     if (trace->is_whole) return !probe->spares_integers && !pin->feed->inside && is_measured(trace) ? fmax(share * range, 1.5) : 0;
-    double size = share * fmax(fmin(range, fmax(most, LEAST_SIZE * range)), 1e-4 * most);
+    double size = share * fmax(range, 1e-4 * most);
     for (const Output *output = probe->outputs; output < probe->outputs + probe->output_count; output++)
         if (output->unit == pin->unit && output->is_measured) size = fmax(size, output->dither * range);
     return pin->live_probes && !(pin->unheard_probes && size < FAINTER * pin->unheard_nudge) ? size : 0;

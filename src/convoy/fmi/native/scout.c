@@ -16,6 +16,7 @@
 
 enum {
     NICENESS = 19,
+    SET_CPUID = 0x1012, /* of arch_prctl */
     SPANS = 16, /* checkpoints lie at least this share of a window apart... */
     THRIFT = 20, /* ...and the steps between two take this many times as long as one checkpoint does */
 };
@@ -150,6 +151,9 @@ static __attribute__((noinline, noreturn)) void live(Scout scout) {
     OWN_CALL(SYS_prctl, PR_SET_NAME, "convoy-scout");
     OWN_CALL(SYS_setpriority, PRIO_PROCESS, 0, NICENESS);
     OWN_CALL(SYS_sched_setscheduler, 0, SCHED_BATCH, &(struct sched_param){0}); /* being woken, it interrupts nobody */
+#ifdef RUNNER
+    OWN_CALL(SYS_arch_prctl, SET_CPUID, 1); /* in a virtual machine, that trap makes each wake-up cost 35 µs more */
+#endif
     Probe *probe = scout.rewinds ? probe_new(&scout) : NULL;
     if ((scout.rewinds && !rewind_begin(&scout, __builtin_frame_address(0))) || !seal_calls(&scout))
         scout_end(NOT_SEALED, errno);

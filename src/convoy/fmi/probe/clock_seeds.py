@@ -2,6 +2,7 @@
 
 import re
 import time
+from functools import lru_cache
 from pathlib import Path
 
 from convoy.fmi.package import elf
@@ -19,13 +20,18 @@ def are_possible(model: Model) -> bool:
     if model.binary.is_for_windows or is_python_model(Path(model.folder, "resources")):
         return True
     try:
-        content = Path(model.folder, model.binary.path).read_bytes()
-        imports = (each.name for each in elf.symbols(content) if not each.is_defined)
-        if any(_CLOCKS.fullmatch(name) or _OTHER_CODE.fullmatch(name) for name in imports):
-            return True
-        return not all(map(SYSTEM_LIBRARIES.fullmatch, elf.needed(content)))
+        return _imports_one(Path(model.folder, model.binary.path), model.sha256)
     except (OSError, ValueError):  # a damaged original is mended as its unit starts
         return True
+
+
+@lru_cache(1024)
+def _imports_one(library: Path, build: str) -> bool:
+    content = library.read_bytes()
+    imports = (each.name for each in elf.symbols(content) if not each.is_defined)
+    if any(_CLOCKS.fullmatch(name) or _OTHER_CODE.fullmatch(name) for name in imports):
+        return True
+    return not all(map(SYSTEM_LIBRARIES.fullmatch, elf.needed(content)))
 
 
 def await_next_second() -> None:

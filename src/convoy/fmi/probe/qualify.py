@@ -17,10 +17,10 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.probe import clock_seeds
 from convoy.fmi.probe.trial import Outcome, Pass, Task, has_range
 from convoy.fmi.probe.trial_processes import Processes
+from convoy.fmi.run import contained
 from convoy.fmi.runner import purity
 from convoy.fmi.sandbox import confinement
 from convoy.fmi.sandbox.host_libraries import COMPARED_STEPS, Conduct
-from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.interface import PROBED_STEPS, SCOUT_DIFFERS, ProbedStart
 
 NOT_DECLARED = "it does not declare that it can serialise its state"
@@ -236,17 +236,10 @@ class _Trials:
 
     def in_runner(self, first: Outcome, verdict: Probe) -> Probe:
         """Adds whether it gives the same rows in a runner, and then from an image. Call it last."""
-        if not self._model.access.images:
-            return replace(verdict, images_problem="its policy says `images = false`")
+        if problem := contained.obstacle(self._model):
+            return replace(verdict, images_problem=problem)
         if not (first.rows and verdict.repeatable):
             return verdict
-        if is_python_model(Path(self._model.folder, "resources")):
-            return replace(verdict, images_problem="it runs in Python")
-        if self._model.binary.is_for_windows:
-            return replace(verdict, images_problem=self._model.own_process)
-        if self._model.own_process and self._model.access.shared_paths:
-            # It may write there only as it is terminated, when it is too late to start it again.
-            return replace(verdict, images_problem="its policy has `shared_paths`")
         one = Pass(max(first.rows), save_at=(50,), scouts=True)
         impurity = purity.obstacle(self._model) if self._model.access.compute_once else "it is not watched"
         self._model = replace(self._model, is_contained=True, is_pure=not impurity)

@@ -11,7 +11,7 @@ from convoy.fmi.package import cell_layout
 from convoy.fmi.package.cell_layout import Placed
 from convoy.fmi.package.model import Model, Pace
 from convoy.fmi.run import ranges
-from convoy.fmi.run.deferred_init import Member, Waking
+from convoy.fmi.run.deferred_init import DeferredInit, Member
 from convoy.fmi.run.homes import Home
 from convoy.fmi.run.loop import Loop
 from convoy.fmi.run.progress import noting_full_disk
@@ -42,17 +42,21 @@ def assemble(
     members = [Member(*pair, *placed) for pair, *placed in zip(pairs, inputs, kept, others, strict=True)]
 
     loop = Loop(home, spec.input_cells, output_cells, reading_cells, staged_cells, progress_fd, first_index)
+    with noting_full_disk(progress_fd), loop.gathering():
+        _fill(loop, members, home, spec.step_s, care)
+    return loop, members
+
+
+def _fill(loop: Loop, members: list[Member], home: Home, step_s: float, care: Care) -> None:
     for index, member in enumerate(members):
         for feed, placed in zip(member.unit.feeds, member.fed(), strict=True):
             _add_feed(loop, index, member, feed, placed)
     for index, member in enumerate(members):
         unit, model = member.unit, member.model
-        pace = _pace(member, spec.step_s, care, index in care.told_stop)
-        with noting_full_disk(progress_fd):
-            _instantiate(loop, unit, model, home, pace)
-        loop.set_rhythm(
-            index, unit.stride, model.own_time(spec.step_s), _clocks(model, unit.stride * spec.step_s)
-        )
+        if index:
+            loop.flush()  # the next unit's quarters may change the environment
+        _instantiate(loop, unit, model, home, _pace(member, step_s, care, index in care.told_stop))
+        loop.set_rhythm(index, unit.stride, model.own_time(step_s), _clocks(model, unit.stride * step_s))
         _set_parameters(loop, index, unit, model)
         _add_inputs(loop, index, model, member.inputs)
         for batch in _output_batches(model, member.kept, member.others):
@@ -61,7 +65,6 @@ def assemble(
     loop.initialise()
     for index, (unit, model, *_) in enumerate(members):  # FMI 2.0 allows these no earlier
         _assign(loop, index, unit, model, [each for each in model.inputs if each.name in unit.parameters])
-    return loop, members
 
 
 def feeds_alone(spec: GroupSpec, model: Model, home: Home) -> tuple[Loop, list[Placed]]:
@@ -73,7 +76,7 @@ def feeds_alone(spec: GroupSpec, model: Model, home: Home) -> tuple[Loop, list[P
     for feed, placed in zip(unit.feeds, member.fed(), strict=True):
         _add_feed(loop, 0, member, feed, placed)
     loop.initialise()
-    Waking(loop, [member], ())  # for the elements that nothing feeds
+    DeferredInit(loop, [member], ())  # for the elements that nothing feeds
     loop.start()
     return loop, inputs
 
@@ -190,7 +193,7 @@ def _add_feed(loop: Loop, index: int, member: Member, feed: Feed, placed: Placed
 
 
 def _instantiate(loop: Loop, unit: UnitSpec, model: Model, home: Home, pace: Pace) -> None:
-    own = home.quarters(model)
+    own = home.unit_files(model)
     folder: PurePath = own.resources
     library: PurePath = own.library
     separator = "/"

@@ -14,8 +14,23 @@ from convoy.fmi.run.homes import InRunner
 from convoy.fmi.runner import image
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.image import NoImage
+from convoy.fmi.sandbox.python_models import is_python_model
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care
+
+
+def obstacle(model: Model) -> str | None:
+    """Why it is not even tried in a runner."""
+    if not model.access.images:
+        return "its policy says `images = false`"
+    if is_python_model(Path(model.folder, "resources")):
+        return "it runs in Python"
+    if model.binary.is_for_windows:
+        return model.own_process
+    if model.own_process and model.access.shared_paths:
+        # It may write there only as it is terminated, when it is too late to start it again.
+        return "its policy has `shared_paths`"
+    return None
 
 
 class _Note(msgspec.Struct, array_like=True):

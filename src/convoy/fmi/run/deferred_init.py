@@ -46,7 +46,7 @@ class Member(NamedTuple):
         return found
 
 
-class Waking:
+class DeferredInit:
     """A sleeper's outputs hold their start values. One that has none is unread, and feeds nothing."""
 
     def __init__(self, loop: Loop, members: list[Member], asleep: tuple[int, ...]) -> None:

@@ -10,7 +10,7 @@ from convoy.errors import ConvoyError, Refused
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import homes, state
 from convoy.fmi.run.assemble import assemble
-from convoy.fmi.run.deferred_init import Waking
+from convoy.fmi.run.deferred_init import DeferredInit
 from convoy.fmi.run.homes import Home
 from convoy.fmi.run.loop import Failure
 from convoy.fmi.run.loop import Rows as Rows
@@ -75,7 +75,7 @@ class Group:
         try:
             with self._naming_failures():
                 self._loop, self._members = assemble(spec, models, home, progress_fd, care, first_index)
-                self._waking = Waking(self._loop, self._members, care.asleep)
+                self._deferred = DeferredInit(self._loop, self._members, care.asleep)
         except (ValueError, OverflowError) as error:
             names = ", ".join(unit.name for unit in spec.units)
             raise Refused(f"the group of {names} cannot run: {error}") from error
@@ -124,18 +124,18 @@ class Group:
 
     def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Of the last reading: the output cells with no value yet, and the units with a NaN or infinity."""
-        return tuple(self._waking.unread), tuple(self._waking.unsound(self._reading or b""))
+        return tuple(self._deferred.unread), tuple(self._deferred.unsound(self._reading or b""))
 
     def read(self) -> tuple[bytes, bool]:
         """The output row, and whether any output, kept or not, differs from the reading before."""
         with self._naming_failures():
             before, self._reading = self._reading, self._loop.read()
-        self._waking.note_reading()
+        self._deferred.note_reading()
         return self._reading[: self._spec.output_cells * CELL_BYTES], self._reading != before
 
     def set(self, inputs: Rows, gaps: Gaps | None = None) -> None:
         """Sets all connected inputs: outside ones from this row, inside ones from the last reading."""
-        self._waking.leave_out(gaps or Gaps())
+        self._deferred.leave_out(gaps or Gaps())
         with self._naming_failures():
             self._loop.set(inputs)
 

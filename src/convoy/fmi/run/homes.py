@@ -17,7 +17,7 @@ from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.own_folder import Checksums
 from convoy.fmi.runner.process import Runner
 from convoy.fmi.sandbox import confinement, instance_files, isolate, namespaces, python_models
-from convoy.fmi.sandbox.isolate import Quarters
+from convoy.fmi.sandbox.isolate import UnitFiles
 from convoy.fmi.wine.process import WineRunner
 
 
@@ -27,7 +27,7 @@ class Home(Process, Protocol):
     @property
     def pid(self) -> int: ...
 
-    def quarters(self, model: Model) -> Quarters:
+    def unit_files(self, model: Model) -> UnitFiles:
         """Lays out one more unit's files, and gives them the names by which its process knows them."""
 
     def count_loads(self) -> int:
@@ -44,8 +44,8 @@ class ThisProcess:
         self.pid = os.getpid()
         self.ask: Callable[..., bytes] = _native.Resident().ask
 
-    def quarters(self, model: Model) -> Quarters:
-        own = isolate.quarters(model, self._work_dir)
+    def unit_files(self, model: Model) -> UnitFiles:
+        own = isolate.unit_files(model, self._work_dir)
         python_models.prepare(own.resources)
         return own
 
@@ -61,7 +61,7 @@ class UnderWine:
     def __init__(self, work_dir: Path, model: Model, progress_fd: int) -> None:
         self._progress_fd = progress_fd
         with progress.noting_full_disk(progress_fd):
-            self._own = isolate.quarters(model, work_dir)
+            self._own = isolate.unit_files(model, work_dir)
             self._runner = WineRunner(self._own.folder, self._own.library)
         self.pid = self._runner.pid
         self._loads = 0
@@ -72,7 +72,7 @@ class UnderWine:
         self._loads += not takes_long  # so Wine's files are looked at after each call but a block of steps
         return self._runner.ask(command, *fds)
 
-    def quarters(self, model: Model) -> Quarters:
+    def unit_files(self, model: Model) -> UnitFiles:
         return self._own
 
     def count_loads(self) -> int:
@@ -115,12 +115,12 @@ class InRunner:
             progress.sign(self._progress_fd, self.runner.pid)
         return self.runner.ask(command, *fds)
 
-    def quarters(self, model: Model) -> Quarters:
+    def unit_files(self, model: Model) -> UnitFiles:
         self._models.append(model)
         if self.runner:
             self._brief(self.runner)
         name = f"unit-{len(self._models)}"
-        own = isolate.furnish(model, self._folder / name, has_company=len(self._models) > 1)
+        own = isolate.lay_out_unit(model, self._folder / name, has_company=len(self._models) > 1)
         for file in model.stock.files:
             path, known = f"{name}/fmu/{file.path}", (file.size_bytes, file.checksum)
             found = os.stat(f"{self._folder}/{path}")

@@ -12,7 +12,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run.assemble import feeds_alone
 from convoy.fmi.run.group import Group, Rows
 from convoy.fmi.run.homes import ThisProcess
-from convoy.fmi.run.unit_process import Household, Remote
+from convoy.fmi.run.unit_process import Remote, UnitProcesses
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care
@@ -20,8 +20,8 @@ from convoy.scenario.semantics.initialisation import Care
 _FORMS = {"Float64": "<d", "Float32": "<f4x", "UInt64": "<Q"}
 
 
-class RecordingHousehold(Household):
-    """For an Ensemble. A line is written before its step, so that a crash does not lose it."""
+class RecordingProcesses(UnitProcesses):
+    """For a SplitGroup. A line is written before its step, so that a crash does not lose it."""
 
     def __init__(self, target: Path) -> None:
         super().__init__()

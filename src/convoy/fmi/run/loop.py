@@ -5,6 +5,8 @@ A size or offset that is out of range raises ValueError.
 
 import math
 import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, Protocol
 
 from convoy.fmi.package.cell_layout import Batch
@@ -49,6 +51,10 @@ def _encode(values: tuple[_Value, ...]) -> bytes:
     return b"".join(parts)
 
 
+_ADVANCE, _ONE, _AFTER_ROW = _encode(("advance",)), _encode((1,)), bytes(8) + _encode((1, math.inf))
+_ROW_AT = len(DONE) + _KIND.size  # in the reply to that command
+
+
 def _decode(reply: bytes) -> list[Any]:
     values, at = [], 0
     while at < len(reply):
@@ -62,6 +68,13 @@ def _decode(reply: bytes) -> list[Any]:
 
 def _with_texts(values: list[Any]) -> tuple[Any, ...]:
     return tuple(each.decode(errors="replace") if isinstance(each, bytes) else each for each in values)
+
+
+def _reply(data: bytes) -> list[Any]:
+    verdict, *values = _decode(data)
+    if error := _ERRORS[verdict]:
+        raise error(*_with_texts(values))
+    return values
 
 
 class Loop:
@@ -84,18 +97,40 @@ class Loop:
         ] = {}  # by unit: a bit for each step of the last `advance`, from the lowest
         self._input_bytes = 8 * input_cells
         self._likely_steps = 0  # twice as many as a budget last allowed; 0 until one has been spent
-        self.ask("create", input_cells, output_cells, reading_cells, staged_cells, first_index)
-        self.share_progress(progress_fd)
+        self._row_end = _ROW_AT + 8 * output_cells
+        self._gathered: list[bytes] | None = None
+        with self.gathering():
+            self.ask("create", input_cells, output_cells, reading_cells, staged_cells, first_index)
+            self.share_progress(progress_fd)
+
+    @contextmanager
+    def gathering(self) -> Iterator[None]:
+        """Sends commands that give nothing together, as waking a runner costs more than most of them."""
+        self._gathered = []
+        try:
+            yield
+            self.flush()
+        finally:
+            self._gathered = None
+
+    def flush(self, *fds: int) -> None:
+        """Carries out those that have been gathered so far."""
+        if self._gathered:
+            commands, self._gathered = b"".join(self._gathered), []
+            _reply(self.process.ask(commands, False, *fds))
 
     def share_progress(self, fd: int) -> None:
         if fd >= 0:
             self.ask("share_progress", self.process.progress_address, fds=(fd,))
 
     def ask(self, name: str, *values: _Value, fds: tuple[int, ...] = ()) -> list[Any]:
-        verdict, *reply = _decode(self.process.ask(_encode((name, *values)), name == "advance", *fds))
-        if error := _ERRORS[verdict]:
-            raise error(*_with_texts(reply))
-        return reply
+        command = _encode((name, *values))
+        if self._gathered is None:
+            return _reply(self.process.ask(command, name == "advance", *fds))
+        self._gathered.append(command)
+        if fds:
+            self.flush(*fds)
+        return []
 
     def _bytes(self, name: str, *values: _Value) -> bytes:
         return bytes(self.ask(name, *values)[0])
@@ -173,8 +208,17 @@ class Loop:
         if self._likely_steps and len(inputs) > _FEW_INPUT_BYTES and budget_s < math.inf:
             count = min(count, max(self._likely_steps, _FEW_INPUT_BYTES // self._input_bytes))
             inputs = inputs[: count * self._input_bytes]
-        rows, done, *warned = self.ask("advance", inputs, count, budget_s)
         self.warned = {}
+        if count == 1 and not self._likely_steps:  # `ask` would take several times as long as a cheap step
+            row = bytes(inputs)
+            command = _ADVANCE + _KIND.pack(len(row)) + row + _AFTER_ROW[len(row) % 8 :]
+            reply = self.process.ask(command, True)
+            if reply[self._row_end + 8 :] == _ONE and reply.startswith(DONE):  # and no warning follows
+                self.step += 1
+                return 1, reply[_ROW_AT : self._row_end]
+            rows, done, *warned = _reply(reply)
+        else:
+            rows, done, *warned = self.ask("advance", inputs, count, budget_s)
         while warned:
             unit, first_step, bits, *warned = warned
             self.warned[unit] = int.from_bytes(bits, "little") << (first_step - self.step - 1)

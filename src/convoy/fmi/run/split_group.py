@@ -17,7 +17,7 @@ from convoy.fmi.run import state
 from convoy.fmi.run.group import Group, ModelError, Rows
 from convoy.fmi.run.scout_process import Window
 from convoy.fmi.run.scouts import Answer
-from convoy.fmi.run.unit_process import Household, Remote
+from convoy.fmi.run.unit_process import Remote, UnitProcesses
 from convoy.scenario.model import elements, sized_variables
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import UNCONNECTED, Feed, GroupSpec, UnitSpec
@@ -40,7 +40,7 @@ class _Tap(NamedTuple):
     cell_type: str
 
 
-class _Player(NamedTuple):
+class _Part(NamedTuple):
     """One unit, in a group of its own."""
 
     group: Group | Remote
@@ -70,7 +70,7 @@ def _solo(unit: UnitSpec, model: Model, step_s: float) -> tuple[GroupSpec, list[
     return GroupSpec(step_s, (replace(unit, feeds=tuple(feeds)),), input_cells, output_cells), taps
 
 
-class Ensemble:
+class SplitGroup:
     """It has the methods of a Group, and gives the same rows."""
 
     scouts_off = "its models need a process each, and a scout is a copy of one"
@@ -85,7 +85,7 @@ class Ensemble:
         work_dir: Path,
         progress_fd: int,
         care: Care,
-        household: Household,
+        processes: UnitProcesses,
     ) -> None:
         self.failure: ModelError | None = None
         self.step = self.input_sum = 0
@@ -93,24 +93,24 @@ class Ensemble:
         self.has_images = all(model.is_contained for model in models)
         self._spec = spec
         self._folder = work_dir
-        self._players: list[_Player] = []
+        self._parts: list[_Part] = []
         cell = 0
         for index, (unit, model) in enumerate(zip(spec.units, models, strict=True)):
             solo, taps = _solo(unit, model, spec.step_s)
             own = replace(
                 care, told_stop=(0,) * (index in care.told_stop), asleep=(0,) * (index in care.asleep)
             )
-            group = household.alone(solo, [model], work_dir, progress_fd, own, index)
-            self._players.append(_Player(group, taps, cell))
+            group = processes.alone(solo, [model], work_dir, progress_fd, own, index)
+            self._parts.append(_Part(group, taps, cell))
             cell += solo.output_cells
-        inside = (tap.schedule for player in self._players for tap in player.taps if tap.feed.inside)
+        inside = (tap.schedule for each in self._parts for tap in each.taps if tap.feed.inside)
         self._depth = max([1, *(schedule.history_steps - 1 for schedule in inside)])
         self._row_bytes = spec.output_cells * CELL_BYTES
         self._history = bytearray(self._row_bytes)  # a ring of the last rows, which grows to its depth
 
     @property
     def has_ended(self) -> bool:
-        return any(player.group.has_ended for player in self._players)
+        return any(each.group.has_ended for each in self._parts)
 
     def memory_sum(self) -> None:
         """It is never pure."""
@@ -118,31 +118,31 @@ class Ensemble:
     def doubts(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
         unread: list[int] = []
         unsound: list[int] = []
-        for index, player in enumerate(self._players):
-            cells, units = player.group.doubts()
-            unread += (player.first_cell + cell for cell in cells)
+        for index, each in enumerate(self._parts):
+            cells, units = each.group.doubts()
+            unread += (each.first_cell + cell for cell in cells)
             unsound += [index] * len(units)
         return tuple(unread), tuple(unsound)
 
     def warning_texts(self) -> list[tuple[int, int, str]]:
-        texts = enumerate(player.group.warning_texts() for player in self._players)
+        texts = enumerate(each.group.warning_texts() for each in self._parts)
         return [(index, step, text) for index, own in texts for _, step, text in own]
 
     def read(self) -> tuple[bytes, bool]:
-        rows, changes = zip(*(player.group.read() for player in self._players), strict=True)
+        rows, changes = zip(*(each.group.read() for each in self._parts), strict=True)
         return self._remember(rows), any(changes)
 
     def set(self, inputs: Rows, gaps: Gaps | None = None) -> None:
         gaps = gaps or Gaps()
         lacking = {False: {*gaps.unread}, True: {*self.doubts()[0]}}
-        for index, (group, taps, _) in enumerate(self._players):
+        for index, (group, taps, _) in enumerate(self._parts):
             unread = tuple(tap.own_cell for tap in taps if tap.feed.cell in lacking[tap.feed.inside])
             group.set(
                 self._gather(taps, inputs, 0, [self._history]), Gaps((0,) * (index in gaps.asleep), unread)
             )
 
     def start(self) -> bytes:
-        return self._remember([player.group.start() for player in self._players])
+        return self._remember([each.group.start() for each in self._parts])
 
     def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
         size, deadline_s = self._spec.input_cells * CELL_BYTES, time.monotonic() + budget_s
@@ -150,7 +150,7 @@ class Ensemble:
         self.warned = {}
         while len(rows) < count and not self.failure and (not rows or time.monotonic() < deadline_s):
             given, outputs = inputs[len(rows) * size : (len(rows) + 1) * size], list[bytes]()
-            for group, taps, _ in self._players:
+            for group, taps, _ in self._parts:
                 outputs.append(
                     group.advance(self._gather(taps, given, self.step + 1, outputs), 1, math.inf)[1]
                 )
@@ -158,8 +158,8 @@ class Ensemble:
                     self.failure = group.failure
                     break
             else:
-                for index, player in enumerate(self._players):
-                    if player.group.warned:
+                for index, each in enumerate(self._parts):
+                    if each.group.warned:
                         self.warned[index] = self.warned.get(index, 0) | 1 << len(rows)
                 self.step += 1
                 rows.append(self._remember(outputs))
@@ -176,7 +176,7 @@ class Ensemble:
 
     def save(self, path: Path) -> int:
         parts = [_STEP.pack(self.step) + self._history]
-        for group, *_ in self._players:
+        for group, *_ in self._parts:
             file = self._state_file(group)
             if isinstance(group, Group):
                 group.input_sum = self.input_sum
@@ -189,11 +189,11 @@ class Ensemble:
         return path.stat().st_size
 
     def restore(self, path: Path) -> None:
-        own, *parts = state.load_parts(self._spec, 1 + len(self._players), path)
+        own, *parts = state.load_parts(self._spec, 1 + len(self._parts), path)
         (step,) = _STEP.unpack_from(own)
         if len(own) != _STEP.size + min(step + 1, self._depth) * self._row_bytes:
             raise Refused(f"{path}: the saved state is damaged")
-        for (group, *_), part in zip(self._players, parts, strict=True):
+        for (group, *_), part in zip(self._parts, parts, strict=True):
             (file := self._state_file(group)).write_bytes(part)
             group.restore(file)
             file.unlink()
@@ -202,8 +202,8 @@ class Ensemble:
         self.step, self._history = step, bytearray(own[_STEP.size :])
 
     def close(self) -> None:
-        for player in self._players:
-            player.group.close()
+        for each in self._parts:
+            each.group.close()
 
     def _state_file(self, group: Group | Remote) -> Path:
         return (group.folder if isinstance(group, Remote) else self._folder) / "state"

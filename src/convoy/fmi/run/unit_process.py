@@ -36,7 +36,7 @@ _LOOK_EVERY = struct.pack("ll", 0, 100_000)  # a program that a dead unit starte
 _CPU_CLOCK = 2  # as clock_getcpuclockid makes it
 
 
-class Household:
+class UnitProcesses:
     """This process, and its children that have one unit each."""
 
     def __init__(self, is_driven: bool = False) -> None:

@@ -31,6 +31,7 @@ MAPPINGS_TOP = 4 << 40
 
 _INTERPRETER = "/lib64/ld-linux-x86-64.so.2"  # as the ABI has it
 _STACK_BYTES = range(8 << 20, 1 << 30)
+_SKIPPED_STACK_BYTES = 1 << 20  # above a unit's own part, at most: see as_unit in loop.c
 _PRIVATE_AND_FIXED, _ANONYMOUS_AND_UNRESERVED = 0x12, 0x4020
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_MM, _PR_SET_MM_MAP, _PR_SET_NO_NEW_PRIVS = 1, 15, 35, 14, 38
 _SET_MODE_FILTER, _NEW_LISTENER, _KEEP_SPECULATION = 1, 8, 4
@@ -62,6 +63,7 @@ class Script:
 
     def __init__(self, seccomp_filter: bytes) -> None:
         self._lines = bytearray()
+        self._just_closed: tuple[Argument, int] | None = None  # a mapped file, and where that line ends
         self._data = bytearray(8)  # it begins with the offset of the lines
         self.call("prctl", _PR_SET_PDEATHSIG, signal.SIGKILL)
         self.call("prctl", _PR_SET_NAME, "convoy-runner")
@@ -95,10 +97,14 @@ class Script:
             self.call(
                 "mmap", start, end - start, protection, _PRIVATE_AND_FIXED | _ANONYMOUS_AND_UNRESERVED, -1, 0
             )
+            return
+        if self._just_closed == (file, len(self._lines)):
+            del self._lines[-len(line("close")) :]
         else:
             self.call("open", file, os.O_RDONLY)
-            self.call("mmap", start, end - start, protection, _PRIVATE_AND_FIXED, FIRST_FREE_FD, offset)
-            self.call("close", FIRST_FREE_FD)
+        self.call("mmap", start, end - start, protection, _PRIVATE_AND_FIXED, FIRST_FREE_FD, offset)
+        self.call("close", FIRST_FREE_FD)
+        self._just_closed = file, len(self._lines)
 
     def end_heap_at(self, end: int) -> None:
         """Or `brk` would move the loader's heap. This form of the call needs no privilege."""
@@ -150,7 +156,8 @@ def to_start(script: Script, arguments: list[str], environment: Mapping[str, str
     }
     stack = _first_stack([_INTERPRETER, PROGRAM, *arguments], environment, facts)
     limit = resource.getrlimit(resource.RLIMIT_STACK)[0] % (1 << 64) & -PAGE_BYTES
-    script.map(_STACK_TOP - min(max(limit, _STACK_BYTES.start), _STACK_BYTES.stop), _STACK_TOP, READ | WRITE)
+    stack_bytes = min(max(limit, _STACK_BYTES.start), _STACK_BYTES.stop) + _SKIPPED_STACK_BYTES
+    script.map(_STACK_TOP - stack_bytes, _STACK_TOP, READ | WRITE)
     script.write(_STACK_TOP - len(stack), stack)
     script.end_heap_at(HEAP_AT)
     script.call("chdir", FOLDER)

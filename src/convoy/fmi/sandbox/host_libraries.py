@@ -46,7 +46,7 @@ class Conduct(Struct, frozen=True):
         return sorted(self.libraries.values()) == sorted(other.libraries.values())
 
 
-class Footing(Struct, frozen=True):
+class HostLibraries(Struct, frozen=True):
     """What a model's platform on this host is made of, and what shows that it must be found again."""
 
     stem: str  # of the platform: the machine and the libraries
@@ -120,7 +120,7 @@ def _watched(libraries: set[str], searched: set[str]) -> set[str]:
     }
 
 
-def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> Footing:
+def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> HostLibraries:
     """`machine` is the host's `platform_id`. Raises OSError."""
     linked, searched, lacks_one = _trace(model)
     conduct = conduct or Conduct({}, {})
@@ -139,7 +139,7 @@ def find(model: Model, machine: str, setting: str, conduct: Conduct | None) -> F
         parts.pop()
     library = Path(model.folder, model.binary.path)
     is_open = model.own_process or _READS_ENVIRONMENT in (s.name for s in elf.symbols(library.read_bytes()))
-    return Footing("/".join(parts), conduct.outputs, secret, stamps, setting if is_open else None)
+    return HostLibraries("/".join(parts), conduct.outputs, secret, stamps, setting if is_open else None)
 
 
 def output_checksums(model: Model, rows: list[bytes]) -> dict[str, int]:

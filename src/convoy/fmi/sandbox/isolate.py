@@ -24,7 +24,7 @@ _loaded: set[str] = set()
 _newest: dict[str, int] = {}  # a descriptor for each of those folders, of the unit that was made last
 
 
-class Quarters(NamedTuple):
+class UnitFiles(NamedTuple):
     """Where one unit's own files lie."""
 
     folder: Path  # holds work/, home/, tmp/ and fmu/
@@ -55,10 +55,10 @@ def dedicate_process() -> None:
     _native.follow_units()
 
 
-def quarters(model: Model, work_dir: Path) -> Quarters:
+def unit_files(model: Model, work_dir: Path) -> UnitFiles:
     """All that one more unit needs on the disk, in a new folder. Raises pristine.Damaged and OSError."""
     folder = next(each for n in _numbers if not (each := work_dir.absolute() / f"unit-{n}").exists())
-    own = furnish(model, folder, has_company=bool(_loaded))
+    own = lay_out_unit(model, folder, has_company=bool(_loaded))
     _loaded.add(model.folder)
     for name, fd in _newest.items():
         os.dup2(opened := os.open(folder / name, os.O_PATH), fd, inheritable=False)
@@ -70,7 +70,7 @@ def quarters(model: Model, work_dir: Path) -> Quarters:
     return own
 
 
-def furnish(model: Model, folder: Path, has_company: bool) -> Quarters:
+def lay_out_unit(model: Model, folder: Path, has_company: bool) -> UnitFiles:
     """Makes that folder. A unit `has_company` if its process has loaded another already."""
     root = folder / "fmu"
     if not instance_files.take_over(model, folder):
@@ -83,4 +83,4 @@ def furnish(model: Model, folder: Path, has_company: bool) -> Quarters:
         library_copies.drop_allocator(root / path)
     if model.binary.has_unique_symbols and has_company:
         library_copies.set_apart(root / model.binary.path)
-    return Quarters(folder, root / "resources", root / model.binary.path, (root / "resources").is_dir())
+    return UnitFiles(folder, root / "resources", root / model.binary.path, (root / "resources").is_dir())

@@ -47,7 +47,7 @@ class WineRunner(Channel):
     """Each has its own registry and wineserver, which ends with it."""
 
     def __init__(self, folder: Path, library: Path) -> None:
-        """`folder` is a furnished unit's. Raises OSError."""
+        """`folder` has a unit's files. Raises OSError."""
         super().__init__()
         _install(folder)
         passed = {k: v for k, v in os.environ.items() if not k.startswith("WINE") and "DISPLAY" not in k}

@@ -17,6 +17,8 @@ from convoy.wire.messages.stepping import Reserve, Reserved
 Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 """Why the owner's quotas forbid a group, given the instances in all and the customer's."""
 
+_BACKLOG_TURNS = 3  # fewer times what keeps a host busy end soonest if they all start at once
+
 
 class _Taken(NamedTuple):
     """By one account."""
@@ -78,6 +80,7 @@ class Places:
         self._latest: dict[str, Reserve] = {}  # by customer, for its share
         self._told: dict[str, Reserved] = {}  # by copy, unless it just waits its turn
         self.queued_cores = 0.0
+        self._of_many = self._short = 0  # of the queue, those of large batches and of short runs
 
     def forbids(self, place: Reserve, awaited: Counter[str] | None = None) -> str | None:
         running, own = self.started.instances, self.started.by_customer[place.customer]
@@ -106,18 +109,22 @@ class Places:
 
     def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> bool:
         """True if a `review` is due."""
-        self.starts.tick(elapsed_s, is_short_of_cpu)
+        self.starts.tick(elapsed_s, is_short_of_cpu, self.started.groups - len(self.idle))
         return bool(self._queue)
 
     def enqueue(self, place: Reserve) -> None:
         insort(self._queue, place, key=lambda queued: queued.rank)
         self._waiting[place.copy] = self._latest[place.customer] = place
         self.queued_cores += place.cores
+        self._of_many += place.one_of_many
+        self._short += place.is_short
         self._queued[account_of(place)] += 1
 
     def dequeue(self, place: Reserve) -> None:
         if self._waiting.pop(place.copy, None):
             self._queue.remove(place)
+            self._of_many -= place.one_of_many
+            self._short -= place.is_short
             self._told.pop(place.copy, None)
             self._queued -= Counter([account_of(place)])
             self.starts.drop(place.copy)
@@ -156,6 +163,11 @@ class Places:
 
         return sorted(self._queue, key=is_late)
 
+    def _has_backlog(self, cores: float) -> bool:
+        """Whether some runs must wait anyway, or so many short ones have come that waiting loses nothing."""
+        overflows = bool(self._queue) and self.started.cores + self.queued_cores > cores
+        return overflows or self._of_many > 0 or self._short > _BACKLOG_TURNS * self.starts.enough_copies
+
     def _grants(
         self, has_seats: Callable[[Reserve], bool], weights: Mapping[str, float]
     ) -> dict[str, Reserved]:
@@ -167,6 +179,8 @@ class Places:
         idle = Counter(map(account_of, self.idle.values()))
         answered = [self._waiting[copy] for copy in self._told]
         held, let_in = Counter(map(account_of, answered)), {p.run for p in answered if self._is_granted(p)}
+        self.starts.has_backlog = self._has_backlog(cores)
+        at_work = copies - idle
         first_runs: dict[Account | None, str] = {}  # by account, and of all
         waiting: dict[Account, int] = {}  # those whose later places must wait, with that one's priority
         paced: set[Account] = set()
@@ -214,7 +228,7 @@ class Places:
             counted.append(place)
             if not (place.second or place.run in let_in):
                 if account in paced or not self.starts.allow(
-                    account, parts[account], copies[account], is_one
+                    account, parts[account], at_work[account], at_work.total() - at_work[account], is_one
                 ):
                     paced.add(account)  # it keeps its room, and its turn
                     continue

@@ -11,12 +11,10 @@ from itertools import islice, zip_longest
 
 from convoy.host.base.io_interface import Shell
 from convoy.host.owner.config import HostConfig, Policy
+from convoy.wire.messages import seat_times
 from convoy.wire.messages.access_policy import Terms
 from convoy.wire.messages.seating import MOST_WAITING, Claim, Holding, Ledger, Quota, Tally
 from convoy.wire.messages.stepping import Reserve
-
-_OUT_OF_REACH_S = 3.0  # a broker without a pulse for so long is not waited for
-_ABANDONED_S = 50.0  # a little less than the brokers keep the seats of a run that has no master
 
 
 class Seats:
@@ -114,7 +112,7 @@ class Seats:
         """The copies that have long had no master, and whose seats are `awaited` here or on other hosts."""
         self._masterless_s = {p.copy: self._masterless_s.get(p.copy, 0.0) + elapsed_s for p in masterless}
         awaited = awaited.union(*(tally.awaited for tally in self._tallies.values()))
-        late = (place for place in masterless if self._masterless_s[place.copy] >= _ABANDONED_S)
+        late = (place for place in masterless if self._masterless_s[place.copy] >= seat_times.ABANDONED_S)
         return [place.copy for place in late if any(unit.model in awaited for unit in place.spec.units)]
 
     def is_counted(self, place: Reserve) -> bool:
@@ -128,7 +126,9 @@ class Seats:
     def in_reach(self) -> list[str]:
         """The brokers that it has heard of late."""
         now_s = self._shell.now_s()
-        return [broker for broker, pulse_s in self._pulse_s.items() if now_s - pulse_s < _OUT_OF_REACH_S]
+        return [
+            broker for broker, pulse_s in self._pulse_s.items() if now_s - pulse_s < seat_times.OUT_OF_REACH_S
+        ]
 
     def excess(self, place: Reserve) -> str | None:
         """Why the seats that it has taken are too many, by any broker's count."""

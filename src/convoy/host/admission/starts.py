@@ -2,6 +2,7 @@
 
 A place is sized for a run that steps, but its start takes a core for some tens of milliseconds, and a short
 run is little else. So a host has only a few starts under way, and the rest wait as rows in its queue.
+Where some runs must wait anyway, it also keeps only as many copies as make its cores busy.
 """
 
 from collections import Counter
@@ -14,6 +15,8 @@ _STARTS_A_CORE = 8  # a start mostly waits for round trips, so fewer would leave
 _GRANT_S = 1.0  # a grant counts as a start for so long; then its run evidently waits for another host
 _START_S = 5.0  # a start counts for so long; then it evidently waits for a licence or for another unit
 _TURNOVER_S = 2.0  # after a copy's end, others are taken to end soon
+_FEWER = 0.95  # of its copies are enough while CPU is short
+_MORE, _WARY_MORE, _WARY_S = 1.1, 1.02, 10.0  # at any other tick; the second for so long after it was short
 
 
 class Starts:
@@ -22,44 +25,60 @@ class Starts:
     def __init__(self, cores: float) -> None:
         self._most = _STARTS_A_CORE * max(cores, 1.0)
         self._now_s = 0.0
-        self._ended_s = -inf
-        self._is_short = False
+        self._ended_s = self._short_s = -inf
+        self.enough_copies = self._most
+        self.has_backlog = False  # more runs are coming than it could start at once
         self._counts: Counter[Account] = Counter()
-        self.under_way: dict[str, tuple[Account, float]] = {}  # by copy, with the time until which it counts
+        self._grants: Counter[Account] = Counter()  # of those, the ones that have no copy yet
+        self.under_way: dict[str, tuple[Account, float, bool]] = {}  # by copy; until when, and if a grant
 
-    def allow(self, account: Account, fraction: float, copies: int, waits_alone: bool) -> bool:
-        """Whether one more run may be granted to an account with this part of the host and so many copies.
+    @property
+    def _was_short(self) -> bool:
+        return self._now_s < self._short_s + _WARY_S
 
-        A host that lacks CPU takes none while others keep ending, as it would only slow them all. Long runs
-        are still all let in: one that waited for another's end would finish far later.
+    def allow(self, account: Account, fraction: float, copies: int, others: int, waits_alone: bool) -> bool:
+        """Whether an account with this part of the host, and `copies` beside `others`, may have a run more.
+
+        More than enough would only slow them all. Long runs are still all let in if they fit: one that waited
+        for another's end would finish far later.
         """
         most = self._most * fraction
-        is_full = self._is_short and copies >= most and self._now_s < self._ended_s + _TURNOVER_S
+        is_paced = self.has_backlog or (self._was_short and self._now_s < self._ended_s + _TURNOVER_S)
+        enough = max(self.enough_copies * fraction, self.enough_copies - others)
+        is_full = is_paced and copies + self._grants[account] >= enough
         has_spare = waits_alone and len(self.under_way) < self._most
         return (self._counts[account] < most or has_spare) and not is_full
 
     def note_granted(self, place: Reserve) -> None:
-        self._add(place, _GRANT_S)
+        self._add(place, is_grant=True)
 
     def note_started(self, place: Reserve) -> None:
-        self._add(place, _START_S)
+        self._add(place, is_grant=False)
 
     def note_ended(self, place: Reserve) -> None:
         self._ended_s = self._now_s
         self.drop(place.copy)
 
-    def _add(self, place: Reserve, for_s: float) -> None:
+    def _add(self, place: Reserve, is_grant: bool) -> None:
         self.drop(place.copy)
-        self.under_way[place.copy] = account_of(place), self._now_s + for_s
-        self._counts[account_of(place)] += 1
+        account, for_s = account_of(place), _GRANT_S if is_grant else _START_S
+        self.under_way[place.copy] = account, self._now_s + for_s, is_grant
+        self._counts[account] += 1
+        self._grants[account] += is_grant
 
     def drop(self, copy: str) -> None:
         """It has been given inputs, or has no place any more."""
         if found := self.under_way.pop(copy, None):
             self._counts -= Counter([found[0]])
+            self._grants -= Counter({found[0]: found[2]})
 
-    def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> None:
+    def tick(self, elapsed_s: float, is_short_of_cpu: bool, copies: int) -> None:
         self._now_s += elapsed_s
-        self._is_short = is_short_of_cpu
-        for copy in [copy for copy, (_, until_s) in self.under_way.items() if until_s <= self._now_s]:
+        if is_short_of_cpu:
+            self._short_s = self._now_s
+            self.enough_copies = max(int(_FEWER * (copies + self._grants.total())), self._most)
+        else:
+            more = _WARY_MORE if self._was_short else _MORE
+            self.enough_copies = min(more * max(self.enough_copies, copies) + 0.5, copies + self._most)
+        for copy in [copy for copy, (_, until_s, _) in self.under_way.items() if until_s <= self._now_s]:
             self.drop(copy)

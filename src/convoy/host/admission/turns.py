@@ -1,8 +1,8 @@
 """Divides a busy host's CPU by shares, where the kernel would divide it by processes.
 
 While several accounts want a host that lacks CPU, each core is given only a few milliseconds' work at a time,
-and the account that has lately used least goes first. A copy with a scout takes no turns, as they cost such
-hosts two thirds of their steps. Its CPU still counts as its account's use. See journal/fair-shares.md.
+and the account that has lately used least goes first. A copy with a scout takes turns only on a host with a
+backlog, which keeps few copies: among hundreds they cost two thirds of the steps. See journal/fair-shares.md.
 """
 
 from collections.abc import Callable
@@ -16,6 +16,7 @@ from convoy.wire.messages.stepping import Attach, Guess, Inputs, Reserve, Scoute
 _HALF_LIFE_S = 2.0
 _ACTIVE_S = 2.0  # an account that has been sent no work for so long does not compete
 _TURN_S = 0.01  # a worker that is silent for longer, and for longer than it computed before, may be asleep
+_SCOUT_TURN_S = 0.5  # a scout never sleeps
 _IN_HAND_S = 0.005  # of work for each core. Cheap exchanges go together, as they share wake-ups and frames
 _LONGEST_WAIT_S = 10.0  # so that nobody takes a copy for stuck
 _RECOVERY_S = 10.0  # so long a rebuilt copy takes no turns
@@ -25,7 +26,7 @@ class Turns:
     """The copies that have work in hand on one host, and those that wait to be given some."""
 
     def __init__(self, cores: float, share: Callable[[Reserve], float], now_s: Callable[[], float]) -> None:
-        self.are_taken = False
+        self.are_taken = self.include_scouts = False
         self.now_s = now_s
         self.use = RecentUse(_HALF_LIFE_S)
         self.gates: dict[Gate, None] = {}
@@ -38,8 +39,8 @@ class Turns:
         self._working: dict[Gate, tuple[float, float]] = {}  # until when each counts, and as how many cores
         self._waiting: dict[Account, dict[Gate, float]] = {}  # with when each is due
 
-    def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> None:
-        self._is_short = is_short_of_cpu
+    def tick(self, elapsed_s: float, is_short_of_cpu: bool, has_backlog: bool = False) -> None:
+        self._is_short, self.include_scouts = is_short_of_cpu, has_backlog
         self.use.fade(elapsed_s)
         now_s, self._shares, self.are_taken = self.now_s(), {}, False
         for gate in self.gates:
@@ -99,9 +100,9 @@ class Turns:
     def _begin(self, gate: "Gate") -> float:
         """Gives the cores that it counts as."""
         self._stop_waiting(gate)
-        is_routine = all(type(each) is Inputs for each in gate.held)
+        is_routine = not gate.awaits_scout and all(type(each) is Inputs for each in gate.held)
         cores = min(gate.answer_cpu_s / _IN_HAND_S, 1.0) if is_routine else 1.0
-        turn_s = _TURN_S + 2 * gate.answer_cpu_s
+        turn_s = _SCOUT_TURN_S if gate.awaits_scout else _TURN_S + 2 * gate.answer_cpu_s
         self._working[gate] = self.now_s() + turn_s, cores
         gate.open()
         return cores
@@ -120,19 +121,23 @@ class Gate:
         self.active_s = turns.now_s()
         self.exempt_until_s = self.active_s + _RECOVERY_S * place.urgent
         self.answer_cpu_s = _IN_HAND_S  # that the last took
-        self._has_scout = False
+        self._has_scout = self.awaits_scout = False
         self._turns = turns
         self._send = send
         turns.gates[self] = None
         turns.note_active(self)
 
+    @property
+    def _takes_turns(self) -> bool:
+        return self._turns.include_scouts or not self._has_scout
+
     def send(self, message: ToWorker) -> None:
         is_work = True
         if type(message) is Guess:
-            self._has_scout = is_work = message.count > 0
+            self._has_scout = self.awaits_scout = is_work = message.count > 0
         elif type(message) is Attach:  # no earlier guess is answered
-            self._has_scout = False
-        if self._has_scout:
+            self._has_scout = self.awaits_scout = False
+        if not self._takes_turns:
             self._turns.leave(self)
             self.open()
             self._send(message)
@@ -150,15 +155,16 @@ class Gate:
     def note_answer(
         self, answers: list[FromWorker], cpu_s: float, has_more_steps: bool, now_s: float
     ) -> None:
-        """That ends its turn."""
-        if self._has_scout and any(type(each) is Scouted and each.off for each in answers):
-            self._has_scout = False
+        """That ends its turn, unless its scout is at work."""
+        for each in answers if self._has_scout else ():
+            if type(each) is Scouted:
+                self._has_scout, self.awaits_scout = not each.off, False
         turns, self.active_s, self.answer_cpu_s = self._turns, now_s, cpu_s
         turns.use.add(self.account, cpu_s)
         if self.held and not has_more_steps and self.held == [Hold(False)]:  # it had finished by then
             turns.leave(self)
             self.open()
-        elif turns.are_taken and not self._has_scout:
+        elif turns.are_taken and self._takes_turns and (self.held or not self.awaits_scout):
             turns.end(self)
             if has_more_steps and not self.held:
                 self._send(Hold(True))

@@ -25,7 +25,7 @@ class WorkerEvents(Protocol):
     def answered(self, messages: list[FromWorker]) -> None: ...
 
     def ended(self, exit_code: int | None) -> None:
-        """A negative code is a signal. None: its nursery died, or could not fork it."""
+        """A negative code is a signal. None: its fork server died, or could not fork it."""
 
 
 class Worker(Protocol):

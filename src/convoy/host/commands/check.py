@@ -20,7 +20,7 @@ from convoy.fmi.sandbox import confinement, namespaces
 from convoy.fmi.sandbox.network import addresses_of
 from convoy.host import policy_watcher
 from convoy.host.models.library import Library
-from convoy.host.models.unpacked import Shelf
+from convoy.host.models.unpacked import ModelStore
 from convoy.host.owner import access_log, closings, status_file
 from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots.open_vault import Storage
@@ -99,8 +99,8 @@ async def network(config: HostConfig, shared: list[Shared]) -> list[Finding]:
     shared += agent.shared
     if agent.file_problem:
         found.append(Finding("note", "host.toml", agent.file_problem))
-    waits = {each for each in agent.problems.values() if each.startswith(closings.LOSS)}
-    found += [Finding("problem", "models", f"none is on offer, as {each}") for each in waits]
+    if held := [name for name, why in agent.problems.items() if why == closings.ON_HOLD and "/" not in name]:
+        found.append(Finding("problem", "models", f"{listed(held)}: {closings.ON_HOLD}"))
     for name, problem in agent.brokers.items():
         found.append(Finding("problem" if problem else "ok", name, problem or "the agent is connected"))
     return found
@@ -195,7 +195,7 @@ async def models(config: HostConfig, shared: Sequence[Shared] = ()) -> list[Find
     advice = "No unit starts on it: the agent unpacks it again. If this recurs, check the disk"
     found = [
         Finding("problem", name, f"{path} is damaged. {advice}")
-        for name, path in Shelf(config.data.absolute() / "models", platform_id()).damage()
+        for name, path in ModelStore(config.data.absolute() / "models", platform_id()).damage()
     ]
     with tempfile.TemporaryDirectory(prefix="convoy-check-") as scratch:
         config = structs.replace(config, data=Path(scratch), models_in_vault=False)

@@ -14,7 +14,8 @@ from convoy.scenario.model import toml_file
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages.access_policy import EVERYONE
-from convoy.wire.trust.identity import CERTIFICATE_FILE, check_name, write_secret
+from convoy.wire.trust.identity import CERTIFICATE_FILE, check_name
+from convoy.wire.trust.key_files import write_secret
 
 logger = logging.getLogger(__name__)
 

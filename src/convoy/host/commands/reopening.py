@@ -4,7 +4,7 @@ import time
 from collections.abc import Sequence
 
 from convoy.errors import Refused, Unavailable
-from convoy.host.models import unpacked
+from convoy.host.base import checked_file
 from convoy.host.models.model_folder import scan
 from convoy.host.models.vault_builds import sha256_of
 from convoy.host.owner import status_file
@@ -28,7 +28,7 @@ def reopen(config: HostConfig, models: Sequence[str] | None, timeout_s: float = 
         builds = _builds(config, models)
         while unready := set(builds) - set((report := status_file.read(config)).files):
             wait(f"nothing was reopened, as {quoted(min(unready).partition('/')[0])} is not ready here")
-        unpacked.write(status_file.order_file(config), status_file.Order(report.ticket, builds))
+        checked_file.write(status_file.order_file(config), status_file.Order(report.ticket, builds))
         try:
             while (now := status_file.read(config)).ticket == report.ticket or now.pid != report.pid:
                 wait("the brokers have not confirmed it, though it may yet take effect")

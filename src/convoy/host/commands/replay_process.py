@@ -11,12 +11,12 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
-from convoy.fmi.run.input_files import RecordingHousehold
-from convoy.fmi.run.split_group import Ensemble
-from convoy.fmi.run.unit_process import Household
+from convoy.fmi.run.input_files import RecordingProcesses
+from convoy.fmi.run.split_group import SplitGroup
+from convoy.fmi.run.unit_process import UnitProcesses
 from convoy.fmi.sandbox import child_programs, isolate
+from convoy.host.base import checked_file
 from convoy.host.base.replay_files import page_file
-from convoy.host.models import unpacked
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.text import printable
 from convoy.wire.messages.saved_inputs import SavedInputs
@@ -28,8 +28,8 @@ _LOGGING = "CONVOY_MODEL_LOGGING"  # native/unit.c reads it
 
 def _replay(folder: Path, progress_fd: int) -> str:
     """Gives the verdict if all went as in the run."""
-    order = unpacked.read_surely(folder / ORDER, tuple[list[Model], str | None, int])
-    first = unpacked.read_surely(page_file(folder, 0), SavedInputs)
+    order = checked_file.read_surely(folder / ORDER, tuple[list[Model], str | None, int])
+    first = checked_file.read_surely(page_file(folder, 0), SavedInputs)
     assert order and first and first.spec
     (models, csv_folder, named_step), spec = order, first.spec
     beginning = (
@@ -37,16 +37,18 @@ def _replay(folder: Path, progress_fd: int) -> str:
     )
     if not first.beginning:
         print("The run saved no inputs, as it never began. So inputs keep their start values.", flush=True)
-    household = RecordingHousehold(Path(csv_folder)) if csv_folder else Household()
-    household.settle(folder, models)
-    group = Ensemble(spec, models, folder, progress_fd, beginning.care, household)
+    processes = RecordingProcesses(Path(csv_folder)) if csv_folder else UnitProcesses()
+    processes.settle(folder, models)
+    group = SplitGroup(spec, models, folder, progress_fd, beginning.care, processes)
     group.read()
     for inputs, gaps in zip_longest(beginning.inputs, beginning.gaps):
         group.set(inputs, gaps)
         group.read()
     differing = [0] if group.start() != beginning.row and first.beginning else []
     row_bytes = spec.output_cells * CELL_BYTES
-    for page in takewhile(bool, (unpacked.read_surely(page_file(folder, n), SavedInputs) for n in count())):
+    for page in takewhile(
+        bool, (checked_file.read_surely(page_file(folder, n), SavedInputs) for n in count())
+    ):
         assert page
         done, rows = group.advance(page.inputs, page.count, math.inf)
         parts = (slice(n * row_bytes, (n + 1) * row_bytes) for n in range(min(done, page.saved_count)))

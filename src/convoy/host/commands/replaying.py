@@ -15,6 +15,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.run import progress
 from convoy.fmi.sandbox import child_programs, confinement, environment
+from convoy.host.base import checked_file
 from convoy.host.base.replay_files import PATIENCE_S, QUESTION, REPLAYS, page_file
 from convoy.host.commands import replay_process
 from convoy.host.models import unpacked
@@ -52,13 +53,13 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
         if csv_folder:
             csv_folder.mkdir(parents=True, exist_ok=True)
         order = models, csv_folder and str(csv_folder.absolute()), entry.get("step", 0)
-        unpacked.write(folder / replay_process.ORDER, order)
+        checked_file.write(folder / replay_process.ORDER, order)
         return _run(folder, entry["units"])
 
 
 def _model(config: HostConfig, name: str, sha256: str, folder: Path) -> Model:
     own, rules = config.policy_of(name), config.rules_of(name)
-    if not (fmu := unpacked.Shelf(config.data / "models", "").fmu(sha256)).exists():
+    if not (fmu := unpacked.ModelStore(config.data / "models", "").fmu(sha256)).exists():
         raise Refused(f"this host no longer has build {sha256[:12]} of {name}")
     model = unpack(fmu, folder, own.text_bytes or TEXT_BYTES, config.wine)
     texts = tuple(each.name for each in inlets(model) if policy.guarded(each, rules))
@@ -68,11 +69,11 @@ def _model(config: HostConfig, name: str, sha256: str, folder: Path) -> Model:
 
 def _fetch(question: AskInputs, folder: Path) -> SavedInputs:
     """Gives the first page, once all are there."""
-    unpacked.write(folder / QUESTION, question)
+    checked_file.write(folder / QUESTION, question)
     first, numbers = None, count()
     while True:
         file, deadline_s = page_file(folder, next(numbers)), time.monotonic() + 2 * PATIENCE_S
-        while not (page := unpacked.read(file, SavedInputs)):
+        while not (page := checked_file.read(file, SavedInputs)):
             if time.monotonic() > deadline_s:
                 raise Unavailable("the agent has not fetched the inputs; see its log")
             time.sleep(0.02)

@@ -8,7 +8,8 @@ from msgspec import Struct
 
 from convoy.vault.access import in_thread
 from convoy.wire.messages.hosting import Brokers
-from convoy.wire.trust.identity import Credentials, write_secret
+from convoy.wire.trust.identity import Credentials
+from convoy.wire.trust.key_files import write_secret
 
 log = logging.getLogger(__name__)
 

@@ -9,8 +9,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from convoy.host.base import checked_file
 from convoy.host.base.replay_files import PATIENCE_S, QUESTION, REPLAYS, page_file
-from convoy.host.models import unpacked
 from convoy.vault.access import in_thread
 from convoy.wire.link.channel import Link
 from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
@@ -36,7 +36,7 @@ class InputFetcher:
             await asyncio.sleep(_POLL_S)
             for file in await in_thread(lambda: list(self._folder.glob(f"*/{QUESTION}"))):
                 with suppress(FileNotFoundError):  # the command has ended
-                    question = await in_thread(partial(unpacked.read, file, AskInputs))
+                    question = await in_thread(partial(checked_file.read, file, AskInputs))
                     await in_thread(file.unlink)
                     if question:
                         await self._fetch(question, file.parent)
@@ -46,7 +46,7 @@ class InputFetcher:
             page = await self._ask(question)
             if number == _MOST_PAGES:
                 page = SavedInputs(question, f"they take over {_MOST_PAGES:,} pages")
-            await in_thread(partial(unpacked.write, page_file(folder, number), page))
+            await in_thread(partial(checked_file.write, page_file(folder, number), page))
             if not page.count:
                 return
             question = replace(question, first_step=question.first_step + page.count)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import accumulate
 
 
-class Crowd:
+class SharedReplays:
     """The replays of all a host's copies, sharing the heirs' cores."""
 
     def __init__(self, replays_s: Iterable[float], heir_cores: float) -> None:

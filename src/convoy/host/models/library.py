@@ -13,15 +13,15 @@ from msgspec import structs
 
 from convoy.fmi.package.model import Access
 from convoy.fmi.package.platform import platform_id
-from convoy.host.models import unpacked
+from convoy.host.base import checked_file
 from convoy.host.models.model_folder import TWINS, Files, is_alike, is_copied_anew, is_in, scan
 from convoy.host.models.on_offer import OnOffer
 from convoy.host.models.pins import Key, Pinned
-from convoy.host.models.preparer_pool import Workshop
-from convoy.host.models.recheck import Scrub
-from convoy.host.models.schedule import Rota
-from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
-from convoy.host.models.vault_sync import Depot, Stock
+from convoy.host.models.preparer_pool import PreparerPool
+from convoy.host.models.recheck import Recheck
+from convoy.host.models.schedule import Schedule
+from convoy.host.models.unpacked import Answer, ModelStore, Order, Prepared
+from convoy.host.models.vault_sync import Build, VaultSync
 from convoy.host.models.version import Stamp, Version
 from convoy.host.owner.config import HostConfig
 from convoy.text import printable, suggestion
@@ -55,16 +55,16 @@ class Library(OnOffer):
         self._reasons: dict[str, int] = {}  # of each model's last failure
         self.coming: list[Key] = []  # the builds that it has yet to prepare again, or to fetch
         self._on_change = on_change
-        self._shelf = Shelf(config.data.absolute() / "models", platform_id(), config.wine)
-        self._index = self._shelf.folder / "index"
+        self._store = ModelStore(config.data.absolute() / "models", platform_id(), config.wine)
+        self._index = self._store.folder / "index"
         self.pinned = Pinned()
         self.policy_is_unread = False  # the host's file has an error, so it may hide more than is in force
         self._compared: set[tuple[str, Stamp]] = set()  # labels, with changed files that were read for them
         self._policy_changes = self._looked_after = 0  # the second counts those before the last look
         self._last_look: Files = {}
         self.reopened = False  # it took up models that an earlier life had prepared
-        self._depot = Depot(config, self.pinned, self._adopt)
-        self._workshop = Workshop()
+        self._vault_sync = VaultSync(config, self.pinned, self._adopt)
+        self._preparers = PreparerPool()
         self._preparing: dict[tuple[str, Path], tuple[Version, asyncio.Task[None]]] = {}  # by model and file
         self._untidy = False
         self._indexed: list[Version] = []  # as the disk has them
@@ -77,8 +77,8 @@ class Library(OnOffer):
         self._seen: Files | None = None
         self._lock = asyncio.Lock()
         self._tasks = Background()
-        self._rota = Rota()
-        self._scrub = Scrub(self._shelf, self._prepared)
+        self._schedule = Schedule()
+        self._recheck = Recheck(self._store, self._prepared)
 
     def hang_timeout_s(self, name: str) -> float:
         return self._config.policy_of(name).hang_timeout_s or HANG_TIMEOUT_S
@@ -147,16 +147,16 @@ class Library(OnOffer):
         self.problems.pop(FOLDER, None)
         if self._preparing:
             await asyncio.wait([task for _, task in self._preparing.values()], timeout=patience_s)
-        self._scrub.start_if_due(self._tasks)
+        self._recheck.start_if_due(self._tasks)
         if self._config.models_in_vault:
-            self._depot.tend(self._stock(), self._lacking())
+            self._vault_sync.tend(self._stock(), self._lacking())
 
     def close(self) -> None:
         for _, task in self._preparing.values():
             task.cancel()
         self._tasks.cancel()
-        self._depot.close()
-        self._workshop.close()
+        self._vault_sync.close()
+        self._preparers.close()
 
     async def _look(self) -> Files:
         """Reads the folder. Versions whose files are still there take on the policy from before that.
@@ -225,7 +225,7 @@ class Library(OnOffer):
                 self._report(
                     name, "it waits for a [policy] of its own, as one of a like name has lost its file"
                 )
-            elif self._rota.is_due((name, stamp, self._access(name))):
+            elif self._schedule.is_due((name, stamp, self._access(name))):
                 self._prepare(Version(name, "", stamp, self._own_terms(name)), path)
 
     def _is_prepared_as_told(self, key: Key) -> bool:
@@ -252,12 +252,12 @@ class Library(OnOffer):
                 self._untidy = True
                 continue
             is_lacking = not (version.stamp or key in self._prepared or key in self._withdrawn)
-            if is_lacking and self._rota.is_due((key, key in self.pinned.builds)):
-                self._prepare(version, self._shelf.fmu(version.sha256))
+            if is_lacking and self._schedule.is_due((key, key in self.pinned.builds)):
+                self._prepare(version, self._store.fmu(version.sha256))
 
     async def _withdraw_spoilt(self) -> None:
-        """Such a version is prepared again: from the owner's file, the shelf's or the vault's."""
-        for (name, sha256), flaw in (await self._scrub.flaws()).items():
+        """Such a version is prepared again: from the owner's file, the store's or the vault's."""
+        for (name, sha256), flaw in (await self._recheck.flaws()).items():
             logger.error("%s: %s, so it is prepared again", printable(name), flaw)
             self._last_prepared[name, sha256] = self._prepared.pop((name, sha256))
             self._offers.pop((name, sha256), None)
@@ -265,19 +265,19 @@ class Library(OnOffer):
             self._offers_stale = True
 
     async def _reopen(self) -> None:
-        """Takes up what an earlier life of this host left on the shelf. A read error is no empty index."""
-        self._shelf.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        for version in unpacked.read_surely(self._index, list[Version]) or []:
+        """Takes up what an earlier life of this host left in the store. A read error is no empty index."""
+        self._store.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for version in checked_file.read_surely(self._index, list[Version]) or []:
             key, text_bytes = (version.name, version.sha256), self._text_bytes(version.name)
             if version.terms is None:  # before 0.5.0. The present ones may be meant for a successor only
                 version.borrowers = ()
             self._versions[key] = version
-            prepared = self._shelf.load(version.sha256, text_bytes)
-            if prepared and not prepared.problem and await in_thread(partial(self._shelf.mend, prepared)):
+            prepared = self._store.load(version.sha256, text_bytes)
+            if prepared and not prepared.problem and await in_thread(partial(self._store.mend, prepared)):
                 self._prepared[key], self._text_bytes_of[version.name] = prepared, text_bytes
                 self.reopened = True
             else:
-                self._shelf.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
+                self._store.record(version.sha256, text_bytes).unlink(missing_ok=True)  # probe it again
 
     def _prepare(self, version: Version, fmu: Path) -> None:
         """Call it with the lock held. The version is offered once it is ready, and holds up no other."""
@@ -287,7 +287,7 @@ class Library(OnOffer):
             self._preparing[version.name, fmu] = version, asyncio.create_task(self._take_in(version, fmu))
 
     async def _take_in(self, version: Version, fmu: Path) -> None:
-        name, text_bytes, where = version.name, self._text_bytes(version.name), self._shelf
+        name, text_bytes, where = version.name, self._text_bytes(version.name), self._store
         rules = self._config.rules_of(name)
         bounds = self.hang_timeout_s(name), 1 if rules.seats or rules.host_seats else None  # see `seat`
         order = Order(str(fmu), text_bytes, str(where.folder), where.installed_ns, *bounds, version.sha256)
@@ -295,7 +295,7 @@ class Library(OnOffer):
         order.stamp, order.wine = version.stamp, where.wine
         try:
             async with self.seat(name):
-                answer = await self._workshop.prepare(order)
+                answer = await self._preparers.prepare(order)
             load = partial(where.load, answer.sha256, text_bytes)
             prepared = None if answer.problem else await in_thread(load)
             async with self._lock:
@@ -321,13 +321,15 @@ class Library(OnOffer):
         problem = answer.problem or "its record cannot be read, or is for another platform"
         longest_s = _LONGEST_PASSING_RETRY_S if answer.is_passing or not answer.problem else _LONGEST_RETRY_S
         if version.stamp:
-            self._rota.failed((name, version.stamp, access), longest_s)
+            self._schedule.failed((name, version.stamp, access), longest_s)
             self._report(name, problem)
             self._reasons[name] = answer.reason
         else:
             pinned = key in self.pinned.builds
             self._failed |= set() if answer.is_passing else {key}
-            self._rota.failed((key, pinned), min(longest_s, _LONGEST_PINNED_RETRY_S) if pinned else longest_s)
+            self._schedule.failed(
+                (key, pinned), min(longest_s, _LONGEST_PINNED_RETRY_S) if pinned else longest_s
+            )
             logger.warning("%s: the replaced version %s: %s", printable(name), version.sha256[:12], problem)
 
     def _add(self, version: Version, prepared: Prepared, text_bytes: int) -> None:
@@ -376,17 +378,17 @@ class Library(OnOffer):
             self._on_change()
         known = [structs.replace(version) for version in self._versions.values()]
         if known != self._indexed:
-            await in_thread(partial(unpacked.write, self._index, known))
+            await in_thread(partial(checked_file.write, self._index, known))
             self._indexed = known
         if self._untidy and all(version is finished for version, _ in self._preparing.values()):
             kept = {sha256 for _, sha256 in (*self._versions, *self.pinned.builds)}
-            self._untidy = not await in_thread(partial(self._shelf.tidy, kept, self.pinned.is_complete))
+            self._untidy = not await in_thread(partial(self._store.tidy, kept, self.pinned.is_complete))
 
-    def _stock(self) -> list[Stock]:
+    def _stock(self) -> list[Build]:
         return [
-            Stock(
+            Build(
                 key,
-                self._shelf.fmu(key[1]),
+                self._store.fmu(key[1]),
                 self._versions[key].terms,
                 offer.current,
                 offer.interface.customers != (),

@@ -6,10 +6,10 @@ from convoy.errors import Refused
 from convoy.host.models.pins import Key
 from convoy.scenario.model.interface import Interface
 from convoy.wire.messages.hosting import Offered
-from convoy.wire.messages.offers import Basket, weigh
+from convoy.wire.messages.offers import OfferBudget, weigh
 
 
-class Selection:
+class OfferLimit:
     """Where room is short, builds that were on offer keep theirs, as runs may be using them."""
 
     def __init__(self) -> None:
@@ -20,7 +20,7 @@ class Selection:
         self, wanted: Mapping[Key, bool], offer: Callable[[str, str, bool], Offered]
     ) -> dict[Key, Offered]:
         """`wanted` says whether each build is current. `offer` may raise Refused."""
-        before, basket, offers = self._weighed, Basket(), {}
+        before, budget, offers = self._weighed, OfferBudget(), {}
         self.left_out, self._weighed = {}, {}
         for key in sorted(wanted, key=lambda key: (key not in before, not wanted[key], key)):
             name, sha256 = key
@@ -28,7 +28,7 @@ class Selection:
                 offered = offer(name, sha256, wanted[key])
                 is_known = key in before and before[key][0] == offered.interface
                 size_bytes = before[key][1] if is_known else weigh(offered.interface)
-                basket.add(offered, size_bytes)
+                budget.add(offered, size_bytes)
             except Refused as error:
                 if wanted[key]:
                     self.left_out[name] = str(error)

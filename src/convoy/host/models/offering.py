@@ -18,7 +18,7 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
         supplier=config.supplier,
         name=name,
         sha256=model.sha256,
-        platform=prepared.footing.stem,
+        platform=prepared.from_host.stem,
         fmi_version=model.fmi_version,
         inputs=tuple(model.inputs),
         outputs=tuple(model.outputs),
@@ -35,7 +35,7 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
     interface = narrowed(interface, rules.terms)
     published = {each.name for each in interface.outputs}
     repeats = published.isdisjoint(prepared.differing) if prepared.differing else prepared.repeatable
-    platform, exact_state = prepared.footing.platform(published), interface.exact_state and repeats
+    platform, exact_state = prepared.from_host.platform(published), interface.exact_state and repeats
     interface = structs.replace(interface, platform=platform, repeatable=repeats, exact_state=exact_state)
     shared_seats = least(rules.seats, rules.instances)
     seats = least(shared_seats, rules.host_seats)

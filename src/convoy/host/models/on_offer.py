@@ -8,7 +8,7 @@ from msgspec import structs
 
 from convoy.errors import Refused
 from convoy.fmi.package.model import Access, Model
-from convoy.host.models.offer_limit import Selection
+from convoy.host.models.offer_limit import OfferLimit
 from convoy.host.models.offering import offer_of
 from convoy.host.models.pins import Key
 from convoy.host.models.unpacked import Prepared
@@ -33,12 +33,12 @@ class OnOffer:
         self._config = config
         self.overruled: set[str] = set()  # models and builds that are open wider than this host allows
         self._hosts_files: set[str] = set()  # the builds that are the file of any of its supplier's hosts
-        self._versions: dict[Key, Version] = {}  # all that are on the shelf
+        self._versions: dict[Key, Version] = {}  # all that are in the store
         self._prepared: dict[Key, Prepared] = {}
         self._last_prepared: dict[Key, Prepared] = {}  # of those that are being prepared again
         self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
         self._offers: dict[Key, Offered] = {}  # those of them that an offer can hold
-        self._selection = Selection()
+        self._limit = OfferLimit()
 
     def offers(self) -> list[Offered]:
         """Current versions first."""
@@ -64,7 +64,7 @@ class OnOffer:
     def model(self, name: str, sha256: str, customer: str | None = None) -> Model:
         """For a unit of a spec that `refusal` has just let through."""
         prepared = self._prepared[name, sha256]
-        model = structs.replace(prepared.model, host_libraries=prepared.footing.libraries)
+        model = structs.replace(prepared.model, host_libraries=prepared.from_host.libraries)
         offer = self._offers.get((name, sha256))
         if prepared.differing and offer and offer.interface.repeatable:  # so it runs as it was probed
             unread = set(prepared.differing)
@@ -99,12 +99,12 @@ class OnOffer:
         return self._config.policy_of(name).access()
 
     def _make_offers(self) -> None:
-        before = self._selection.left_out
-        self._offers = self._selection.make(self._wanted, self._offer)
-        for name, problem in before.items() - self._selection.left_out.items():
+        before = self._limit.left_out
+        self._offers = self._limit.make(self._wanted, self._offer)
+        for name, problem in before.items() - self._limit.left_out.items():
             if self.problems.get(name) == problem:
                 del self.problems[name]
-        for name, problem in self._selection.left_out.items():
+        for name, problem in self._limit.left_out.items():
             self._report(name, problem)
 
     def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:

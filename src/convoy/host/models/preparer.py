@@ -24,7 +24,7 @@ from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
 from convoy.fmi.sandbox import confinement, host_libraries
 from convoy.host.models.model_folder import is_alike, stamp_of
-from convoy.host.models.unpacked import Answer, Order, Prepared, Shelf
+from convoy.host.models.unpacked import Answer, ModelStore, Order, Prepared
 from convoy.wire.messages import unoffered
 
 _NICENESS = 10
@@ -35,10 +35,10 @@ _OF_THE_MACHINE = (
 
 
 def prepare(order: Order) -> Answer:
-    shelf = Shelf(Path(order.shelf), platform_id(), order.wine)
-    shelf.installed_ns = order.installed_ns  # the agent's, should Convoy be upgraded under it
+    store = ModelStore(Path(order.store), platform_id(), order.wine)
+    store.installed_ns = order.installed_ns  # the agent's, should Convoy be upgraded under it
     with ExitStack() as stack:
-        scratch = stack.enter_context(tempfile.TemporaryDirectory(prefix="copy-", dir=shelf.folder))
+        scratch = stack.enter_context(tempfile.TemporaryDirectory(prefix="copy-", dir=store.folder))
         # What is hashed and unpacked is a copy, which nobody can change in between.
         copy = Path(scratch) / Path(order.fmu).name
         before = stamp_of(order.fmu)
@@ -50,30 +50,30 @@ def prepare(order: Order) -> Answer:
             os.fsync(file.fileno())  # it may replace the only other copy
         if order.sha256 not in ("", sha256):
             return Answer(problem="this copy of it is damaged")
-        (shelf.folder / sha256).mkdir(exist_ok=True)
-        lock = stack.enter_context((shelf.folder / sha256 / "lock").open("w"))
+        (store.folder / sha256).mkdir(exist_ok=True)
+        lock = stack.enter_context((store.folder / sha256 / "lock").open("w"))
         fcntl.flock(lock, fcntl.LOCK_EX)  # the same file under another name, or a killed agent's helper
-        if (prepared := shelf.load(sha256, order.text_bytes)) and shelf.mend(prepared):
-            holds = prepared.loadable and prepared.footing.holds(order.setting)
+        if (prepared := store.load(sha256, order.text_bytes)) and store.mend(prepared):
+            holds = prepared.loadable and prepared.from_host.holds(order.setting)
             if prepared.model.access != order.access or not holds:
                 # Its files stay, as runs may be using them.
-                shelf.save(order.text_bytes, _probed(prepared.model, order, shelf))
+                store.save(order.text_bytes, _probed(prepared.model, order, store))
             return Answer(sha256, stamp=before)
-        folder = shelf.unpacked(sha256, order.text_bytes)
-        shelf.record(sha256, order.text_bytes).unlink(missing_ok=True)
+        folder = store.unpacked(sha256, order.text_bytes)
+        store.record(sha256, order.text_bytes).unlink(missing_ok=True)
         shutil.rmtree(folder, ignore_errors=True)
         try:
-            prepared = _probed(unpack(copy, folder, order.text_bytes, order.wine), order, shelf)
+            prepared = _probed(unpack(copy, folder, order.text_bytes, order.wine), order, store)
         except ConvoyError as error:
             problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
             return Answer(problem=problem, is_passing=_may_pass(error), reason=_reason(error.__cause__))
-        copy.replace(shelf.fmu(sha256))
-        stock = replace(prepared.model.stock, archive=str(shelf.fmu(sha256)))
-        shelf.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
+        copy.replace(store.fmu(sha256))
+        stock = replace(prepared.model.stock, archive=str(store.fmu(sha256)))
+        store.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
     return Answer(sha256, stamp=before)
 
 
-def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
+def _probed(model: Model, order: Order, store: ModelStore) -> Prepared:
     model = replace(model, access=order.access)
     found = probe(model, order.hang_timeout_s, order.seats)
     if (differing := set(found.differing)) and not found.missed_server:  # its owner may hide those
@@ -89,13 +89,13 @@ def _probed(model: Model, order: Order, shelf: Shelf) -> Prepared:
             symbols.check(Path(model.folder), Path(model.folder, model.binary.path))
     except ValueError as error:
         raise Refused(str(error)) from None
-    stands_on = host_libraries.find(model, shelf.platform, order.setting, found.conduct)
+    stands_on = host_libraries.find(model, store.platform, order.setting, found.conduct)
     model, facts = (
         replace(model, is_contained=not found.images_problem, is_pure=not found.purity_problem),
         asdict(found),
     )
     del facts["conduct"], facts["missed_server"]
-    return Prepared(model, shelf.platform, shelf.installed_ns, stands_on, **facts)
+    return Prepared(model, store.platform, store.installed_ns, stands_on, **facts)
 
 
 def _reason(error: BaseException | None) -> int:

@@ -17,7 +17,7 @@ _LONG_CALLS = 12  # that a probe may make
 _LONGEST_ANSWER_BYTES = 1 << 20
 
 
-class Workshop:
+class PreparerPool:
     """The queue of FMUs to prepare."""
 
     def __init__(self) -> None:

@@ -8,25 +8,25 @@ from functools import partial
 
 from convoy.fmi.package import checksums
 from convoy.host.models.pins import Key
-from convoy.host.models.unpacked import Prepared, Shelf
+from convoy.host.models.unpacked import ModelStore, Prepared
 from convoy.vault.access import in_thread
 from convoy.wire.link.background import Background
 
 logger = logging.getLogger(__name__)
 
 _EVERY_S = 60
-_BYTES_S = 1e6  # on average, so a large shelf is read less often
+_BYTES_S = 1e6  # on average, so a large store is read less often
 _RELOAD_S = 30  # until a binary that could not be loaded is tried again, as its library may have come
 _UNLOADABLE = "its binary could not be loaded"
 _DAMAGED = "its files on this host are damaged"
 
 
-class Scrub:
+class Recheck:
     """Now and then it reads all their files, and mends what it can."""
 
-    def __init__(self, shelf: Shelf, prepared: Mapping[Key, Prepared]) -> None:
+    def __init__(self, store: ModelStore, prepared: Mapping[Key, Prepared]) -> None:
         """Its caller keeps `prepared` up to date."""
-        self._shelf = shelf
+        self._store = store
         self._prepared = prepared
         self._due_s = time.monotonic() + _EVERY_S
         self._reload_s = time.monotonic() + _RELOAD_S
@@ -40,7 +40,7 @@ class Scrub:
     async def _read_all(self) -> None:
         try:
             for key, prepared in list(self._prepared.items()):
-                is_sound = await in_thread(partial(self._shelf.mend, prepared))
+                is_sound = await in_thread(partial(self._store.mend, prepared))
                 if not is_sound and self._prepared.get(key) is prepared:
                     self._spoilt.add(key)
         except OSError as error:
@@ -65,5 +65,5 @@ class Scrub:
     def _flaw(self, prepared: Prepared) -> str | None:
         if checksums.is_beyond_mending(prepared.model):
             return _DAMAGED
-        holds = prepared.footing.holds(self._shelf.setting)
+        holds = prepared.from_host.holds(self._store.setting)
         return None if holds else "its libraries or its environment have changed"

@@ -7,7 +7,7 @@ FIRST_RETRY_S = 5.0
 _REMEMBERED_S = 3600.0
 
 
-class Rota:
+class Schedule:
     """Work is due until it has been tried. Each failure in a row doubles the wait."""
 
     def __init__(self) -> None:

@@ -5,28 +5,22 @@ DATA/models/SHA256/unpacked-N/     for texts of N bytes
 DATA/models/SHA256/prepared-N      written last, after all else is on the disk
 """
 
-import os
 import resource
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TypeVar
 
-import msgspec
-import xxhash
 from msgspec import Struct, field
 
 from convoy import fmi
+from convoy.file_io import sync_file
 from convoy.fmi.package import checksums
 from convoy.fmi.package.model import Access, Model
-from convoy.fmi.sandbox.host_libraries import Footing, present_setting
+from convoy.fmi.sandbox.host_libraries import HostLibraries, present_setting
+from convoy.host.base import checked_file
 from convoy.host.models.version import Stamp
 from convoy.scenario.model.interface import ProbedStart
 from convoy.vault.access import remove
 from convoy.wire.messages import unoffered
-
-T = TypeVar("T")
-
-_CHECKSUM_BYTES = 8
 
 
 class Prepared(Struct):
@@ -35,7 +29,7 @@ class Prepared(Struct):
     model: Model
     platform: str  # the machine's
     installed_ns: int
-    footing: Footing
+    from_host: HostLibraries
     repeatable: bool
     restores: bool
     step_cost_s: float
@@ -53,11 +47,11 @@ class Prepared(Struct):
 
 
 class Order(Struct):
-    """Asks `convoy.host.models.preparer` to put an FMU on the shelf."""
+    """Asks `convoy.host.models.preparer` to put an FMU in the store."""
 
     fmu: str
     text_bytes: int
-    shelf: str
+    store: str
     installed_ns: int
     hang_timeout_s: float
     seats: int | None = None
@@ -78,44 +72,7 @@ class Answer(Struct):
     reason: int = unoffered.OTHER  # what customers learn of the problem
 
 
-def write(path: Path, value: object) -> None:
-    """Replaces the file at once, and durably."""
-    draft = path.with_suffix(".draft")
-    data = msgspec.msgpack.encode(value)
-    with draft.open("wb") as file:
-        file.write(xxhash.xxh3_64_digest(data) + data)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-
-
-def read(path: Path, schema: type[T]) -> T | None:
-    """None if the file is missing, damaged or from another release: all that is read so can be made again."""
-    try:
-        return read_surely(path, schema)
-    except OSError:
-        return None
-
-
-def read_surely(path: Path, schema: type[T]) -> T | None:
-    """Likewise, but raises OSError if the file may be there."""
-    try:
-        return decode(path.read_bytes(), schema)
-    except FileNotFoundError:
-        return None
-
-
-def decode(stored: bytes, schema: type[T]) -> T | None:
-    """Of what `write` wrote. None if it is damaged or from another release."""
-    data = stored[_CHECKSUM_BYTES:]
-    try:
-        intact = stored[:_CHECKSUM_BYTES] == xxhash.xxh3_64_digest(data)
-        return msgspec.msgpack.decode(data, type=schema) if intact else None
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return None
-
-
-class Shelf:
+class ModelStore:
     """The folder of archives, unpacked models and their records."""
 
     def __init__(self, folder: Path, platform: str, wine: bool = False) -> None:
@@ -141,13 +98,12 @@ class Shelf:
         prepared.fmu_checksum = checksums.checksum(self.fmu(sha256))
         prepared.address_limit = self._address_limit
         for path in (self.fmu(sha256), *(Path(model.folder, file.path) for file in model.stock.files)):
-            with path.open("rb") as stream:
-                os.fsync(stream.fileno())
-        write(self.record(sha256, text_bytes), prepared)
+            sync_file(path)
+        checked_file.write(self.record(sha256, text_bytes), prepared)
 
     def load(self, sha256: str, text_bytes: int) -> Prepared | None:
         """None unless the version was prepared in this place, on this platform and by this installation."""
-        prepared = read(self.record(sha256, text_bytes), Prepared)
+        prepared = checked_file.read(self.record(sha256, text_bytes), Prepared)
         if not prepared or prepared.address_limit != self._address_limit:
             return None
         wanted = str(self.unpacked(sha256, text_bytes)), self.platform, self.installed_ns
@@ -156,9 +112,9 @@ class Shelf:
         return None
 
     def damage(self) -> Iterator[tuple[str, Path]]:
-        """Each damaged file on the shelf, after its model's name. It changes nothing."""
+        """Each damaged file in the store, after its model's name. It changes nothing."""
         for record in sorted(self.folder.glob("*/prepared-*")):
-            if prepared := read(record, Prepared):
+            if prepared := checked_file.read(record, Prepared):
                 model = prepared.model
                 yield from ((model.name, Path(model.folder, file.path)) for file in checksums.damaged(model))
                 if not self._has_fmu(prepared):

@@ -40,7 +40,7 @@ def _label(name: str, sha256: str) -> str:
     return f"{series_name(name)}-{sha256}"
 
 
-class Archive:
+class VaultBuilds:
     """Methods raise VaultDown, and OSError for local files."""
 
     def __init__(self, config: HostConfig) -> None:

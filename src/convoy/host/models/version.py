@@ -8,7 +8,7 @@ Stamp = tuple[int, int, int, int]  # a file's size, inode, and times of modifica
 
 
 class Version(Struct):
-    """One build of a model. The shelf's index stores these, so a field may be added but never changed."""
+    """One build of a model. The store's index stores these, so a field may be added but never changed."""
 
     name: str
     sha256: str

@@ -11,7 +11,7 @@
 #include "../../fmi/native/line.h"
 
 enum { READ_BYTES = 64 << 10 };
-typedef uint32_t Length; /* before each message; see pipe.py */
+typedef uint32_t Length; /* before each message; see base/worker_messages.py */
 typedef enum { FAILED, GOES_ON, HANDS_BACK } Outcome;
 
 static PyObject *LineClass;

@@ -18,10 +18,10 @@ from typing import NamedTuple
 
 import msgspec
 
+from convoy.file_io import sync_folder
 from convoy.host.owner import running_copies
 from convoy.host.owner.config import HostConfig
 from convoy.host.owner.running_copies import Entry
-from convoy.wire.trust.key_files import sync_folder
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +57,7 @@ class _Entry(NamedTuple):
         return msgspec.json.encode(fields, enc_hook=str)
 
 
-class Audit:
+class AccessLog:
     """One JSON object a line, in one file for each host and day. Convoy never deletes them.
 
     A thread writes them, as a disk must not hold up heartbeats. The host starts no model before `written`,

@@ -6,7 +6,7 @@ import os
 import re
 from collections.abc import Set
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from ipaddress import IPv4Network, IPv6Network
 from pathlib import Path
 from typing import Annotated
@@ -128,6 +128,19 @@ def least(*limits: int | None) -> int | None:
     return min((limit for limit in limits if limit is not None), default=None)
 
 
+@lru_cache(1024)  # each copy's start asks for these two a dozen times
+def _merged(defaults: Policy, own: Policy) -> Policy:
+    given = {key: value for key, value in structs.asdict(own).items() if value is not None}
+    return structs.replace(defaults, **given)
+
+
+@lru_cache(1024)
+def _terms(policy: Policy, scouts: bool) -> Terms:
+    stated = {key: getattr(policy, key, None) for key in Terms.__struct_fields__} | {"scouts": scouts}
+    tidy = {k: tuple(sorted(set(v))) if isinstance(v, tuple) else v for k, v in stated.items()}
+    return Terms(**{key: value for key, value in tidy.items() if value is not None})  # type: ignore[arg-type]
+
+
 class HostConfig(Struct, kw_only=True, dict=True):
     """The whole file."""
 
@@ -237,10 +250,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
 
     def policy_of(self, model: str) -> Policy:
         """As this host's file has it."""
-        own = structs.asdict(self.policy.get(model, Policy()))
-        return structs.replace(
-            self.defaults, **{key: value for key, value in own.items() if value is not None}
-        )
+        return _merged(self.defaults, self.policy[model]) if model in self.policy else self.defaults
 
     def misspelt_for(self, models: Set[str]) -> set[str]:
         """The models that have no [policy] of their own, though one for no model seems to be meant for them.
@@ -263,11 +273,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
 
     def terms_of(self, model: str) -> Terms:
         """The part of this host's policy that binds the supplier's other hosts too."""
-        own = self.policy_of(model)
-        stated = {key: getattr(own, key, None) for key in Terms.__struct_fields__}
-        stated["scouts"] = chosen(self.scouts, model)
-        tidy = {k: tuple(sorted(set(v))) if isinstance(v, tuple) else v for k, v in stated.items()}
-        return Terms(**{key: value for key, value in tidy.items() if value is not None})  # type: ignore[arg-type]
+        return _terms(self.policy_of(model), chosen(self.scouts, model))
 
     @cached_property
     def elsewhere(self) -> dict[str, frozenset[Terms]]:

@@ -5,13 +5,14 @@ the `ended` entry that the log lacks.
 """
 
 import logging
-import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
+
+from convoy.file_io import write_whole
 
 logger = logging.getLogger(__name__)
 
@@ -32,14 +33,10 @@ def write(path: Path, file_name: str, copies: dict[str, Entry]) -> None:
     if not copies:
         path.unlink(missing_ok=True)
         return
-    log, draft = path.with_name(file_name), path.with_suffix(".new")
+    log = path.with_name(file_name)
     running = RunningCopies(file_name, log.stat().st_size if log.exists() else 0, copies)
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with draft.open("wb") as file:
-        file.write(msgspec.json.encode(running))
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    write_whole(path, msgspec.json.encode(running))
 
 
 def read(path: Path) -> RunningCopies:

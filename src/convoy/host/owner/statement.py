@@ -102,8 +102,8 @@ def _edits(last: Statement, terms_of: Callable[[str], Terms]) -> dict[Undone, No
 def _says_all(one: Statement, other: Statement) -> bool:
     """Whether `one` has the other's terms and builds, and all its acts."""
     return (
-        (one.terms, one.absent, one.builds, one.files, one.generation)
-        == (other.terms, other.absent, other.builds, other.files, other.generation)
+        (one.terms, one.absent, one.builds, one.files)
+        == (other.terms, other.absent, other.builds, other.files)
         and set(one.undone) >= set(other.undone)
         and one.reopened.items() >= other.reopened.items()
     )

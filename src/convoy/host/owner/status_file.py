@@ -12,6 +12,7 @@ import psutil
 from msgspec import Struct, field
 
 from convoy.errors import Refused, Unavailable
+from convoy.file_io import write_whole
 from convoy.host.owner.config import HostConfig
 from convoy.wire.messages.access_policy import Shared
 
@@ -92,9 +93,7 @@ def set_draining(config: HostConfig, draining: bool) -> None:
 
 
 def write(config: HostConfig, report: Report) -> None:
-    draft = config.data / "status.draft"
-    draft.write_bytes(msgspec.json.encode(report))
-    draft.replace(status_file(config))
+    write_whole(status_file(config), msgspec.json.encode(report), durable=False)
 
 
 def read(config: HostConfig) -> Report:

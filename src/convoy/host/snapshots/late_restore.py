@@ -10,7 +10,7 @@ _START_S = 0.5  # for the master to place and start another copy
 _MARGIN = 2.0  # times what starting again should take, since that is only an estimate
 
 
-class SecondChance:
+class LateRestore:
     """Watches the vault on behalf of one replaying copy."""
 
     def __init__(self, place: Reserve, at_most_step: int, shell: Shell) -> None:

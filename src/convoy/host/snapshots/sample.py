@@ -12,12 +12,16 @@ _LEAST_TRANSFER_S = 1.0
 _PATIENCE_S = 2 * PERIOD_S
 
 
+def series_of(run: str) -> str:
+    return f"{run}/sample"
+
+
 class Sample:
     """Stores it for the copy that took it, or fetches it for the one that repeats its stretch."""
 
     def __init__(self, place: Reserve, shell: Shell) -> None:
         self.file = shell.new_file()
-        self._series, self._group, self._shell = f"{place.run}/sample", place.group, shell
+        self._series, self._group, self._shell = series_of(place.run), place.group, shell
         self._is_storing = False
         self._retry: Callable[[], None] | None = None
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from convoy.host.base.io_interface import Shell
 from convoy.host.base.worker_messages import Save, Saved
 from convoy.host.load.recovery_cost import RecoveryCost
-from convoy.host.load.shared_replay_cost import Crowd
+from convoy.host.load.shared_replay_cost import SharedReplays
 from convoy.host.owner.config import HostConfig
 from convoy.vault.series import WHOLE_BYTES
 from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS, Reserve
@@ -114,20 +114,20 @@ class Snapshotting:
     def is_large(self) -> bool:
         return self.cost.size_bytes > WHOLE_BYTES
 
-    def _is_worthwhile(self, crowd: Crowd) -> bool:
+    def _is_worthwhile(self, replays: SharedReplays) -> bool:
         """No snapshot is worth having while a replay from step 0 is quicker than fetching it."""
         cost = self.cost
         if cost.fetch_bytes or not cost.size_bytes:
             return True
-        return crowd.shared_s(cost.stepped_s) > self._shell.transfer_s(cost.rival_bytes + cost.size_bytes)
+        return replays.shared_s(cost.stepped_s) > self._shell.transfer_s(cost.rival_bytes + cost.size_bytes)
 
-    def is_due(self, crowd: Crowd, budget_s: float, now_s: float) -> bool:
+    def is_due(self, replays: SharedReplays, budget_s: float, now_s: float) -> bool:
         uncovered_s = self.cost.uncovered_s
         rested = now_s >= self._not_before_s and self.cost.step >= self._not_before_step
         budget_s /= _REPLAY_SHARE if self.is_second else 1.0  # no saving waits for it
-        behind = uncovered_s > _LEAST_REPLAY_S and crowd.shared_s(uncovered_s) > budget_s
+        behind = uncovered_s > _LEAST_REPLAY_S and replays.shared_s(uncovered_s) > budget_s
         is_free = self.is_taking and self._state is State.IDLE
-        return is_free and rested and behind and self._is_worthwhile(crowd)
+        return is_free and rested and behind and self._is_worthwhile(replays)
 
     def is_under_way(self, now_s: float) -> bool:
         if self._state is State.UNSAVED:
@@ -164,11 +164,11 @@ class Snapshotting:
     def note_restored(self) -> None:
         self._discard()
 
-    def take(self, crowd: Crowd) -> None:
+    def take(self, replays: SharedReplays) -> None:
         def written(saved: Saved) -> None:
             now_s = self._shell.now_s()
             self._not_before_s = now_s + saved.took_s / _CPU_SHARE + (_RETRY_S if saved.step is None else 0.0)
-            if saved.step is not None and self._is_worthwhile(crowd):
+            if saved.step is not None and self._is_worthwhile(replays):
                 self._state, self._written = State.UNSAVED, _Written(saved.step, self.cost.stepped_s, now_s)
             else:
                 self._discard()
@@ -221,7 +221,9 @@ class Snapshotting:
             self._shell.discard(self._origin)
 
 
-def take_due(copies: Sequence[Snapshotting], crowd: Crowd, config: HostConfig, now_s: float) -> None:
+def take_due(
+    copies: Sequence[Snapshotting], replays: SharedReplays, config: HostConfig, now_s: float
+) -> None:
     """Has a snapshot taken of each of a host's copies for which replaying since the last would take too long.
 
     Large ones that go whole are uploaded one at a time. Each is written only when it is next, lest it age.
@@ -234,8 +236,8 @@ def take_due(copies: Sequence[Snapshotting], crowd: Crowd, config: HostConfig, n
         copy.cost.rival_bytes = all_bytes if copy.is_large else small_bytes
         if copy.is_large and not copy.sends_deltas:
             large.append(copy)
-        elif copy.is_due(crowd, budget_s, now_s):
-            copy.take(crowd)
-    due = [copy for copy in large if copy.is_due(crowd, budget_s, now_s)]
+        elif copy.is_due(replays, budget_s, now_s):
+            copy.take(replays)
+    due = [copy for copy in large if copy.is_due(replays, budget_s, now_s)]
     if due and not any(copy.is_under_way(now_s) for copy in large):
-        max(due, key=lambda copy: (not copy.is_second, copy.cost.uncovered_s)).take(crowd)
+        max(due, key=lambda copy: (not copy.is_second, copy.cost.uncovered_s)).take(replays)

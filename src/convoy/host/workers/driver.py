@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi.run import progress
-from convoy.fmi.run.unit_process import Household
+from convoy.fmi.run.unit_process import UnitProcesses
 from convoy.fmi.runner.owner import Owner
 from convoy.fmi.sandbox import isolate
 from convoy.host.workers import worker
@@ -77,7 +77,7 @@ def _drive(owner: Owner, folder: Path, started: Callable[[], None], *fds: int) -
             return 1
         try:
             with owner.owning(output.fileno()):
-                return worker.run(agent, progress_fd, folder, output, Household(is_driven=True), started)
+                return worker.run(agent, progress_fd, folder, output, UnitProcesses(is_driven=True), started)
         except Exception:
             with suppress(OSError):
                 traceback.print_exc(file=output)

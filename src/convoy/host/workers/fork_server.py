@@ -20,7 +20,8 @@ from pathlib import Path
 
 import msgspec
 
-from convoy.fmi.run.unit_process import Household, end_with
+from convoy.fmi import _native
+from convoy.fmi.run.unit_process import UnitProcesses, end_with
 from convoy.fmi.sandbox import child_programs, isolate, namespaces
 from convoy.host.workers import driver, worker
 from convoy.host.workers.orders import Ending, Order, receive
@@ -54,14 +55,15 @@ def _fork(family: int, drivers: driver.Drivers, live: Callable[[], int]) -> int:
         end_with(exit_code)
 
 
-def _work(folder: Path, socket_fd: int, progress_fd: int) -> int:
+def _work(number: int, folder: Path, socket_fd: int, progress_fd: int) -> int:
+    _native.shift_addresses(number)  # or a model that depends on them would seem to repeat itself
     output = worker.make_folder(folder, progress_fd)
     os.chdir(folder)
     os.dup2(output, 1)
     os.dup2(output, 2)
     isolate.dedicate_process()
     return worker.run(
-        socket.socket(fileno=socket_fd), progress_fd, folder, sys.stderr, Household(), lambda: None
+        socket.socket(fileno=socket_fd), progress_fd, folder, sys.stderr, UnitProcesses(), lambda: None
     )
 
 
@@ -139,7 +141,7 @@ class _Server:
             if order.is_contained:
                 self._drivers.choose().send(order, fds)
             else:
-                work = partial(_work, Path(order.folder), *fds)
+                work = partial(_work, order.number, Path(order.folder), *fds)
                 self._numbers[_fork(self._family, self._drivers, work)] = order.number
         except OSError as error:  # a limit on processes, files or memory must not cost the other workers
             print(f"cannot start a worker: {error}", file=sys.stderr)

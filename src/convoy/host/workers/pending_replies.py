@@ -5,7 +5,7 @@ from convoy.host.load.host_load import Meter
 from convoy.wire.messages.stepping import Attach, Exchange, Guess, Inputs, Outputs
 
 
-class Dues:
+class PendingReplies:
     """The answers that one worker has yet to give."""
 
     def __init__(self, meter: Meter) -> None:

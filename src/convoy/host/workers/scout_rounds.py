@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scout_process import ScoutProcess, Window
-from convoy.fmi.run.split_group import Ensemble
+from convoy.fmi.run.split_group import SplitGroup
 from convoy.host._native import Windows
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.messages.stepping import Guess, Scouted
@@ -25,7 +25,7 @@ class Routine(NamedTuple):
 class Rounds:
     """At most one guess is outstanding."""
 
-    def __init__(self, group: Group | Ensemble, spec: GroupSpec, send: Callable[[Scouted], None]) -> None:
+    def __init__(self, group: Group | SplitGroup, spec: GroupSpec, send: Callable[[Scouted], None]) -> None:
         self.windows = Windows(spec.input_cells)
         self._group = group
         self._send = send

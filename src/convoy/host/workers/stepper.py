@@ -9,7 +9,7 @@ from zlib import crc32
 
 from convoy.errors import Refused
 from convoy.fmi.run.group import Group, ModelError
-from convoy.fmi.run.split_group import Ensemble
+from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.state import Unsaved
 from convoy.host.base.worker_messages import (
     Broke,
@@ -53,7 +53,7 @@ class Stepper:
     def __init__(
         self,
         create: Create,
-        make: Callable[[], Group | Ensemble],
+        make: Callable[[], Group | SplitGroup],
         send: Callable[[FromWorker], None],
         cpu_s: Callable[[], float],
         caught_up: Callable[[], None] = lambda: None,

@@ -7,7 +7,7 @@ _STILL_S = 3.0
 _HELD_UP_S = 6.0  # on a crowded host, the kernel's locks can keep a worker for some seconds
 
 
-class Standstill:
+class StuckWatch:
     """`why` is None while the worker gets on, or nothing is known against its machine."""
 
     def __init__(self, worker: Worker) -> None:

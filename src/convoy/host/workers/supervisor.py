@@ -39,8 +39,8 @@ _SHORTAGE_S = 3.0  # a worker waits this long for files to open; then another ho
 class Process(asyncio.Protocol):
     """One worker, and the pipe to it."""
 
-    def __init__(self, nursery: "Nursery", number: int, folder: Path, events: WorkerEvents) -> None:
-        self._nursery = nursery
+    def __init__(self, supervisor: "Supervisor", number: int, folder: Path, events: WorkerEvents) -> None:
+        self._supervisor = supervisor
         self._number = number
         self.folder = folder
         self._events: WorkerEvents | None = events
@@ -123,7 +123,7 @@ class Process(asyncio.Protocol):
         self._gone = gone
         if self._transport:
             self._transport.abort()
-        asyncio.get_running_loop().call_later(_GOODBYE_S, self._nursery.kill, self._number)
+        asyncio.get_running_loop().call_later(_GOODBYE_S, self._supervisor.kill, self._number)
 
     def ended(self, exit_code: int | None) -> None:
         self._has_folder |= exit_code is not None
@@ -142,7 +142,7 @@ class Process(asyncio.Protocol):
         self.progress_fd = None
 
 
-class Nursery:
+class Supervisor:
     """The process that forks the workers."""
 
     def __init__(self, folder: Path, cleared: Callable[[], Awaitable[bool]]) -> None:
@@ -245,7 +245,7 @@ class Nursery:
             self._loop.add_writer(self._socket, self._write)
 
     def _write(self) -> None:
-        with suppress(OSError):  # too many files may be on their way, or the nursery has died
+        with suppress(OSError):  # too many files may be on their way, or the fork server has died
             while self._orders:
                 data, theirs, fd = self._orders[0]
                 if theirs:

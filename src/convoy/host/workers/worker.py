@@ -21,8 +21,8 @@ from convoy.fmi.probe import clock_seeds
 from convoy.fmi.run import progress
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.scouts import thread_ids
-from convoy.fmi.run.split_group import Ensemble
-from convoy.fmi.run.unit_process import Household
+from convoy.fmi.run.split_group import SplitGroup
+from convoy.fmi.run.unit_process import UnitProcesses
 from convoy.fmi.runner.channel import Died
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.sandbox import confinement, host_libraries
@@ -39,9 +39,9 @@ _TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can
 _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
 
-def _give_way(household: Household) -> None:
+def _give_way(processes: UnitProcesses) -> None:
     """A niceness can only be raised, so every worker starts as if it had to catch up."""
-    threads = (each for pid in household.stepping_pids for each in thread_ids(pid))
+    threads = (each for pid in processes.stepping_pids for each in thread_ids(pid))
     for thread in map(int, threads):  # on Linux, each has its own
         with suppress(ProcessLookupError):
             if os.getpriority(os.PRIO_PROCESS, thread) < _LIVE_NICENESS:  # the agent may be nice already
@@ -67,15 +67,15 @@ def run(
     progress_fd: int,
     folder: Path,
     output: TextIO,
-    household: Household,
+    processes: UnitProcesses,
     started: Callable[[], None],
 ) -> int:
     """Gives an exit code. Trouble with its files is no fault of a model's, and counts as being killed."""
     try:
         try:
-            _serve(agent, progress_fd, folder, household, started)
+            _serve(agent, progress_fd, folder, processes, started)
         finally:
-            household.bury_scouts()
+            processes.bury_scouts()
     except Died as died:
         return died.exit_code
     except Uncontained as reason:
@@ -110,29 +110,33 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
     return _read(agent, wait=idle)
 
 
-def _group(message: Create, folder: Path, progress_fd: int, household: Household) -> Group | Ensemble:
+def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProcesses) -> Group | SplitGroup:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     # Such a copy computes rows again, and must not draw the seed that the first one drew.
     distinct = {model.folder: model for model in models}.values()
-    household.is_bare = message.is_bare
+    processes.is_bare = message.is_bare
     if message.start.moving and not message.is_bare and any(map(clock_seeds.are_possible, distinct)):
         clock_seeds.await_next_second()
     host_libraries.Watch(models).check_before_confinement()
     with progress.noting_full_disk(progress_fd):
         if len(models) > 1 and any(model.own_process for model in models):
-            household.settle(folder, models)
-            return Ensemble(message.spec, models, folder, progress_fd, care, household)
+            processes.settle(folder, models)
+            return SplitGroup(message.spec, models, folder, progress_fd, care, processes)
         if models[0].is_contained:
-            return household.contained(message.spec, models, folder, progress_fd, care)
+            return processes.contained(message.spec, models, folder, progress_fd, care)
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
-    household.watch_calls(message.spec.units[0].name, models[0], os.getpid())
+    processes.watch_calls(message.spec.units[0].name, models[0], os.getpid())
     group = Group(message.spec, models, work_dir, progress_fd, care)
-    household.under_wine += {group.pid} - {os.getpid()}
+    processes.under_wine += {group.pid} - {os.getpid()}
     return group
 
 
 def _serve(
-    agent: socket.socket, progress_fd: int, folder: Path, household: Household, started: Callable[[], None]
+    agent: socket.socket,
+    progress_fd: int,
+    folder: Path,
+    processes: UnitProcesses,
+    started: Callable[[], None],
 ) -> None:
     reader: Reader[ToWorker] = Reader(_DECODER)
     outbox = bytearray()
@@ -142,12 +146,12 @@ def _serve(
     def create(message: Create) -> Stepper:
         return Stepper(
             message,
-            lambda: _group(message, folder, progress_fd, household),
+            lambda: _group(message, folder, progress_fd, processes),
             lambda reply: outbox.extend(frame(reply)),
-            household.cpu_s,
-            lambda: _give_way(household),
-            household.savers_cpu_s,
-            household.missed_server,
+            processes.cpu_s,
+            lambda: _give_way(processes),
+            processes.savers_cpu_s,
+            processes.missed_server,
         )
 
     def send() -> None:

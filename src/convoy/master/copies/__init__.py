@@ -1,1 +1,1 @@
-"""The copies of a run's groups: made and replaced (`crew`), fed, repeated, sampled and blamed."""
+"""The copies of a run's groups: made and replaced (`supervisor`), fed, repeated, sampled and blamed."""

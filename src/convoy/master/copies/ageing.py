@@ -2,7 +2,7 @@
 
 from collections import deque
 
-_AGE_S = 1.05
+AGE_S = 1.05
 
 
 class Ageing:
@@ -19,5 +19,5 @@ class Ageing:
         self.step = min(self.step, step)
         if step > (self._younger[-1][1] if self._younger else self.step):
             self._younger.append((now_s, step))
-        while self._younger and self._younger[0][0] <= now_s - _AGE_S:
+        while self._younger and self._younger[0][0] <= now_s - AGE_S:
             self.step = self._younger.popleft()[1]

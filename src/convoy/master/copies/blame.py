@@ -5,11 +5,11 @@ from collections.abc import Callable
 
 from convoy.master.copies import failure, losses
 from convoy.master.copies.copy import Copy, Slot, Suspicion
-from convoy.master.copies.crew import Crew
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.repeats import Repeats
 from convoy.master.copies.roster import Roster
+from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
@@ -29,13 +29,13 @@ class Blame:
     """Decides whose fault it is when a copy goes wrong: its host's, its snapshot's or its model's."""
 
     def __init__(
-        self, exact: ExactRun, roster: Roster, crew: Crew, differences: Differences, repeats: Repeats,
-        fail_now: Callable[[str], None], job: Job,
+        self, exact: ExactRun, roster: Roster, supervisor: CopySupervisor, differences: Differences,
+        repeats: Repeats, fail_now: Callable[[str], None], job: Job,
     ) -> None:  # fmt: skip
         self._differences = differences
         self._exact = exact
         self._roster = roster
-        self._crew = crew
+        self._supervisor = supervisor
         self._repeats = repeats
         self._fail_now = fail_now
         self._other_cause = failure.other_cause(job)
@@ -44,16 +44,16 @@ class Blame:
 
     def note_repeated(self, copy: Copy, steps_per_s: float) -> None:
         """The copy has begun a turn, or has given more of its group's rows again."""
-        crew, slot = self._crew, copy.slot
+        supervisor, slot = self._supervisor, copy.slot
         slot.history.refused_since_s = None
         self.note_progress(copy)
         match ACTIONS[copy.role, Event.REPEATED]:
             case Action.LIST:
-                crew.list_if_rebuilt(copy)
+                supervisor.list_if_rebuilt(copy)
             case Action.TAKE_OVER:
-                crew.take_over(copy, steps_per_s)
+                supervisor.take_over(copy, steps_per_s)
             case Action.FOLLOW:
-                crew.follow(copy)
+                supervisor.follow(copy)
             case Action.REPEAT:
                 self._repeats.note_repeated(copy)
 
@@ -64,43 +64,43 @@ class Blame:
         slot, history = copy.slot, copy.slot.history
         if history.suspicion and copy.stream.done >= history.suspicion.step:
             if not history.suspicion.excused:
-                self._crew.distrust_snapshots(slot)
+                self._supervisor.distrust_snapshots(slot)
             history.suspicion = None
         for each in self._differences.judge(copy):
             if each.verdict == "snapshot":
-                self._crew.distrust_snapshots(slot, each.unit)
+                self._supervisor.distrust_snapshots(slot, each.unit)
             elif each.verdict == "model":
                 self._condemn(slot, Mishap(Event.DIFFERED, unit=each.unit or 0, step=each.first_step))
 
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
-        crew, slot = self._crew, copy.slot
+        supervisor, slot = self._supervisor, copy.slot
         slot.history.last_reference = mishap.reference
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
-                crew.drop(copy)
+                supervisor.drop(copy)
             case Action.REPLACE:
                 self._repeats.note_mishap(copy, mishap)
-            case Action.QUEUE if crew.is_deadlocked(slot):
+            case Action.QUEUE if supervisor.is_deadlocked(slot):
                 raise Deadlocked
             case Action.SHUN | Action.QUEUE:
-                crew.shun(copy)
+                supervisor.shun(copy)
             case Action.RETRY:
                 slot.history.trouble = failure.trouble(slot.marks, copy.host.name, mishap)
                 if slot.history.suspicion:
                     slot.history.suspicion.excused = True
                 self._repeats.give_way(slot)
-                crew.shun(copy)
+                supervisor.shun(copy)
             case Action.REPLAY if mishap.kind == "load" and self._roster.image_step(slot):
                 slot.history.replays = True  # that host could not use it, which says nothing of later images
-                crew.drop(copy)
+                supervisor.drop(copy)
             case Action.REPLAY if copy.from_image and mishap.step > slot.history.image_failed_step:
                 slot.history.image_failed_step = mishap.step  # it may only have been paused, or killed
-                crew.drop(copy)
+                supervisor.drop(copy)
             case Action.REPLAY:
                 is_excused = slot.second is not None and mishap.kind != "load"  # then the file was refused
                 slot.history.suspicion = Suspicion(mishap.step, is_excused)
-                crew.drop(copy)
+                supervisor.drop(copy)
             case Action.RECHECK | Action.REWIND if copy.moved:
                 self._repeats.note_unlike(copy)
             case Action.RECHECK:
@@ -118,7 +118,7 @@ class Blame:
         latest = differences.note(copy, mishap.step, mishap.step, failure.culprit(marks, mishap))
         replays = [each for each in differences.open(slot) if not (each.restored or each.rivals)]
         if latest.restored or len(replays) < 2:  # the first may be its host's fault
-            self._crew.drop(copy)
+            self._supervisor.drop(copy)
             return
         for each in replays:
             differences.close(each, "snapshot" if mishap.step > marks.confirmed else "model")
@@ -126,14 +126,14 @@ class Blame:
             self._exact.confirm(marks, mishap.step - 1 if mishap.kind == "differs" else copy.stream.done)
             wrong = failure.describe(marks, mishap._replace(kind="restored", digest=None))
             self._exact.fail(wrong._replace(sentence=wrong.sentence + self._other_cause))
-            self._crew.distrust_snapshots(slot, failure.culprit(marks, mishap))
-            self._crew.drop(copy)
+            self._supervisor.distrust_snapshots(slot, failure.culprit(marks, mishap))
+            self._supervisor.drop(copy)
         else:
             self._condemn(slot, mishap)
 
     def _condemn(self, slot: Slot, mishap: Mishap) -> None:
         if slot.imaged_step and mishap.step >= slot.imaged_step:
-            self._crew.distrust_snapshots(slot, failure.culprit(slot.marks, mishap))
+            self._supervisor.distrust_snapshots(slot, failure.culprit(slot.marks, mishap))
             slot.right_step = mishap.step - 1
             self._fail_now(failure.unlike_image(slot.marks, mishap, slot.imaged_step))
         else:
@@ -168,7 +168,7 @@ class Blame:
             return False
         self._exact.retract(outcome)
         self._repeats.give_way(slot)
-        self._crew.replay(slot)
+        self._supervisor.replay(slot)
         return True
 
     def _strike(self, copy: Copy, mishap: Mishap) -> None:
@@ -182,7 +182,7 @@ class Blame:
             slot.history.crashed_by_step = mishap.step
             if mishap.step <= next_step and losses.strike(slot, mishap, next_step):
                 self._exact.fail(failure.crash_between_calls(slot.marks, next_step))
-        self._crew.drop(copy)
+        self._supervisor.drop(copy)
 
     def rewind(self, stage: Stage) -> bool:
         """Rebuild a stage whose unreleased rows contradict each other. True if a snapshot explains that."""
@@ -200,7 +200,7 @@ class Blame:
             )
             return explained
         for slot in [] if judged else replaced + restored:
-            self._crew.distrust_snapshots(slot)
+            self._supervisor.distrust_snapshots(slot)
         self.rebuild(stage)
         return explained
 
@@ -219,5 +219,5 @@ class Blame:
             slot.history.replays = True  # or the loop would go on from snapshots that are in doubt
             spoilt = slot.second if slot.second and slot.second.stream.sent > stage.released else None
             for copy in filter(None, (spoilt, slot.successor, slot.working)):
-                self._crew.drop(copy)
+                self._supervisor.drop(copy)
             slot.history.restored_until_step = slot.history.crashed_by_step = 0

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import Counter
 from dataclasses import dataclass, field
 
-from convoy.master.copies.ageing import Ageing
+from convoy.master.copies.ageing import AGE_S, Ageing
 from convoy.master.copies.samples import Purity
 from convoy.master.copies.table import Role
 from convoy.master.exact.marks import UNLIMITED, Marks
@@ -69,6 +69,20 @@ class Copy:
         """Whether it is an audit that also serves as the second computation of a restored copy's steps."""
         working = self.slot.working
         return self.role is Role.AUDIT and self.repeats and working is not None and working.from_snapshot
+
+    @property
+    def yields_to_audit(self) -> bool:
+        """Whether it is a restored copy that leaves the next step to a replay which is nearly level.
+
+        Its loop would wait for that anyway, and then a second more, until the replay might repeat the step.
+        """
+        slot = self.slot
+        if self.role is not Role.WORKING or not (self.needs_confirming and slot.marks.readers):
+            return False
+        replay = slot.successor if slot.successor and slot.successor.trails else slot.second
+        if not (replay and replay.stream.attached):
+            return bool(replay and replay.trails)  # its new turn will tell how far it is
+        return (slot.marks.real - max(replay.stream.done, replay.stream.taken)) * slot.step_cost_s < AGE_S
 
     @property
     def is_level(self) -> bool:

@@ -29,7 +29,7 @@ _DEEDS = {
     "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
 }
 _STANDSTILLS = {
-    "closings": "waits, after the brokers' loss, until its supplier's hosts have given back their closings",
+    "closings": "waits, after the brokers' loss, until its supplier has run `convoy host reopen`",
     "stopped": "has been stopped",
     "disk": "waits for a disk that does not answer",
 }

@@ -119,6 +119,8 @@ class Feeder:
         """
         slot, audit = copy.slot, copy.slot.successor
         slot.ageing.note(slot.marks.real, self._clock.now_s)
+        if copy.yields_to_audit:
+            return min(limit, slot.marks.real)
         if copy.role is Role.WORKING and audit and audit.has_caught_up and audit.trails:
             return limit if audit.is_level else 0  # or the audit would stay a second behind for good
         if copy.repeats and copy.role is not Role.SECOND and not copy.from_snapshot:

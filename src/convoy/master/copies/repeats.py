@@ -23,6 +23,7 @@ from convoy.master.copies.table import Event, Role
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.placement import repinning
+from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord, RunLog
 from convoy.master.surroundings import Surroundings
@@ -77,7 +78,7 @@ class Repeats:
         self, exact: ExactRun, log: RunLog, roster: Roster, feeder: Feeder, around: Surroundings,
         exchange: ExchangeRecord, differences: Differences, job: Job,
     ) -> None:  # fmt: skip
-        self.may_restore: Callable[[Slot], bool] = lambda slot: False  # the Crew's
+        self.may_restore: Callable[[Slot], bool] = lambda slot: False  # the CopySupervisor's
         self._job = job
         self._exact = exact
         self._log = log
@@ -185,7 +186,7 @@ class Repeats:
             elif self._clock.now_s < slot.repeating.retry_s or slot.successor or self._differences.open(slot):
                 continue
             elif self.is_owed(slot):
-                candidates = self._candidates(slot)
+                candidates = self._draw(slot) or self._candidates(slot)
                 untried = [host for host in candidates if not slot.repeating.lost_on[host]]
                 self._reserve(slot, self._sample_takers(slot, untried) or candidates)
                 if not slot.second and slot.working and not slot.working.host.runs(slot.marks.group):
@@ -229,6 +230,11 @@ class Repeats:
         assert copy.moved
         copy.slot.repeating.unlike.append(copy.moved)
         self._roster.release(copy)
+
+    def _draw(self, slot: Slot) -> list[Host]:
+        """Only for a first try, and if that costs the group no sample."""
+        drawn = [] if slot.repeating.lost_on else draw(self._hosts, slot.marks.group, self._clock.now_s)
+        return self._sample_takers(slot, drawn) if self._lacks_only_sample(slot) else drawn
 
     def _candidates(self, slot: Slot) -> list[Host]:
         """A draining host finishes what it has begun, if no other can."""
@@ -284,12 +290,13 @@ class Repeats:
                 copy.may_restore = start.image_step > 0
             self._roster.send(copy, start)
 
-    def _sample_takers(self, slot: Slot, candidates: list[Host]) -> list[Host]:
+    def _lacks_only_sample(self, slot: Slot) -> bool:
         exact, purity = self._exact, slot.purity
         stretch = purity.is_known(exact.end_step) and not purity.is_tried and self._roster.stretch(slot)
-        if stretch and exact.is_complete and stretch[1] <= exact.end_step:
-            return purity.takers(candidates, slot.marks.group)
-        return []
+        return bool(stretch and exact.is_complete and stretch[1] <= exact.end_step)
+
+    def _sample_takers(self, slot: Slot, candidates: list[Host]) -> list[Host]:
+        return slot.purity.takers(candidates, slot.marks.group) if self._lacks_only_sample(slot) else []
 
     def _follow_sample(self, copy: Copy) -> None:
         slot, stretch = copy.slot, self._roster.stretch(copy.slot)
@@ -404,7 +411,9 @@ class Repeats:
             if stream.attached:
                 self._follow_sample(copy)
         elif not (rests or self._awaits_cohort(copy)):
-            saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS
+            restored = copy.slot.successor or copy.slot.working
+            is_urgent = restored and restored.needs_confirming  # as it is about to audit that one
+            saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS * (not is_urgent)
             if copy.placed_s < self._complete_s or copy.placed_s == self._begun_s:
                 saved = min(saved, self._ageing.step)
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done

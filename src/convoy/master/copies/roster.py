@@ -28,6 +28,7 @@ from convoy.wire.messages.stepping import (
     in_parts,
 )
 
+_SHORT_STEPS = 5000
 _TURNS = 1 << 63  # hosts hold a turn in 64 bits, and only ask whether it is the present one
 _ID_WIDTH = 20  # ids end in the run's number within its batch, and run 9 ranks before run 10
 _NO_SESSION = -1
@@ -119,7 +120,9 @@ class Roster:
         rank = _AHEAD if role is Role.SECOND else self.rank[0], *self.rank[1:]
         flags = urgent, role is Role.SECOND, urgent and host.load.draining
         person, share = zlib.crc32(job.submitted_by.encode()), self._around.shares.get(job.customer, 1.0)
-        self.send(copy, Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person, share))
+        reserve = Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person, share)
+        reserve.one_of_many, reserve.is_short = job.is_one_of_many, job.plan.steps <= _SHORT_STEPS
+        self.send(copy, reserve)
         return copy
 
     def attach(self, copy: Copy) -> None:

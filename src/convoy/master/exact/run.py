@@ -12,9 +12,9 @@ Releases up to 0.4.0 saved unconfirmed rows. A run that they began saves no more
 from typing import Literal, NamedTuple
 
 from convoy.master.exact import marks as marking
-from convoy.master.exact.hindsight import Hindsight
 from convoy.master.exact.marks import UNLIMITED, Marks, Stage
 from convoy.master.exact.sheet import Past, Sheet
+from convoy.master.exact.stop_history import StopHistory
 from convoy.master.runlog import RunLog
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
@@ -56,7 +56,7 @@ class ExactRun:
         saved_step: int,
         unconfirmed: dict[int, int],
         sheet: Sheet | None = None,
-        hindsight: Hindsight | None = None,
+        stop_history: StopHistory | None = None,
     ) -> None:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
@@ -71,16 +71,16 @@ class ExactRun:
         for index, step in unconfirmed.items():
             if step < saved_step:
                 self.groups[index].confirmed = step
-        hindsight = hindsight or Hindsight(plan, saved_step)
-        while not hindsight.advance(log):
+        stop_history = stop_history or StopHistory(plan, saved_step)
+        while not stop_history.advance(log):
             pass
-        self._lookout = hindsight.lookout
+        self._stop_watcher = stop_history.stop_watcher
         self.end_step = self._end()
 
     @property
     def stop(self) -> Stop | None:
         """The released row that meets one of the plan's endings. No later row or failure counts."""
-        return self._lookout.stop
+        return self._stop_watcher.stop
 
     def take_first_row(self, marks: Marks, row: bytes) -> None:
         """A reading of the initialisation exchange. The last one is row 0."""
@@ -161,8 +161,8 @@ class ExactRun:
         return min(last, self.end_step)
 
     def _look(self, sheet: Sheet, last: int) -> None:
-        if not self.stop and (first := self._lookout.next_step) <= last:
-            self._lookout.take(sheet.whole(first, last + 1 - first))
+        if not self.stop and (first := self._stop_watcher.next_step) <= last:
+            self._stop_watcher.take(sheet.whole(first, last + 1 - first))
             self.end_step = self._end()
 
     def _end(self) -> int:

@@ -9,6 +9,8 @@ from convoy.scenario.model import platforms
 from convoy.scenario.model.plan import Group, UnitSpec
 from convoy.wire.messages.hosting import PLACE_STEPS_PER_S, Load, Offer, Offered
 
+HEARD_S = 0.7  # a host that has spoken so long after another fell silent does not share its outage
+SUSPECT_S = 1.2  # of silence: two heartbeats are missing, so costly groups get standby copies
 UNREACHABLE_S = 3.0  # a host that is silent for so long gets no new work, and stalls its runs...
 DEAD_S = 4.0  # ...and after this its groups are rebuilt elsewhere
 JUST_NOW_S = 1.5  # less than stalls a run, so that a supplier's death is not taken for a cut
@@ -46,7 +48,7 @@ class Host:
     promised_cores: float = 0.0  # asked of it by this broker, and perhaps not in its load yet
     late_s: float = 0.0  # what its heartbeats take beyond the round trip
     # As `moves.review` last judged it:
-    lagging_reviews: int = 0
+    lagging_reviews: float = 0
     slow_until_s: float = float("-inf")
 
     @property
@@ -74,6 +76,14 @@ class Host:
 
     def runs(self, group: Group) -> bool:
         return self._seats(group.spec.units)
+
+    def takes(self, group: Group) -> bool:
+        """Whether it would, now."""
+        return self.reachable and not self.load.draining and self.runs(group)
+
+    def lacks_room(self, group: Group) -> bool:
+        free_bytes = self.offer.memory_bytes - self.load.reserved_bytes
+        return self._memory_bytes(group) > free_bytes or self.lacks_seats(group)
 
     def _seats(self, units: Sequence[UnitSpec]) -> bool:
         """Whether it has these models, and the seats for so many of each."""
@@ -133,11 +143,12 @@ class Host:
 
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
-        offers = [self.models[unit.model, unit.sha256] for unit in group.spec.units]
-        cores = PLACE_CORES + PLACE_STEPS_PER_S * self.step_cost_s(group)
-        return cores, _WORKER_BYTES + sum(offered.memory_bytes for offered in offers)
+        return PLACE_CORES + PLACE_STEPS_PER_S * self.step_cost_s(group), self._memory_bytes(group)
+
+    def _memory_bytes(self, group: Group) -> int:
+        return _WORKER_BYTES + sum(self.models[u.model, u.sha256].memory_bytes for u in group.spec.units)
 
     def could_hold(self, *groups: Group) -> bool:
         """Whether it has the memory and the seats for the groups together, once it is empty."""
         seated = self._seats([unit for group in groups for unit in group.spec.units])
-        return seated and sum(self.demand(group)[1] for group in groups) <= self.offer.memory_bytes
+        return seated and sum(map(self._memory_bytes, groups)) <= self.offer.memory_bytes

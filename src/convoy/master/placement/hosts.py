@@ -48,6 +48,8 @@ class Hosts:
         self._rationed: dict[str, set[str]] = {}  # by supplier: the models that have seats on any host
         self._unlike_scouts: defaultdict[str, set[str]] = defaultdict(set)  # likewise
         self._lost_scouts: defaultdict[str, set[str]] = defaultdict(set)
+        self.customers: defaultdict[str, set[str]] = defaultdict(set)  # by supplier
+        self.shares: dict[str, float] = {}  # by company
 
     def __iter__(self) -> Iterator[Host]:
         return iter(self._by_name.values())
@@ -189,10 +191,13 @@ class Hosts:
         usual_steps_per_s = median([h.load.steps_per_s for h in hosts if h.load.steps_per_s] or [0.0])
         lists = self._unfaithful, self._unlike_scouts, self._lost_scouts
         unfaithful, unlike, lost = (sorted(each[supplier]) for each in lists)
+        shares = {name: each for name, each in self.shares.items() if name in self.customers[supplier]}
 
         def pulse(host: Host, level: Level | None) -> Pulse:
             heir_cores = max(all_cores - cores.get(host, 0.0), 0.0)
-            return Pulse(now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike, lost, rest_s)
+            return Pulse(
+                now_s, heir_cores, level, unfaithful, usual_steps_per_s, unlike, lost, rest_s, shares
+            )
 
         return pulse
 
@@ -208,8 +213,7 @@ class Hosts:
         return any(host.name not in avoid and host.runs(group) for host in self.by_supplier[group.supplier])
 
     def _willing(self, group: Group) -> Iterator[Host]:
-        hosts = self.by_supplier[group.supplier]
-        return (host for host in hosts if host.reachable and not host.load.draining and host.runs(group))
+        return (host for host in self.by_supplier[group.supplier] if host.takes(group))
 
     def choose(
         self,
@@ -229,10 +233,7 @@ class Hosts:
         taken_cores = crowding(candidates)
 
         def cost(host: Host) -> tuple[bool, int, bool, bool, float]:
-            cores, memory_bytes = host.demand(group)
-            full = host.load.reserved_bytes + memory_bytes > host.offer.memory_bytes or host.lacks_seats(
-                group
-            )
+            cores, full = host.demand(group)[0], host.lacks_room(group)
             share = (taken_cores[host] + cores) / host.offer.cores * self.random.uniform(1.0, 1.05)
             return full, losses[host], host.slow_until_s > now_s, host.name != dealt, share
 

@@ -5,6 +5,7 @@ move its own groups off it. A host that is only busy names those that should lea
 (host/admission/shedding.py).
 """
 
+from math import inf
 from statistics import median
 from zlib import crc32
 
@@ -24,7 +25,12 @@ _SLOWER_ROUND_TRIPS = 0.1  # ...by this much
 _SLOWER_S = 0.003
 _DOUBT_REVIEWS = 3  # a host may lag in so many, and then...
 _FLIGHT_REVIEWS = 3  # ...loses all its groups over so many more
+_FAR_SLOWER = (
+    10.0  # times their lag. Below it the flight is slower, and ends once the host can serve the rest
+)
+_STILL_SLOWER = 1.25  # takes the place of _SLOWER, once a host has been found slow
 _PROBATION_S = 120.0  # an emptied host cannot show that it is still slow
+_REFILL_S = 120.0  # after that, until it is offered as much at once as any other
 
 
 def review(hosts: list[Host], now_s: float) -> dict[Host, Level]:
@@ -39,20 +45,29 @@ def _find_slow(hosts: list[Host], sound: list[Host], now_s: float) -> None:
     cores = sum(host.offer.cores for host in sound) or 1.0
     mean_wanted = sum(host.load.wanted_cores for host in sound) / cores
     mean_busy = sum(host.load.busy_cores for host in sound) / cores
-    working = [host for host in sound if host.load.units]
+    working = {host: host.lag_s for host in sound if host.load.units}
+    lags_s = sorted(working.values())
     for host in hosts:
-        others = [other.lag_s for other in working if other is not host]
+        others = lags_s.copy()
+        if host in working:
+            others.remove(working[host])
         margin_s = max(_SLOWER_S, _SLOWER_ROUND_TRIPS * host.round_trip_s)
         # Work piles up on a slow host too. One that lags because it has more than its share also does more.
         worth = host.offer.cores * max(host.load.slowdown, 1.0)
         wants_more = host.load.wanted_cores / worth > max(mean_wanted * _BUSIER, mean_wanted + _BUSIER_SHARE)
         overloaded = wants_more and host.load.busy_cores / worth >= mean_busy * _AS_BUSY
-        if others and host.lag_s > _SLOWER * median(others) + margin_s and not overloaded:
-            host.lagging_reviews = min(host.lagging_reviews + 1, _DOUBT_REVIEWS + _FLIGHT_REVIEWS)
+        usual_s = median(others) if others else inf
+        was_slow = now_s < host.slow_until_s + _REFILL_S
+        if host.lag_s > (_STILL_SLOWER if was_slow else _SLOWER) * usual_s + margin_s and not overloaded:
+            flees = host.lagging_reviews >= _DOUBT_REVIEWS
+            more = host.lag_s / max(_FAR_SLOWER * usual_s, host.lag_s) if flees else 1
+            host.lagging_reviews = min(host.lagging_reviews + more, _DOUBT_REVIEWS + _FLIGHT_REVIEWS)
         else:
             host.lagging_reviews = host.lagging_reviews - 1 if _fleeing_share(host) else 0
         if _fleeing_share(host):
             host.slow_until_s = now_s + _PROBATION_S
+        elif was_slow and host.lag_s > usual_s + _SLOWER_S:  # it has all that it can serve
+            host.slow_until_s = max(host.slow_until_s, now_s)
 
 
 def _fleeing_share(host: Host) -> float:
@@ -61,12 +76,17 @@ def _fleeing_share(host: Host) -> float:
 
 
 def _levels(hosts: list[Host], now_s: float) -> dict[Host, Level]:
-    """Deals each host below the mean to one above it, so that no two fill the same."""
+    """Deals each host below the mean to one above it, so that no two fill the same.
+
+    A host that was slow counts with a growing part of its cores. So it is filled a little at a time, and its
+    lag can stop that before it is slow again.
+    """
     shares = {host: host.steady_share for host in hosts}
-    sound = [host for host in hosts if not host.slow_until_s > now_s]
+    sound = [host for host in hosts if host.slow_until_s < now_s]
     if not sound:
         return {}
-    mean = sum(shares[host] * host.offer.cores for host in sound) / sum(host.offer.cores for host in sound)
+    cores = {host: host.offer.cores * min((now_s - host.slow_until_s) / _REFILL_S, 1.0) for host in sound}
+    mean = sum(shares[host] * cores[host] for host in sound) / sum(cores.values())
     excess = {host: share - mean for host, share in shares.items() if share > mean}
     levels = {host: Level(mean, shares[host], []) for host in excess}
     for taker in sorted((host for host in sound if shares[host] < mean), key=shares.__getitem__):
@@ -76,8 +96,8 @@ def _levels(hosts: list[Host], now_s: float) -> dict[Host, Level]:
             if len(level.takers) < _MOST_TAKERS and not host.models.keys().isdisjoint(taker.models)
         )
         if giver := max(givers, key=excess.__getitem__, default=None):
-            levels[giver].takers.append(Taker(taker.name, taker.offer.cores, shares[taker]))
-            excess[giver] -= (mean - shares[taker]) * taker.offer.cores / giver.offer.cores
+            levels[giver].takers.append(Taker(taker.name, cores[taker], shares[taker]))
+            excess[giver] -= (mean - shares[taker]) * cores[taker] / giver.offer.cores
     return levels
 
 

@@ -14,6 +14,7 @@ from convoy.master.placement.seat_queue import Held, SeatQueue, Wish
 from convoy.scenario.model.plan import UnitSpec
 from convoy.shares import Owner, RecentUse
 from convoy.wire.formats.records import Job
+from convoy.wire.messages import seat_times
 from convoy.wire.messages.seating import Claim, Quota, RunSeats, SeatChange, SeatLine, SeatNews, Want
 
 Record = Mapping[str, RunSeats]  # by run
@@ -23,7 +24,6 @@ _REPEAT_S = 0.5  # of news that has not changed
 _GATHER_S = 1.0  # a new arbiter hears every broker before it grants anything
 _FORGET_S = 3.0  # a silent broker's runs keep their turn until their next masters have spoken
 _MOST_ALIKE = 64  # of the runs that wait for the same models. Later ones are told as these are served
-_UNLED_S = 60.0  # so long a run without a master keeps seats that others wait for
 _HALF_LIFE_S = 120.0
 _UNDER_WAY = -(1 << 59)  # ahead of every priority
 
@@ -209,7 +209,7 @@ class Arbiter:
         for run, seats in record.items():
             if run not in unstarted and _are_awaited(seats, awaited):
                 self._use.add(_owner(seats), elapsed_s)
-                if self._unled_s[run] >= _UNLED_S:
+                if self._unled_s[run] >= seat_times.UNLED_S:
                     self._done.add(run)
                     self._is_due = True
 

@@ -7,7 +7,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 from heapq import nlargest
-from math import frexp
+from math import frexp, log2
 
 from convoy.master._native import Solver
 from convoy.master.exact.marks import Marks, Stage
@@ -48,6 +48,7 @@ class Diagnosis:
         self._signals = [_Signal(*signal) for signal in signals_of(stage)]
         self._rounds = self._looked_rounds = self._newton_rounds = 0
         self.is_noisy = False  # as of the last look
+        self.rounded_bits = 0.0  # the same: what a resolution leaves of its signal, on average
         self._awaited = dict.fromkeys(members, 0)  # in so many looks
         self._waits, self._recent_waits, self._recent_looks = _Waits(float), _Waits(float), 0.0
 
@@ -68,6 +69,8 @@ class Diagnosis:
                 signal.newton_stops += stops
             signal.size = max(signal.size, size)
         self.is_noisy = self._stop()[0] == "noise"
+        bits = [log2(each.size) - log2(resolution) for each, resolution in self._rounded if each.size]
+        self.rounded_bits = sum(bits) / max(len(bits), 1)
         self._recent_looks = _RECENT * self._recent_looks + 1
         for member in self._members:
             self._awaited[member] += member.awaited
@@ -137,6 +140,17 @@ class Diagnosis:
             if signal.size and (name := self._names.get((signal.marks.index, signal.cell))):
                 sizes[name] = max(sizes.get(name, 0.0), signal.size)
         return {name: frexp(size)[1] for name, size in sizes.items()}
+
+    @cached_property
+    def _rounded(self) -> list[tuple[_Signal, float]]:
+        """For each connection that has a resolution, that in its signal's own unit."""
+        signals = {(each.marks.index, each.cell): each for each in self._signals}
+        return [
+            (signals[source.producer, source.cell], source.resolution / abs(source.factor))
+            for marks in self._stage.groups
+            for source in marks.group.sources
+            if source.resolution and source.factor and (source.producer, source.cell) in signals
+        ]
 
     @cached_property
     def _names(self) -> dict[tuple[int, int], str]:

@@ -7,7 +7,7 @@ from convoy.master._native import Solver
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.exact.proof import Proof, Trial
 from convoy.master.exact.sheet import Sheet
-from convoy.master.scouts import discretion
+from convoy.master.scouts import echo_privacy
 from convoy.master.scouts.account import Timing
 from convoy.master.scouts.layout import layout_of
 from convoy.scenario.model.interface import CELL_BYTES
@@ -59,6 +59,7 @@ class Member:
         self._inputs = Changes(slot.marks.group.spec.input_cells)
         self._signals = Changes(len(self._layout.signals) // CELL_NUMBER_BYTES)
         self.first_step = self._sent_bytes = 0  # the former: the first unproven one of that window
+        self._kept_step = 0  # the solver keeps its last answer only up to here
         self._allowed_echoes: bytes | None = None
         self._row_bytes = slot.marks.group.spec.input_cells * CELL_BYTES
         self._told_echoes: bytes | None = None  # None: its worker holds nothing from earlier rounds
@@ -66,7 +67,7 @@ class Member:
     @property
     def allowed_echoes(self) -> bytes:
         if self._allowed_echoes is None:  # a cached_property would slow every other attribute down
-            self._allowed_echoes = discretion.allowed_echoes(self.marks)
+            self._allowed_echoes = echo_privacy.allowed_echoes(self.marks)
         return self._allowed_echoes
 
     def note_trip(self) -> None:
@@ -100,9 +101,16 @@ class Member:
         """Whether a round can afford to wait for it."""
         return self.answer_s <= usual_s * (_PROMPT if self.strength > _CYCLE_STRENGTH else _PROMPT_WEAK)
 
+    def note_end(self, end_step: int) -> None:
+        """Of the window. Answers beyond it are dropped, and must be asked for again once it has grown."""
+        self._kept_step = min(self._kept_step, end_step)
+
+    def _reaches(self, step: int) -> bool:
+        return self._signals.end_step > step <= self._kept_step
+
     def has_answered(self, solver: Solver, sheet: Sheet, last_step: int) -> bool:
         """Whether its last answer is to the inputs that it would get now, up to this step."""
-        if self._told_echoes is None or self._signals.end_step <= last_step:
+        if self._told_echoes is None or not self._reaches(last_step):
             return False
         first = self.marks.proven + 1
         return first > last_step or self._inputs.holds(first, self._guessed(solver, sheet, first, last_step))
@@ -125,9 +133,9 @@ class Member:
             guess.layout = self._layout
             inputs.forget()
             self._signals.forget()
-        elif self._signals.end_step > end_step and inputs.holds(first, rows):
+        elif self._reaches(end_step) and inputs.holds(first, rows):
             return None
-        self.asked, self.asked_s = count - guess.exact_count, now_s
+        self.asked, self.asked_s, self._kept_step = count - guess.exact_count, now_s, end_step
         guess.number = self.number = self.number + 1
         guess.changes = inputs.pack(first, rows)
         if self.echoes != self._told_echoes:

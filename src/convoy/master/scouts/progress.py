@@ -44,11 +44,11 @@ class Progress:
 
     def urgency(self, remaining_steps: int, at_own_pace: bool) -> float:
         """The time that it still needs, over that of its batch's last run. Call it after each tick."""
+        paces = self.steps_per_s, self.mean_steps_per_s(self.tick_step, self.tick_s)
         if self.age_s(self.tick_s) > _SETTLE_S:
             # Others give way only to what even a hopeful forecast says: the worst of many paces is noise.
-            hopeful = max(self.steps_per_s, self.mean_steps_per_s(self.tick_step, self.tick_s), 1.0)
-            self._standings.report(self._job, remaining_steps / hopeful, at_own_pace, self.tick_s)
+            self._standings.report(self._job, remaining_steps / max(*paces, 1.0), at_own_pace, self.tick_s)
         if self.is_urgent:
             return 1.0
-        remaining_s = remaining_steps / max(self.steps_per_s, 1.0)
+        remaining_s = remaining_steps / max(min(paces), 1.0)  # a slow run needs its quick stretches
         return remaining_s / max(self._standings.longest_s(self._job), remaining_s, 1e-3)

@@ -41,6 +41,7 @@ _ECHO_STRENGTH = 0.1  # a group gets echoes from this strength, or if it is cost
 _STRENGTH_KEPT = 0.7  # from one look to the next, as a vehicle that stands has no strong cycle
 _NUDGE, _NUDGE_WITH_RESOLUTIONS = 1e-3, 1e-2  # of a pin's range
 _RARE_PROBE_BLOCKS = 4  # one block in so many is probed where models matter less, or cost more
+_ROUNDED_PROBE_BLOCKS = 2  # and in any other rounded loop
 
 
 class Scouting:
@@ -56,7 +57,6 @@ class Scouting:
         self._clock = clock
         self._progress = Progress(standings, job, stage.released, clock.now_s)
         self._job = job
-        self._thrift = Thrift(job.batch_runs)
         self._proof = Proof(stage.groups, exact.sheet)
         self._solver: Solver | None = None  # while the scouts are out
         self._members = {marks: Member(index, slots[marks.index]) for index, marks in enumerate(stage.groups)}
@@ -64,14 +64,14 @@ class Scouting:
         self._diagnosis = Diagnosis(stage, self._all, exact.plan)
         self.precedent = Precedent(stage, exact.plan, exact.sheet)
         step_bytes = sum(member.slot.step_bytes for member in self._all)
+        self._thrift = Thrift(self._all, _WINDOW_BYTES // step_bytes)
         self._plain_steps = layout.plain_steps(stage)
-        self.window = Window(_FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes, self._plain_steps, off)
+        rounded_share = layout.rounded_share(stage)
+        first_steps, most_steps = _FIRST_BYTES // step_bytes, _WINDOW_BYTES // step_bytes
+        self.window = Window(first_steps, most_steps, self._plain_steps, off, is_rounded=rounded_share > 0.5)
         if stage.released > 0:
             self.window.inherit(lot(job.id))
-        rounded_share = layout.rounded_share(stage)
         self._nudge = _NUDGE_WITH_RESOLUTIONS if rounded_share else _NUDGE
-        if rounded_share > 0.5:
-            self.window.tuning.expect_resolutions()
         self._news = self._starved = self._failed = False  # since the last round
         self._was_strong = False
         self._feed_s = _FEED_S
@@ -172,13 +172,14 @@ class Scouting:
     def advance(self) -> None:
         """Begin a round if one is due, and feed the real units that must not wait."""
         now_s, waits, late, crowded = self._clock.now_s, False, self.window.is_wary, False
+        is_thrifty = bool(self._thrift.window_steps)
         for member in self._all:
             if member.asked:
                 waited_s = now_s - member.asked_s
-                in_time = waited_s < _OVERDUE * member.answer_s
+                in_time = waited_s < _OVERDUE * member.answer_s + _STUCK_S * is_thrifty
                 waits = waits or (member.awaited and in_time)
                 if waited_s > _PATIENCE_S + member.round_trip_s:
-                    if in_time and member.waits_for_a_core:
+                    if in_time and (is_thrifty or member.waits_for_a_core):
                         crowded = True
                     else:
                         late = True
@@ -198,12 +199,11 @@ class Scouting:
         exact, now_s, front = self._exact, self._clock.now_s, self._front()
         supply = min([self._feeder.ceiling, *[marks.outer_limit for marks in self._stage.groups]])
         earlier = self._earlier_rows(front)
-        wanted = min(front + self.window.steps, self.precedent.end_step if earlier else UNLIMITED)
+        window_steps = self._thrift.window_steps or self.window.steps
+        wanted = min(front + window_steps, self.precedent.end_step if earlier else UNLIMITED)
         self._starved |= wanted > supply
         # A block of inputs takes about as many rounds as a trickle does.
-        trickle = (
-            self._end_step < supply < min(wanted, self._end_step + self.window.steps // 2, exact.end_step)
-        )
+        trickle = self._end_step < supply < min(wanted, self._end_step + window_steps // 2, exact.end_step)
         if trickle and now_s < self._extended_s + _GATHER_S:
             supply = self._end_step
         if supply <= front or (not self._news and min(wanted, supply) <= self._end_step):
@@ -213,27 +213,36 @@ class Scouting:
         end = solver.solve(
             proven,
             wanted,
-            min(supply, max(self._most_end, front + 1), front + 2 * self.window.steps),
-            self.window.steps if earlier else self.window.reach(max([m.strength for m in self._all])),
+            min(supply, max(self._most_end, front + 1), front + 2 * window_steps),
+            window_steps
+            if earlier or self._thrift.window_steps
+            else self.window.reach(max([m.strength for m in self._all])),
             newton,
             earlier,
         )
+        for member in self._all if end < self._end_step else ():
+            member.note_end(end)
         self._renew_echoes(solver, newton)
         usual_s, steps = usual_answer_s(self._all), range(front + 1, end + 1)
         pace, is_urgent = self.window.steps_a_round, self._progress.is_urgent
         lag_s = self._clock.lag_s
         is_queued = lag_s > usual_s / 2 or any(member.waits_for_a_core for member in self._all)
+        is_queued |= self.window.gap_s > 0  # it gives way, and so has rounds to spare
         self._feed_s = _RARE_FEED_S if is_queued or self._rounds > _MANY_ROUNDS else _FEED_S
         cadence = Cadence(
             solver, exact.sheet, steps, pace, usual_s, lag_s, self._is_weak, is_urgent, is_queued
         )
-        resting = [member for member in self._all if cadence.rests(member)]
+        if self._thrift.window_steps:
+            resting = self._thrift.resting(lambda member: not member.has_answered(solver, exact.sheet, end))
+        else:
+            resting = [member for member in self._all if cadence.rests(member)]
         asked = [m for m in self._all if m not in resting and self._ask(m, solver, end, usual_s)]
         if not any(member.awaited for member in asked):  # then a rest would gain them nothing
             asked += [member for member in resting if self._ask(member, solver, end, usual_s)]
         if asked:
             self._diagnosis.note_round(solver, self.window.steps_a_round, newton, self.window.gap_s)
             self.window.tuning.advise(self._diagnosis.is_noisy, self.window.steps_a_pass)
+            self.window.rounded_bits = self._diagnosis.rounded_bits
             self._note_round(front)
         if end > self._end_step:
             self._extended_s = now_s
@@ -260,10 +269,12 @@ class Scouting:
         if not (guess := member.ask(copy, solver, self._exact.sheet, end, self._clock.now_s)):
             return False
         # Rounds without a queued group would prove nothing, and lengthen the queues.
-        member.awaited = member.is_prompt(usual_s) or member.is_queued
+        member.awaited = member.is_prompt(usual_s) or member.is_queued or bool(self._thrift.window_steps)
         guess.nudge = 0.0 if self._failed else self._nudge
         is_rare = member.is_costly or self._is_weak or not self.window.tuning.setting.newton
-        guess.probe_blocks = _RARE_PROBE_BLOCKS if is_rare else 1
+        guess.probe_blocks = (
+            _RARE_PROBE_BLOCKS if is_rare else _ROUNDED_PROBE_BLOCKS if self.window.is_rounded else 1
+        )
         self._feeder.send(copy.host.name, guess)
         return True
 
@@ -336,13 +347,11 @@ class Scouting:
         step_cost_s = max(member.step_cost_s for member in self._all)
         self.window.tick(steps, remaining_steps, trip_s, step_cost_s)
         urgency = progress.urgency(remaining_steps, self.window.at_own_pace and not self._starved)
-        self.window.give_way(elapsed_s, urgency, self._is_crowded(copies))
-        if self._solver:
-            self._thrift.note(steps / self._plain_steps, progress.rounds, [each.cpu_s for each in self._all])
-        if self._thrift.is_spent:  # this also ends a new try before it has cost anything
-            costliest = max(copies, key=lambda copy: self._members[copy.slot.marks].cpu_s)
-            if costliest.host.short_of_cpu:
-                self.window.back_off(TOO_DEAR)
+        is_crowded = self._is_crowded(copies)
+        if not self._job.is_one_of_many:
+            self.window.give_way(elapsed_s, urgency, is_crowded)
+        elif self._thrift.tick(is_crowded, self.active * steps / self._plain_steps, self._clock.lag_s):
+            self.window.back_off(TOO_DEAR)  # this also ends a new try before it has cost anything
         # After a change of master, scouts would only hold up the first save of each run it took over.
         waits = 0 < progress.first_step == self._stage.released or self._rests_on_snapshot()
         if self.window.steps and not self._solver and not waits:

@@ -25,7 +25,6 @@ class Setting(NamedTuple):
 
 
 _FOR_NOISE = Setting(20.0, newton=False)  # models spoil the last bits of guesses that would have been right
-_FOR_RESOLUTIONS = Setting(16.0)  # rounded signals have no last bits to wait for
 
 
 class _Spell:
@@ -57,11 +56,15 @@ def _changed(setting: Setting, change: str) -> Setting:
 
 
 class Tuning:
-    """Tries one change at a time, between two spells at the best setting so far."""
+    """Tries one change at a time, between two spells at the best setting so far.
 
-    def __init__(self) -> None:
+    Only a loop that last bits slow makes tries. Any other's pace wanders by more than a setting changes it,
+    and the few runs of a batch that then adopt a worse one by chance end last.
+    """
+
+    def __init__(self, is_rounded: bool) -> None:
         self.setting = self._best = Setting()
-        self.has_resolutions = False
+        self._is_rounded = is_rounded
         self._changes = deque(["method", "shallower", "deeper"])  # the first is tried next
         self._leads = dict.fromkeys(self._changes, 0.0)
         self._spell = _Spell(self.setting.depth)
@@ -71,18 +74,14 @@ class Tuning:
         self._shaken_rounds = 0  # until a failed window no longer explains a slow and noisy loop
         self._debt_s = 0.0  # what tries have lost, over the stake
 
-    def expect_resolutions(self) -> None:
-        self.has_resolutions = True
-        self._adopt(_FOR_RESOLUTIONS)
-
     def note_failure(self) -> None:
         self._shaken_rounds = _SPELL_ROUNDS
 
     def advise(self, is_noisy: bool, steps_a_pass: float) -> None:
         """A loop that noise slows does not wait for tries to find that out. They can still undo it."""
-        self._is_slow = steps_a_pass < _SLOW_STEPS
         self._shaken_rounds = max(self._shaken_rounds - 1, 0)
         is_noisy = is_noisy and not self._shaken_rounds
+        self._is_slow = steps_a_pass < _SLOW_STEPS and (is_noisy or not self._is_rounded)
         if self._is_slow and is_noisy and self._best.newton and not self._was_advised:
             self._was_advised = True
             self._adopt(_FOR_NOISE)
@@ -105,11 +104,15 @@ class Tuning:
         elif spell.rounds >= _SPELL_ROUNDS:
             if before and self._tried:
                 self._judge(self._tried.score - (before.score + spell.score) / 2)
-            # A try loses at most half a spell. Only a slow loop is likely to win that back soon.
-            elif self._debt_s <= 0 and STAKE * remaining_steps > spell.steps / (1 + self._is_slow):
+            elif self._may_try(spell, remaining_steps):
                 self._try_next(spell)
             else:
                 self._spell = _Spell(0)
+
+    def _may_try(self, spell: _Spell, remaining_steps: int) -> bool:
+        """A try loses at most half a spell."""
+        is_wanted = self._is_slow or self._best != Setting()
+        return is_wanted and self._debt_s <= 0 and STAKE * remaining_steps > spell.steps / 2
 
     def _try_next(self, before: _Spell) -> None:
         while _changed(self._best, self._changes[0]) == self._best or (

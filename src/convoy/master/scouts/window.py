@@ -10,13 +10,15 @@ _FIRST_STEPS, _LEAST_STEPS = 1024, 8
 _MOST_SHARE = 0.75  # of a round, that may grow with the window; past that, a longer one only takes longer
 _REACH_STEPS = 64  # and so many rounds' worth more:
 _CROWDED_REACH, _SHORT_REACH, _LONG_REACH = 0.4, 1.3, 4.0
+_ROUNDED_REACH, _FINE_BITS = 0.5, 32  # of those, for a rounded loop. With so many bits it gets them all
 # A group that rounds do not wait for must still go over each row this often, as a share of the depth.
 _PASSES = 0.5
 _COSTLY_TRIPS = 12  # but its pass gains nothing by taking more round trips than this
 _MODELLED_STEPS = 128  # hold a whole block, without which a slow loop would never get new models
+_LEAST_BITS, _ALL_BITS = 15, 53
 _PACE_ROUNDS = 48  # over which the steps a round are averaged, and fewer at first
 
-_SPARE = 0.7  # a run has time to spare if it needs less than this share of what its batch's last one does
+_SPARE = 0.85  # a run has time to spare if it needs less than this share of what its batch's last one does
 _MOST_GAP_S = 1.0
 _RECOVERY_S = 10.0  # for so long after a run has given way, others do not give way to it
 
@@ -37,12 +39,16 @@ class Round(NamedTuple):
 class Window:
     """One loop's."""
 
-    def __init__(self, first_steps: int, most_steps: int, plain_steps: float, off: str | None) -> None:
+    def __init__(
+        self, first_steps: int, most_steps: int, plain_steps: float, off: str | None, is_rounded: bool = False
+    ) -> None:
         """`plain_steps` is what the loop's declared delays give it each round without scouts."""
+        self.is_rounded = is_rounded  # most of its connections have a resolution
+        self.rounded_bits = 0.0  # that those leave of their signals
         self.steps = 0
         self.gap_s = 0.0  # the least time between rounds
         self.off = off
-        self.tuning = Tuning()
+        self.tuning = Tuning(is_rounded)
         self._most_steps = max(most_steps, _LEAST_STEPS)
         self._affordable_steps = float(first_steps)  # by what its rounds have taken
         self._plain_steps, self._least_steps = plain_steps, round(_LEAST_STEPS * plain_steps)
@@ -56,6 +62,12 @@ class Window:
         self._account = Account()
         if off is not None:
             self.forbid(off)
+
+    @property
+    def _depth(self) -> float:
+        """In rounds' worth of steps. Each round gets a few more bits right."""
+        bits = min(max(self.rounded_bits, _LEAST_BITS), _ALL_BITS) if self.is_rounded else _ALL_BITS
+        return self.tuning.setting.depth * bits / _ALL_BITS
 
     @property
     def plain_step_s(self) -> float:
@@ -75,11 +87,15 @@ class Window:
         """The window ends this far past the calm guesses.
 
         Beyond them a strong cycle soon runs wild. In a weak one, a longer reach buys pace with scout steps,
-        which is no gain where scouts wait for cores or links.
+        which is no gain where scouts wait for cores or links, or their run gives way.
         """
         rounds = _LONG_REACH + (_SHORT_REACH - _LONG_REACH) * strength
-        rounds += (_CROWDED_REACH - rounds) * min(self._crowding, 1.0)
-        return round(_REACH_STEPS + rounds * self._pace * self.tuning.setting.depth / Setting().depth)
+        rounds += (_CROWDED_REACH - rounds) * (1.0 if self.gap_s else min(self._crowding, 1.0))
+        if self.is_rounded:
+            rounds *= min(max(self.rounded_bits / _FINE_BITS, _ROUNDED_REACH), 1.0)
+        else:
+            rounds *= self.tuning.setting.depth / Setting().depth
+        return round(_REACH_STEPS + rounds * self._pace)
 
     @property
     def is_wary(self) -> bool:
@@ -123,25 +139,25 @@ class Window:
         account, remaining_rounds = self._account, remaining_steps / self._plain_steps
         account.rest -= steps / self._plain_steps
         if account.rest <= 0 and (self.off is None or account.is_worth_a_retry(remaining_rounds)):
-            account.open(remaining_rounds, self.tuning.setting.depth)
+            account.open(remaining_rounds, self._depth)
             self._begin(self._resumed_steps or min(_FIRST_STEPS, self._costly_steps / 6))
 
     def _begin(self, steps: float) -> None:
         self._affordable_steps = max(self._affordable_steps, self._resumed_steps)
-        self._pace = steps / self.tuning.setting.depth
+        self._pace = steps / self._depth
         self._resize()
         self.off, self.gap_s, self._resumed_steps, self._rounds = None, 0.0, 0, 0
 
     def forget_pace(self) -> None:
         """Its guesses have been right for a reason that no longer holds."""
-        self._pace, self._rounds = min(self._pace, _FIRST_STEPS / self.tuning.setting.depth), 0
+        self._pace, self._rounds = min(self._pace, _FIRST_STEPS / self._depth), 0
         self._resize()
 
     def _resize(self) -> None:
-        steps = self.tuning.setting.depth * self._pace
+        steps = self._depth * self._pace
         steps = max(steps, min(steps * _PASSES * self._pass_rounds, self._costly_steps))
         # A cheap, unrounded loop is that slow only if it is noisy, and then no model helps.
-        if self.tuning.setting.newton and (self._costly_steps < _FIRST_STEPS or self.tuning.has_resolutions):
+        if self.tuning.setting.newton and (self._costly_steps < _FIRST_STEPS or self.is_rounded):
             steps = max(steps, _MODELLED_STEPS)
         steps = min(steps, self._affordable_steps)
         self.steps = round(min(max(steps, self._least_steps), self._most_steps))
@@ -160,7 +176,7 @@ class Window:
         self._round_s += (last.seconds - self._round_s) / min(self._rounds, _PACE_ROUNDS)
         self._pass_rounds = max(last.slowest.seconds / max(self._round_s, 1e-6), 1.0)
         # A first window proves little until it has been through once, which is no reason to shorten it.
-        if last.steps > self._pace or (self._rounds > self.tuning.setting.depth and last.cut_to is None):
+        if last.steps > self._pace or (self._rounds > self._depth and last.cut_to is None):
             self._pace += (last.steps - self._pace) / min(max(self._rounds, _PACE_ROUNDS) / 4, _PACE_ROUNDS)
         if not self.gap_s and last.cut_to is None:
             passes = 1 / self._pass_rounds

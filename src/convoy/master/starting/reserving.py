@@ -8,6 +8,7 @@ from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import Failure
+from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import Host
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.model.plan import Group
@@ -113,7 +114,7 @@ class Reserving:
         hosts, refusals = self._around.hosts, self._refusals(slot)
         if self.phase != "reserving":
             return
-        if candidates := hosts.candidates(slot.marks.group, refusals):
+        if candidates := self._draw(slot) or hosts.candidates(slot.marks.group, refusals):
             host = self._choose(slot, candidates)
             if host is None:
                 self._cramped = True
@@ -133,6 +134,20 @@ class Reserving:
             if self._under_way:  # its hosts are asked until they relent
                 self._declined[slot].clear()
             self.start_over()
+
+    def _draw(self, slot: Slot) -> list[Host]:
+        """Only for a first try, and if no host was dealt. It leaves out those that the run has."""
+        if (
+            slot.working
+            or slot.history.lost_on
+            or self._declined[slot]
+            or self._cramped
+            or self._dealt.get(slot)
+        ):
+            return []
+        drawn = draw(self._around.hosts, slot.marks.group, self._around.clock.now_s)
+        used = {other.working.host for other in self._slots if other.working} if drawn else ()
+        return [host for host in drawn if host not in used]
 
     def _choose(self, slot: Slot, candidates: list[Host]) -> Host | None:
         """A host on which the group fits beside those of this run that are there."""

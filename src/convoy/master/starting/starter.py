@@ -169,7 +169,7 @@ class Starter:
                 "hung",
                 "saving",
             ):  # trials cannot show it, or take too long
-                self._search.skip_step()  # the crew will judge it
+                self._search.skip_step()  # the supervisor will judge it
                 self._try_again()
                 return
             mishap = mishap._replace(event=Event.FAILED)

@@ -84,6 +84,14 @@ class Wire(Struct, frozen=True, omit_defaults=True):
         return self.factor is not None or self.offset is not None
 
 
+class Doubt(Struct, frozen=True):
+    """A table's last row may be no sample. That concerns only a run that gets something from it."""
+
+    before_s: float  # the time of the sample before it
+    own_s: float
+    refusal: str
+
+
 class Series(Struct, frozen=True):
     """The connected columns of an input table."""
 
@@ -98,6 +106,7 @@ class Series(Struct, frozen=True):
     as_inputs: tuple[str, ...] = ()  # the columns that are declared to be in the unit of what they meet
     empty_from_s: dict[str, float] = {}  # of the columns that end before their sheet does
     held: tuple[str, ...] = ()  # of a repeated plan; see `plan.Table`
+    doubt: Doubt | None = None
 
 
 class Original(Struct, frozen=True):

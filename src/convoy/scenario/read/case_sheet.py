@@ -5,8 +5,9 @@ import re
 from collections.abc import Callable, Collection
 
 from convoy.errors import Refused
-from convoy.scenario.read.tables import spreadsheet, stated_units
-from convoy.scenario.read.tables.spreadsheet import Row, Sheet
+from convoy.scenario.read.sheets import spreadsheet
+from convoy.scenario.read.sheets.spreadsheet import Row, Sheet
+from convoy.scenario.read.tables import stated_units
 from convoy.scenario.resolve import labels
 from convoy.text import quoted
 

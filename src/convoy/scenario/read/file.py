@@ -16,11 +16,11 @@ from convoy.scenario.model.definition import CONSTANTS, Event, Origin, Series, U
 from convoy.scenario.model.definition import Scenario as Scenario
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.model.tuning import Tuning
-from convoy.scenario.read import sweep
+from convoy.scenario.quantities import connectors
+from convoy.scenario.read import sweep, table_file
 from convoy.scenario.read.sweep import Case, Setting, SweepEntry
-from convoy.scenario.read.tables import table_file
-from convoy.scenario.read.tables.table_file import TableEntry
-from convoy.scenario.resolve import checks, connectors
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.scenario.resolve import checks
 from convoy.text import quoted
 
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches

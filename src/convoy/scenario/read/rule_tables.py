@@ -12,9 +12,9 @@ from convoy.scenario.model import toml_file
 from convoy.scenario.model.definition import Scenario, Series
 from convoy.scenario.model.plan import Heading, Plan, Table
 from convoy.scenario.model.rules import Rules
+from convoy.scenario.quantities import connectors
+from convoy.scenario.quantities.table_columns import heading_of, headings_of
 from convoy.scenario.read.file import load
-from convoy.scenario.resolve import connectors
-from convoy.scenario.resolve.table_columns import heading_of, headings_of
 
 
 class RuleTables:

@@ -18,9 +18,10 @@ from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.parameters import require_all_or_no_units, scalar
 from convoy.scenario.read import case_names, case_sheet, sampling
 from convoy.scenario.read.case_sheet import NAME_HEADINGS, QUANTITY
-from convoy.scenario.read.tables import numerals, spreadsheet, stated_units, time_columns
+from convoy.scenario.read.sheets import spreadsheet
+from convoy.scenario.read.sheets.workbook import Stored, clear
+from convoy.scenario.read.tables import numerals, stated_units, time_columns
 from convoy.scenario.read.tables.entry import Mark, Units, by_name
-from convoy.scenario.read.tables.workbook import Stored, clear
 from convoy.scenario.resolve import labels
 from convoy.text import quoted, suggestion
 

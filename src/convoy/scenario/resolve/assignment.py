@@ -13,7 +13,7 @@ from convoy.scenario.model import elements, measures, parameters
 from convoy.scenario.model.definition import Origin, Unit, at, placed
 from convoy.scenario.model.elements import Index, Part
 from convoy.scenario.model.interface import Value
-from convoy.scenario.resolve import unit_words
+from convoy.scenario.quantities import unit_words
 from convoy.scenario.resolve.catalogue import Entry
 from convoy.text import quoted
 

@@ -16,14 +16,14 @@ from convoy.scenario.model.definition import at, placed
 from convoy.scenario.model.interface import FLOATS, Variable, VariableType
 from convoy.scenario.model.plan import STEP_TOLERANCE, Column, Plan
 from convoy.scenario.model.rules import Check, Figure, Level, Rule, Rules, Take, Time
-from convoy.scenario.resolve import enumerations
-from convoy.scenario.resolve.table_columns import (
+from convoy.scenario.quantities.table_columns import (
     compared,
     heading_of,
     require_alike,
     require_held,
     table_columns,
 )
+from convoy.scenario.resolve import enumerations
 from convoy.text import quoted, suggestion
 
 Number = int | float

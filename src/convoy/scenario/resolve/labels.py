@@ -10,7 +10,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import FLOATS, Interface
-from convoy.scenario.resolve import unit_words
+from convoy.scenario.quantities import unit_words
 from convoy.text import quoted
 
 REMARKS = ("comment", "comments", "note", "notes", "remark", "remarks", "description")

@@ -10,6 +10,7 @@ from convoy.scenario.model import limits, parameters, patterns, sized_variables,
 from convoy.scenario.model.definition import Scenario, Unit, at, placed
 from convoy.scenario.model.interface import FLOATS, SCOUTS_LOST, Interface, Variable
 from convoy.scenario.model.plan import EDITION, Connection, Group, Heading, Plan, Stated, Table
+from convoy.scenario.quantities.table_columns import headings_of, table_columns
 from convoy.scenario.resolve import (
     checks,
     enumerations,
@@ -24,7 +25,6 @@ from convoy.scenario.resolve import (
 from convoy.scenario.resolve.assignment import Assigned, assign
 from convoy.scenario.resolve.catalogue import Catalogue, Entry
 from convoy.scenario.resolve.cell_layout import Layout, Member
-from convoy.scenario.resolve.table_columns import headings_of, table_columns
 from convoy.text import listed
 
 

@@ -13,7 +13,7 @@ from convoy.scenario.model import measures
 from convoy.scenario.model.definition import CONSTANTS
 from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.plan import Plan, Table
-from convoy.scenario.resolve.table_columns import heading_of, table_columns
+from convoy.scenario.quantities.table_columns import heading_of, table_columns
 
 Setting = bool | int | float | str
 _Measured = dict[int, tuple[Setting, Variable | None]]  # by a run's place

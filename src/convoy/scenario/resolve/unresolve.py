@@ -3,7 +3,7 @@
 from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import Connection, Heading, Plan, Stated, Table, UnitSpec
-from convoy.scenario.resolve.table_columns import heading_of
+from convoy.scenario.quantities.table_columns import heading_of
 
 
 def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:

@@ -11,7 +11,8 @@ from convoy.scenario.model.definition import CONSTANTS, Scenario, Wire, at, plac
 from convoy.scenario.model.elements import Part
 from convoy.scenario.model.interface import FLOATS, Variable
 from convoy.scenario.model.plan import Heading
-from convoy.scenario.resolve import connectors, enumerations, table_columns
+from convoy.scenario.quantities import connectors, table_columns
+from convoy.scenario.resolve import enumerations
 from convoy.scenario.resolve.catalogue import Entry
 from convoy.text import listed, quoted, suggestion
 

@@ -16,7 +16,7 @@ class Stop(NamedTuple):
     reason: str
 
 
-class Lookout:
+class StopWatcher:
     """Takes a run's rows in order, in blocks of any size."""
 
     def __init__(self, plan: Plan, first_step: int = 0) -> None:
@@ -48,10 +48,10 @@ class Lookout:
 
 def ends_at_once(plan: Plan, row_0: bytes) -> bool:
     """Whether a run that begins so takes no step."""
-    lookout = Lookout(plan)
+    stop_watcher = StopWatcher(plan)
     if plan.endings:
-        lookout.take(row_0)
-    return lookout.stop is not None or plan.steps == 0
+        stop_watcher.take(row_0)
+    return stop_watcher.stop is not None or plan.steps == 0
 
 
 def _outside(ending: Ending, rows: NDArray[np.uint64]) -> NDArray[np.bool_]:

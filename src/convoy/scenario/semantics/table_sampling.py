@@ -78,6 +78,9 @@ def checked(
         or (lengths and not fit)
     ):
         raise Refused("needs at least one row, columns of different names, and a value for each")
+    stop_s, slack_s = steps * step_s, step_s * _SAME_INSTANT_STEPS
+    if (doubt := series.doubt) and (stop_s > doubt.before_s + slack_s or stop_s >= doubt.own_s - slack_s):
+        raise Refused(doubt.refusal)
     parts = _parts(series)
     for index, (times, values) in enumerate(parts):
         with at(f"column {quoted(series.columns[index])}") if lengths else nullcontext():

@@ -13,8 +13,8 @@ from convoy.scenario.model import elements, measures, validation
 from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.scenario.model.elements import Index
 from convoy.scenario.model.interface import Interface, Value, Variable
-from convoy.scenario.resolve import connectors
-from convoy.scenario.resolve.connectors import IDENTITY, NO_UNITS
+from convoy.scenario.quantities import connectors
+from convoy.scenario.quantities.connectors import IDENTITY, NO_UNITS
 from convoy.scenario.resolve.wiring import mixes_enumeration
 from convoy.scenario.ssp import counting, matching, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk

@@ -12,8 +12,8 @@ from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.model.definition import at
 from convoy.scenario.model.interface import BaseUnit, Value, Variable
-from convoy.scenario.resolve import connectors
-from convoy.scenario.resolve.connectors import IDENTITY
+from convoy.scenario.quantities import connectors
+from convoy.scenario.quantities.connectors import IDENTITY
 from convoy.scenario.ssp.documents import Documents, XmlNode
 from convoy.text import listed, quoted
 

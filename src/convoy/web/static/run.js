@@ -222,7 +222,7 @@ export function runPage(view, left, id = "", settings) {
       label,
     );
   });
-  const [title, top, remarks] = [h(".line"), h(".card.figures"), h(".stack")];
+  const [title, top, remarks] = [h(".line.title"), h(".card.figures"), h(".stack")];
   const head = h(
     ".line.wrap",
     h("a", { href: back }, `Batch ${batch}`),

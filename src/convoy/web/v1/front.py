@@ -6,6 +6,7 @@ import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -15,6 +16,7 @@ from convoy.web.messages import failure, json_response, read_query, refusal
 from convoy.web.v1.routes import UPLOAD_BYTES, Batch, SubmitQuery
 from convoy.wire.jobs.parent import AskBroker, child_environment
 from convoy.wire.link.http import Request, Response
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.trust.handshake import token_sha256
 from convoy.wire.trust.identity import Denied, Identity
@@ -62,14 +64,13 @@ class Front:
             return refusal(error)
 
     def _token(self, request: Request) -> Token:
-        scheme, _, secret = request.headers.get("authorization", "").partition(" ")
-        if scheme.lower() != "bearer":
+        if (secret := request.bearer_token) is None:
             raise Denied("send a token from `convoy token new`, as in Authorization: Bearer TOKEN")
-        if not (token := self._find_token(token_sha256(secret.strip()))):
+        if not (token := self._find_token(token_sha256(secret))):
             raise Denied("the token is unknown, has expired or was revoked; make one with `convoy token new`")
         return token
 
-    async def _ask(self, who: Identity, request: rq.AnyRequest) -> rq.Reply:
+    async def _ask(self, who: Identity, request: admin.AnyRequest) -> rq.Reply:
         request.needs = capabilities.needs(request)
         reply = await self._ask_broker(who, request)
         if isinstance(reply, rq.Failure):
@@ -80,6 +81,8 @@ class Front:
         asked = read_query(request.query, SubmitQuery)
         if not (key := request.headers.get("idempotency-key")):
             raise Refused("give the header Idempotency-Key any text; the same text gives the same batch back")
+        with suppress(UnicodeError):  # headers are read as Latin-1, but curl sends UTF-8
+            key = key.encode("latin-1").decode()
         async with self._uploading[who.company]:
             assert request.read_body
             if (body := await request.read_body(UPLOAD_BYTES)) is None:

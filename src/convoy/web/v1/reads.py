@@ -1,5 +1,7 @@
 """The GETs under /v1. The analyst answers them, with the calls of the Python API."""
 
+from collections import Counter
+
 from msgspec import Struct
 
 from convoy.client.api import Client
@@ -8,7 +10,7 @@ from convoy.web import downloads
 from convoy.web.messages import failure, json_response, read_query, signal_names
 from convoy.web.v1 import routes
 from convoy.wire.link.http import Response
-from convoy.wire.messages.status import ENDED
+from convoy.wire.messages.status import ENDED, State
 
 
 class Verdict(Struct):
@@ -24,8 +26,7 @@ def answer(client: Client, path: str, query: dict[str, str]) -> Response:
             read_query(query, routes.NoQuery)
             return json_response(routes.Batches(client.batches()))
         case ["status", target] if target:
-            runs = client.status(target, brief=read_query(query, routes.StatusQuery).brief)
-            return json_response(routes.Status(all(run.state in ENDED for run in runs), runs))
+            return json_response(_status(client, target, read_query(query, routes.StatusQuery)))
         case ["report", target] if target:
             format = read_query(query, routes.ReportQuery).format
             report = client.report(target, plots=format == "html")
@@ -35,6 +36,17 @@ def answer(client: Client, path: str, query: dict[str, str]) -> Response:
         case ["results", run] if run:
             return _results(client, run, read_query(query, routes.ResultQuery))
     return failure(404, "there is no such address; /v1/openapi.json lists them")
+
+
+def _status(client: Client, target: str, asked: routes.StatusQuery) -> routes.Status:
+    unlisted: Counter[State] = Counter()
+    if asked.summary:
+        reply = client.summary(target)
+        runs, unlisted = reply.runs, sum((Counter(each.counts) for each in reply.unlisted), unlisted)
+    else:
+        runs = client.status(target, brief=asked.brief)
+    states = {*unlisted, *(run.state for run in runs)}
+    return routes.Status(states.issubset(ENDED), runs, dict(unlisted))
 
 
 def _results(client: Client, run: str, asked: routes.ResultQuery) -> Response:

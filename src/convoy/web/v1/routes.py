@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from convoy.wire.messages.requests import Accepted, BatchStatus
-from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.status import RunStatus, State
 
 UPLOAD_BYTES = 80 << 20
 RESULT_BYTES = 512 << 20  # of values, before they are formatted
@@ -27,6 +27,7 @@ class StatusQuery(NoQuery):
     """How a run or a batch's runs are doing."""
 
     brief: Annotated[bool, Meta(description="Leaves out units, which is quicker for a large batch.")] = False
+    summary: Annotated[bool, Meta(description="Only counts most of a large batch. Poll with this.")] = False
 
 
 class ReportQuery(NoQuery):
@@ -67,6 +68,7 @@ class Status(Struct):
 
     ended: bool
     runs: list[RunStatus]
+    unlisted: Annotated[dict[State, int], Meta(description="The runs that a summary leaves out, by state.")]
 
 
 class Error(Struct):

@@ -43,3 +43,8 @@ class Job(Struct, frozen=True):
     first_platforms: dict[str, str] = {}  # of the units that have got another since
     submitted_by: str = ""  # only as its master has it
     batch_runs: int = 0  # likewise
+
+    @property
+    def is_one_of_many(self) -> bool:
+        """Whether its batch ends when its CPU has been spent, and not with its slowest run."""
+        return self.batch_runs > 1000

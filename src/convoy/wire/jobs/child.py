@@ -20,6 +20,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from convoy.errors import Refused, Unavailable
+from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
 R = TypeVar("R", bound=rq.Reply)
@@ -53,7 +54,7 @@ class Ask(Struct, tag=True):
 class Told(Struct, tag=True):
     """The broker's reply to a request that the process made."""
 
-    reply: rq.AnyReply
+    reply: admin.AnyReply
 
 
 class Answer(Struct, tag=True):

@@ -14,7 +14,8 @@ import msgspec
 
 from convoy.wire.jobs.child import LENGTH, Answer, Ask, Errand, Told, frame, raw
 from convoy.wire.link.background import Background
-from convoy.wire.messages.requests import AnyRequest, Failure, Reply
+from convoy.wire.messages.admin import AnyRequest
+from convoy.wire.messages.requests import Failure, Reply
 from convoy.wire.trust.identity import Identity
 
 T = TypeVar("T")
@@ -28,6 +29,11 @@ _decode = msgspec.msgpack.Decoder(Ask | Answer).decode
 
 def child_environment() -> dict[str, str]:
     return os.environ | {"MALLOC_ARENA_MAX": "2", "OPENBLAS_NUM_THREADS": "1"}
+
+
+async def read_frame(reader: asyncio.StreamReader) -> bytes:
+    (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
+    return await reader.readexactly(size)
 
 
 def start_child(command: Sequence[str]) -> tuple[subprocess.Popen[bytes], socket.socket]:
@@ -49,7 +55,7 @@ class _Open(NamedTuple, Generic[T]):
     answer: asyncio.Future[T | None]
 
 
-class Liaison(Generic[T]):
+class ChildProcess(Generic[T]):
     """Starts the child, gives it errands and collects their answers."""
 
     def __init__(
@@ -100,8 +106,7 @@ class Liaison(Generic[T]):
             with contextlib.suppress(OSError, EOFError):  # it has died, or has long had nothing to say
                 while True:
                     async with asyncio.timeout(IDLE_S):
-                        (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
-                        message = _decode(await reader.readexactly(size))
+                        message = _decode(await read_frame(reader))
                     if isinstance(message, Ask):
                         self._tasks.start(self._relay(message, writer))
                     else:

@@ -41,6 +41,11 @@ class Request(Struct):
     # In place of `body`, for a POST under V1. It gives None if that has more than so many bytes.
     read_body: Callable[[int], Awaitable[bytearray | None]] | None = None
 
+    @property
+    def bearer_token(self) -> str | None:
+        scheme, _, token = self.headers.get("authorization", "").partition(" ")
+        return token.strip() if scheme.lower() == "bearer" else None
+
 
 class Response(Struct):
     """An HTTP response, with its body or its file."""

@@ -26,7 +26,7 @@ from convoy.wire.link.channel import Handler, Link
 from convoy.wire.link.http import Gate, Http
 from convoy.wire.link.renewal import Renewer
 from convoy.wire.link.route import join_address, split_address
-from convoy.wire.link.unauthenticated import Attempts, Lobby, Visitor
+from convoy.wire.link.unauthenticated import Attempts, Unauthenticated, Visitor
 from convoy.wire.trust import handshake
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import (
@@ -130,18 +130,18 @@ class Server:
         host, port = split_address(address)
         self.renewer.renew_own()
         self._load_certificate()
-        self._lobby = Lobby(lambda: self._tls, partial(self._gate, http))
+        self._unauthenticated = Unauthenticated(lambda: self._tls, partial(self._gate, http))
         try:
-            await self._lobby.open(host, port)
+            await self._unauthenticated.open(host, port)
         except OSError as error:
             raise ConvoyError(f"cannot listen on {address}: {error.strerror}") from None
-        self.address = join_address(host, self._lobby.listeners[0].getsockname()[1])
+        self.address = join_address(host, self._unauthenticated.listeners[0].getsockname()[1])
         self._renewal = asyncio.create_task(self._keep_renewing())
 
     async def share(self, address: str) -> None:
         """Once it is open: listens on a port that the other brokers of its machine listen on too."""
         try:
-            await self._lobby.share(
+            await self._unauthenticated.share(
                 *split_address(address), self.credentials.cluster, self.credentials.identity.name
             )
         except OSError as error:
@@ -154,7 +154,7 @@ class Server:
 
     def close(self) -> None:
         """Stops listening, and closes every link."""
-        self._lobby.close()
+        self._unauthenticated.close()
         self._renewal.cancel()
         for link in list(self._links):
             link.close("the broker is stopping")
@@ -281,7 +281,7 @@ class Server:
     def watch(self, link: Link) -> None:
         """Makes `close` reach a link that is still in its handshake."""
         self._links[link] = None
-        if not self._lobby.listeners:
+        if not self._unauthenticated.listeners:
             link.close("the broker is stopping")
 
 

@@ -43,7 +43,7 @@ class Visitor:
         return not self.proven and self.connection.fileno() >= 0
 
 
-class Lobby:
+class Unauthenticated:
     """When it is full, the source with the most connections loses its oldest.
 
     A limit for each source would lock out hosts that share a proxy or a load balancer.

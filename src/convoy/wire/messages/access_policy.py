@@ -90,19 +90,6 @@ class Shared(Struct, frozen=True):
     hosts: Names
 
 
-class Heard(Struct, frozen=True):
-    """A supplier's closings and hosts, as a host heard them from the directory. It is stored."""
-
-    generation: GenerationId
-    position: Position
-    shared: tuple[Shared, ...]
-    hosts: Names
-
-    @property
-    def rank(self) -> tuple[int, Position]:
-        return self.generation[0], self.position
-
-
 class Statement(Struct, frozen=True):
     """A host's terms and builds, and its owner's acts. It is stored. The highest `revision` is the newest.
 
@@ -117,8 +104,10 @@ class Statement(Struct, frozen=True):
     recorded: dict[str, Number] = {}  # by subject: the revision under which it saw the same saved
     undone: tuple[Undone, ...] = ()
     reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
-    generation: GenerationId = FIRST_GENERATION  # the latest that it has heard of
-    recalled: Heard | None = None  # from an earlier one, less the closings that this one has
+
+    def recorded_after(self, revision: int) -> set[str]:
+        """The subjects that a directory has lost, if it has only that revision."""
+        return {subject for subject, at in self.recorded.items() if at > revision}
 
     @property
     def of_models(self) -> dict[str, Terms]:

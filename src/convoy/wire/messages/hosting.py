@@ -24,6 +24,9 @@ Remark = Annotated[str, Meta(max_length=1000)]
 Builds = Annotated[list[Annotated[str, Meta(max_length=64)]], Meta(max_length=10_000)]
 
 
+CompanyShare = Annotated[float, Meta(ge=0.001, le=1000)]
+
+
 class Message(Struct, tag=True, array_like=True, gc=False):
     """The base of all that hosts and brokers send each other."""
 
@@ -84,14 +87,14 @@ class Elsewhere(Message):
     saved_revision: int = 0  # of this host's statement in that directory
     files: list[str] = []  # the builds that are any host's file there. They need no closing of their own
     generation: GenerationId = FIRST_GENERATION
-    hosts: list[str] = []  # all of the supplier's in that directory
-    # Those that have yet to say what they heard before that generation. None until the directory is of it.
-    awaited: list[str] | None = []
+    hosts: list[str] = []  # the supplier's lasting ones in that directory
+    # The subjects that were not reopened since that generation began. None until the directory is of it.
+    on_hold: list[str] | None = []
 
     @property
     def rank(self) -> tuple[int, bool, Position]:
         """Higher for a later directory."""
-        return self.generation[0], self.awaited is not None, self.position
+        return self.generation[0], self.on_hold is not None, self.position
 
 
 class Load(Message):
@@ -143,9 +146,8 @@ class Pulse(Message):
     usual_steps_per_s: Amount = 0.0  # the median of the supplier's hosts
     unlike_scouts: Builds = []
     lost_scouts: Builds = []
-    rest_s: RestSeconds = (
-        0.0  # if not 0, no run here needs the supplier, and the next Pulse may be so far off
-    )
+    rest_s: RestSeconds = 0.0  # if not 0, no run here needs the supplier, and the next may be so far off
+    shares: dict[str, CompanyShare] = {}  # of those that have one, and have had a run with the supplier here
 
 
 class Brokers(Message):

@@ -61,7 +61,7 @@ def _is_sound(variable: Variable) -> bool:
     return fits and all(issubclass(kind, int | float | str | bytes | None) for kind in set(map(type, starts)))
 
 
-class Basket:
+class OfferBudget:
     """The models of one offer, as they are gathered."""
 
     def __init__(self) -> None:

@@ -10,7 +10,7 @@ from convoy.wire.messages.verdicts import Case
 
 State = Literal["up", "starting", "stopping", "disk failed", "data lost"]
 # In no doubt; in doubt after a start with a witness, a pause or a cut; or after a start without a witness.
-Footing = Literal["sure", "absent", "unproven"]
+StartupState = Literal["sure", "absent", "unproven"]
 
 
 class Part(Struct, tag=True, array_like=True):
@@ -51,6 +51,7 @@ class Beat(Part):
     slow: bool = False  # see `upkeep.slowness`
     has_archive: bool = False
     archive_trouble: str = ""  # with one of the batches that fall to it
+    trips_ms: dict[str, int] = {}  # its round trip to each supplier, if it has a site
 
 
 class BriefBeat(Part):
@@ -64,6 +65,8 @@ class BriefBeat(Part):
     lag_s: float
     unix_s: float
     spare_memory_bytes: int
+    origin: bytes = b""
+    trips_ms: dict[str, int] = {}
 
 
 class NewRun(Struct, array_like=True):
@@ -206,7 +209,7 @@ class Exposure(Struct, array_like=True):
 
 
 class Vouch(Part):
-    """Answer: the broker's Footing. See `broker.restore.probation`."""
+    """Answer: the broker's StartupState. See `broker.restore.startup_check`."""
 
     overrides: int  # that the asker knows of
 

@@ -5,7 +5,8 @@ from pathlib import Path
 import msgspec
 
 from convoy.wire.messages.receipts import Receipts
-from convoy.wire.trust.identity import Credentials, write_secret
+from convoy.wire.trust.identity import Credentials
+from convoy.wire.trust.key_files import write_secret
 
 
 def path_of(credentials: Credentials) -> Path:

@@ -1,4 +1,4 @@
-"""What customers and operators ask of a broker, and what it replies.
+"""What customers ask of a broker, and what it replies. Operators may ask all this too, and what `admin` has.
 
 Any broker answers any request. Each request gets exactly one reply with the same `id`: the one that
 its docstring names, or a `Failure`. Replies may come in any order. Every request may be sent again,
@@ -18,7 +18,6 @@ from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.status import HostStatus, RunStatus, State
 from convoy.wire.messages.survival import Survival
 from convoy.wire.messages.verdicts import Judgement
-from convoy.wire.trust.identity import InvitedRole
 from convoy.wire.trust.tokens import LABEL_CHARACTERS, Scope, Token
 
 MAX_PAGE_BYTES = 8 << 20
@@ -393,144 +392,7 @@ class Delete(Change):
     not_mine: bool = False  # even if a colleague submitted it
 
 
-# Operators only
-
-
-class AddBroker(Change):
-    """Reply: Done. A known broker keeps what is left out."""
-
-    name: str
-    address: str
-    machine: str | None = None
-    public_address: str | None = None  # where hosts and customers reach it, if not at `address`
-    replaces: str | None = None  # refuse unless this broker could then be removed
-    site: str | None = None
-
-
-class SetSites(Change):
-    """Put machines in sites. The others keep theirs. Reply: Done, once logs have begun to move."""
-
-    sites: dict[str, str]  # by machine
-
-
-class RetireSite(Change):
-    """Remove all the brokers of a site. Reply: Done, once logs have begun to move."""
-
-    site: str
-
-
-class RemoveBroker(Change):
-    """Move a broker's logs to others, then forget it. Reply: Done, once the move has begun."""
-
-    name: str
-
-
-class Override(Change):
-    """Let the logs that wait for brokers that are gone for good go on without them.
-
-    Reply: Done, with a statement of what may be lost. Nothing changes unless `accept_loss` is set.
-    """
-
-    lost: list[str]
-    accept_loss: bool = False
-    code: str = ""  # see `override_code`. On a broker's machine, the session fills it in.
-    keep: str = ""  # where histories have parted, a broker of the one that is to go on
-
-
-class SetRetention(Change):
-    """Delete batches this many days after their last run ended; None keeps them. Reply: Done."""
-
-    days: float | None
-    rows_days: float | None = None  # an archived batch loses its rows sooner
-
-
-class SetShare(Change):
-    """Give a company a weight in admission, in place of 1. Reply: Done."""
-
-    company: str
-    share: float
-
-
-class Invite(Change):
-    """Let whoever shows the token enrol in this role, `uses` times. Reply: Done."""
-
-    token_sha256: str
-    role: InvitedRole
-    company: str
-    expires_unix_s: float
-    uses: int = 1
-    lapse_s: float | None = None  # for short-lived hosts: one that no broker hears for so long has left
-
-
-def invitation_id(token_sha256: str) -> str:
-    """A name for an invitation that does not give its secret away."""
-    return f"i{token_sha256[:12]}"
-
-
-class Withdraw(Change):
-    """Let nobody more enrol with an invitation. Reply: Done."""
-
-    invitation: str  # its id
-
-
-class GetMembers(Request):
-    """Reply: Members."""
-
-
-class Member(Struct):
-    """A party that has credentials."""
-
-    role: InvitedRole
-    company: str
-    name: str
-    joined_at: float | None  # None: its credentials were issued directly
-    version: str | None = None  # of Convoy, when it last connected
-    short_lived: bool = False
-    expires_at: float | None = None  # its newest key does, unless it connects before
-    keys: int = 0  # that have yet to expire
-
-
-class BrokerKey(Struct):
-    """What a broker last said of its credentials."""
-
-    name: str
-    expires_at: float | None = None
-    intermediate: int = 0  # its number
-    has_root: bool = False
-
-
-class OpenInvitation(Struct):
-    """An invitation that can still be used."""
-
-    id: str
-    role: InvitedRole
-    company: str
-    uses_left: int
-    expires_at: float
-
-
-class Members(Reply):
-    """Who has joined, and who still may."""
-
-    members: list[Member]  # by company
-    invitations: list[OpenInvitation]  # oldest first
-    brokers: list[BrokerKey] = []
-
-
-class Revoke(Change):
-    """Void one party's credentials, or those of all a company but its operators. Reply: Done."""
-
-    company: str
-    name: str | None = None
-    only_known: bool = False  # refuse a party that the brokers have not heard of
-    in_doubt: bool = False  # of a host, even while the brokers cannot tell whether it will last
-    code: str = ""  # for that, as in Override
-
-
-class SetMetricsToken(Change):
-    """Replace the bearer token that opens every broker's /metrics. Reply: Done."""
-
-    token_sha256: str
+# Tokens for plain HTTP
 
 
 class MakeToken(Change):
@@ -563,12 +425,7 @@ CustomerRequest = (
     | GetRunIds | GetTable | GetVerdicts | GetTicket | Cancel | Delete | Pause | Keep
     | MakeToken | RevokeToken | GetTokens
 )  # fmt: skip
-OperatorRequest = (
-    AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
-    | SetMetricsToken | SetSites | RetireSite | SetShare
-)  # fmt: skip
-AnyRequest = CustomerRequest | OperatorRequest
-AnyReply = (
+CustomerReply = (
     Failure | Done | Submitted | Checked | Statuses | Batches | Models | Hosts | BrokerList | RunJob | Rows
-    | RunIds | Members | SharedTable | Verdicts | Issued | Void | TokenList
+    | RunIds | SharedTable | Verdicts | Issued | Void | TokenList
 )  # fmt: skip

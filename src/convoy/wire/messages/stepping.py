@@ -19,6 +19,7 @@ from convoy.wire.formats.warned_steps import Warned
 from convoy.wire.messages.hosting import (
     Amount,
     Brokers,
+    CompanyShare,
     Count,
     Elsewhere,
     Load,
@@ -88,7 +89,9 @@ class Reserve(ForCopy):
     second: bool = False  # it computes saved rows again, so a host that is draining or busy takes it too
     last_resort: bool = False  # its master knows that the host drains, and has no other for it
     person: int = 0  # tells its submitter from the customer's other people, for their shares
-    share: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0  # the customer's, as the operator has set it
+    share: CompanyShare = 1.0  # the customer's, as the operator has set it
+    one_of_many: bool = False  # of a large batch, of which the host's queue holds only a few
+    is_short: bool = False  # its run has few steps
 
 
 class Start(ForCopy):
@@ -186,7 +189,7 @@ class Guess(ForCopy):
     turn: int
     first_step: int
     count: int
-    changes: bytes  # see changes.py
+    changes: bytes  # see `formats.row_deltas`
     exact_count: int = 0  # so many of the first steps are proven, and the answer leaves them out
     layout: tuple[bytes, bytes] | None = None  # its signals' and pins' cells; changes then start afresh
     nudge: Annotated[float, Meta(ge=0, le=1)] = 0.0  # a share of a pin's range; with 0, no model is fitted
@@ -207,6 +210,13 @@ class Release(ForCopy):
     epoch: int
     run_over: bool
     rows_saved: bool = False  # all the run's are, so no snapshot will be restored
+
+
+class Forget(Message):
+    """Delete a group's snapshots. Its run is over, and had no copies to release."""
+
+    run: str
+    group: int
 
 
 # From a host.
@@ -337,6 +347,7 @@ ToHost = (
     | Tally
     | Farewell
     | SavedInputs
+    | Forget
     | Reserve
     | Start
     | StartPart

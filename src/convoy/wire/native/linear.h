@@ -5,7 +5,7 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { BLOCK_STEPS = 64, MODEL_TERMS = 6, MODEL_ORDER = 4, ECHO_SPANS = 24, MOST_ECHOES = 8 };
+enum { BLOCK_STEPS = 64, MODEL_TERMS = 8, MODEL_ORDER = 4, ECHO_SPANS = 24, MOST_ECHOES = 8 };
 
 /* A Float64's or an integer's value. */
 static inline double value_in(uint64_t cell, int is_whole) {

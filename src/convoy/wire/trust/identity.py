@@ -19,8 +19,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import NameOID
 
 from convoy.errors import Refused
-from convoy.wire.trust.key_files import read, read_certificates, read_key, sync_folder, write_key
-from convoy.wire.trust.key_files import write_secret as write_secret
+from convoy.file_io import sync_folder
+from convoy.wire.trust.key_files import read, read_certificates, read_key, write_key, write_secret
 from convoy.wire.trust.revocation import Holder, Key
 from convoy.wire.trust.revocation import Role as Role
 from convoy.wire.trust.write_offs import WriteOffs

@@ -1,6 +1,5 @@
 """Reads and writes keys, certificates and other secrets."""
 
-import os
 import tempfile
 from pathlib import Path
 
@@ -15,36 +14,20 @@ from cryptography.hazmat.primitives.serialization import (
 )
 
 from convoy.errors import Refused
+from convoy.file_io import replacing
 
 
 def write_secret(path: Path, data: bytes) -> None:
     """Replaces a file in one durable step. Only its owner can read it."""
     descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
-    try:
-        with open(descriptor, "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(descriptor)
-        os.replace(draft, path)
-    except OSError:
-        os.unlink(draft)  # or a caller that keeps trying would fill the folder
-        raise
+    with replacing(path, Path(draft)), open(descriptor, "wb") as file:
+        file.write(data)
 
 
 def write_key(path: Path, key: ec.EllipticCurvePrivateKey, certificates_pem: bytes = b"") -> None:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
     write_secret(path, pem + certificates_pem)
-
-
-def sync_folder(folder: Path) -> None:
-    """Makes the renames so far outlast a loss of power. Windows has no such call."""
-    if os.name == "posix":
-        descriptor = os.open(folder, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def read(path: Path) -> bytes:

@@ -8,7 +8,8 @@ from openpyxl.comments import Comment
 from support.scenario import floats, plans, refusal, vehicle, wire
 
 from convoy.errors import Refused
-from convoy.scenario.read.tables import table_file, time_columns
+from convoy.scenario.read import table_file
+from convoy.scenario.read.tables import time_columns
 from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.semantics.table_sampling import table_rows
 
@@ -18,6 +19,8 @@ ROWS = "\n0,1\n2,3\n"
 def read(folder, csv, *columns, **options):
     (folder / "c.csv").write_text(csv, encoding="utf-8")
     series = table_file.read(TableEntry(folder / "c.csv", **options), columns or ("v",))
+    if series.doubt:  # as for a run that reaches the last row
+        raise Refused(series.doubt.refusal)
     return floats(series.times_s), floats(series.values)
 
 
@@ -118,9 +121,9 @@ def test_any_other_heading_needs_time_unit(tmp_path, heading):
     [*(f"{title}\ntime,v{ROWS}"
        for title in ("# time in ms", "time/ms", "Time [ms],1", "Time in 0.1 s", "Temps en millisecondes")),
      f"time,v{ROWS}Logged in milliseconds", "time,v,note\n0,1,ticks of 10 ms\n2,3,",
-     "time,v,,Times in min\n0,1\n2,3"],
+     "time,v,,Times in min\n0,1\n2,3", f"Duration: 30 min\ntime,v{ROWS}"],
 )  # fmt: skip
-def test_a_plain_time_is_refused_if_any_text_names_another_unit(tmp_path, csv):
+def test_a_plain_time_is_refused_if_any_text_names_another_unit(tmp_path, csv):  # bug 370
     with pytest.raises(Refused, match="may be its unit; add time_unit"):
         read(tmp_path, csv)
     assert (
@@ -144,7 +147,7 @@ def test_a_workbooks_names_and_notes_are_such_text(tmp_path, name, note):
 @pytest.mark.parametrize(
     ("heading", "first", "last"),
     [("stamp", "14:00:00", "14:00:20"), ("Elapsed [s]", 0, 20), ("epoch", 1700000000, 1700000020),
-     ("date", "14.03.2024 10:00", "14.03.2024 10:01")],
+     ("date", "14.03.2024 10:00", "14.03.2024 10:01"), ("wall_time", 0, 20)],
 )  # fmt: skip
 def test_or_if_another_clock_disagrees(tmp_path, heading, first, last):  # bugs 384 and 448
     csv = f"{heading},time,v\n{first},0,0\n{last},20260,20"
@@ -265,7 +268,9 @@ def test_nor_is_a_row_of_sums_with_no_label(tmp_path, values, last):  # bug 804
     assert read(tmp_path, csv, range=whole)[1][:-1] == values
 
 
-@pytest.mark.parametrize("values", [[0, 0, 5, 5], [0, 5, 9, 2], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6]])
+@pytest.mark.parametrize(
+    "values", [[0, 0, 5, 5], [0, 5, 9, 2], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6], [0, 1, 2, 3]]
+)
 def test_numbers_that_add_up_by_chance_are_samples(tmp_path, values):
     csv = "".join(["time,v\n", *(f"{time},{value}\n" for time, value in enumerate(values))])
     assert read(tmp_path, csv)[1] == values
@@ -285,27 +290,63 @@ def test_an_unused_column_is_parsed_only_while_it_rises(tmp_path, monkeypatch): 
     assert 0 < len(parsed) < 20
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 1661")
-@pytest.mark.parametrize("csv", ["time,v\n0,0\n10,1\n20,2\n30,3", "time,w,v,fuel [l]\n0,5,1,0\n9,0,3,2"])
-def test_a_short_ramp_and_a_rising_volume_are_read(tmp_path, csv):
-    assert read(tmp_path, csv)[1][-1] == 3
-
-
-@pytest.mark.xfail(strict=True, reason="bug 1662")
-@pytest.mark.parametrize("last", [40, 9.75], ids=["of hidden digits", "a mean"])
-def test_a_short_tables_summary_is_noticed_though_its_used_values_do_not_add_up(tmp_path, last):
-    with pytest.raises(Refused):
-        read(tmp_path, f"time,v\n0,0\n10,13\n25,13\n40,13\n75,{last}")
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bugs 370, 386 and 448")
 @pytest.mark.parametrize(
-    "csv",
-    ["Duration: 30 min\ntime,v" + ROWS, "time [s],w,cpu_time [s],v\n0,0,0,1\n2,0,0.01,3",
-     "wall_time,time,v\n0,0,1\n0.01,2,3"],
+    "heading",
+    ["distance", "distance_m", "Total Distance", "fuel [l]", "fuelUsed", "CO2 (g/km)", "No.", "Row", "#",
+     "E_kWh", "pack.Q_flow", "fuel [l/h]", "cpu_time [s]", "wall_time"],
 )  # fmt: skip
-def test_a_duration_or_a_simulators_clock_needs_no_line(tmp_path, csv):
-    assert read(tmp_path, csv) == ([0, 2], [1, 3])
+def test_a_rising_column_that_says_what_else_it_is_needs_no_line(tmp_path, heading):  # bugs 386, 448 and 1661
+    for csv in f"time,w,v,{heading}\n0,5,1,0\n9,0,3,2", f"time,{heading},v\n0,0,1\n9,2,3":
+        assert read(tmp_path, csv) == ([0, 9], [1, 3])
+
+
+@pytest.mark.parametrize(
+    "heading",
+    ["Tiempo", "speed_t", "speedTime", "Fuel clock", "speed_ms", "gps.t", "gps.sec", "time.1", "x [ticks]",
+     "Time (GPS)", "x [Sek.]", "x [Sekunde]", "x [d]", "lap [mm:ss]", "s", "t2", "car.x[1]"],
+)  # fmt: skip
+def test_any_other_may_hold_times(tmp_path, heading):  # bug 294
+    with pytest.raises(Refused, match="may hold the times"):
+        read(tmp_path, f"time,w,{heading},v\n0,5,0,1\n9,0,2,3", time_unit="s")
+
+
+@pytest.mark.parametrize(
+    ("heading", "times"),
+    [*((each, "0 2 5") for each in ("Time Wallbox [s]", "t_wall", "time_cpu", "Tiempo (seg)", "時間 [秒]",
+                                    "x [0.1 s]", "Seconds (slope)", "Hours load", "T_slope", "gps.utc")),
+     ("Slope X", "0 20 "), ("Wall time", "0 20 "), ("Slope X", "0:00:00 0:00:02 0:00:05"),
+     ("ts_speed", "1700000000 1700000002 1700000005"), ("Distance [m]", "0 500 ")],
+)  # fmt: skip
+def test_no_word_in_its_heading_hides_a_column_that_shows_times(tmp_path, heading, times):  # bug 1930
+    first, second, third = times.split(" ")
+    csv = f"time [s],w,{heading},v\n0,5,{first},1\n9,0,{second},3\n20,7,{third},{third and 2}"
+    with pytest.raises(Refused, match="may hold the times"):
+        read(tmp_path, csv)
+
+
+def test_a_result_beside_its_manifest_is_one_table_in_seconds(tmp_path):  # bug 1661
+    (tmp_path / "c.csv.manifest.json").write_text("{}")
+    assert read(tmp_path, "time,car.lap_time,car.v\n0,0,1\n9,2,3", "car.v") == ([0, 9], [1, 3])
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [*(f"0,0 10,13 25,13 40,13 75,{last}" for last in (40, 9.75, 0, 4, 6.5)),
+     "0,13 10,13 20,13 30,40", "0,7 10,3 20,6 30,5.3", "0,0 10,13 25,13 40,13 76,39"],
+)  # fmt: skip
+def test_a_short_tables_summary_is_noticed_though_it_does_not_add_up(tmp_path, rows):  # bug 1662
+    with pytest.raises(Refused, match="holds the sum"):
+        read(tmp_path, "\n".join(["time,v", *rows.split()]))
+
+
+@pytest.mark.parametrize(
+    ("rows", "is_reached"),
+    [("0,0 0.2,3 0.5,3 1,3 1.7,9", False), ("0,0 0.2,3 0.5,3 0.9,3 1.6,9", True),
+     ("0,0 0.2,3 0.5,3 1, 1.7,6", True), ("0,7 1,3 1,7", True), ("0,7 1.1,3 1.1,7", False)],
+)  # fmt: skip
+def test_only_a_run_that_gets_something_from_such_a_row_is_refused(tmp_path, rows, is_reached):  # bug 1662
+    text = driven(tmp_path, "\n".join(["time,speed", *rows.split()]), "max_gap = 9")
+    assert "if it is a summary" in refusal(tmp_path, text) if is_reached else plans(tmp_path, text)
 
 
 def test_a_plain_time_is_refused_above_a_text_that_may_be_its_unit(tmp_path):  # bug 800

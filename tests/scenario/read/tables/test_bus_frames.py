@@ -13,7 +13,8 @@ from asammdf.blocks.utils import load_can_database
 from support.scenario import floats
 
 from convoy.errors import Refused
-from convoy.scenario.read.tables import dbc_text, table_file
+from convoy.scenario.read import table_file
+from convoy.scenario.read.mdf import dbc_text
 
 EXTENDED = 1 << 31
 LENGTHS = [*range(9), 12, 16, 20, 24, 32, 48, 64]

@@ -13,7 +13,7 @@ from scipy.io import savemat
 from support.scenario import floats, plans, refusal, vehicle, wire
 
 from convoy.errors import Refused
-from convoy.scenario.read.tables import table_file
+from convoy.scenario.read import table_file
 from convoy.scenario.read.tables.entry import TableEntry
 
 
@@ -190,7 +190,7 @@ def test_only_a_mat_file_imports_scipy(tmp_path):
     savemat(tmp_path / "c.mat", {"time": 0, "v": 1})
     script = """
 import pathlib, sys
-from convoy.scenario.read.tables import table_file
+from convoy.scenario.read import table_file
 for name in "c.csv", "c.mf4", "c.mat":
     table_file.read(table_file.TableEntry(pathlib.Path(name)), ("v",))
     assert ("scipy" in sys.modules) == (name == "c.mat"), name

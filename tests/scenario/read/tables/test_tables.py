@@ -11,8 +11,8 @@ from support.scenario import MODELS, feed, floats, plans, refusal, vehicle, wire
 
 from convoy.scenario.model import measures
 from convoy.scenario.model.plan import Table
-from convoy.scenario.read.tables import table_file
-from convoy.scenario.read.tables.table_file import TableEntry
+from convoy.scenario.read import table_file
+from convoy.scenario.read.tables.entry import TableEntry
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
 from convoy.scenario.semantics.table_sampling import table_rows

@@ -12,7 +12,7 @@ from asammdf.blocks.v2_v3_blocks import ChannelConversion
 from openpyxl.worksheet.formula import ArrayFormula
 from support.scenario import MODELS, feed, floats, plans, refusal, unit, vehicle, wire
 
-from convoy.scenario.read.tables import table_file
+from convoy.scenario.read import table_file
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
 from convoy.scenario.semantics.table_sampling import table_rows

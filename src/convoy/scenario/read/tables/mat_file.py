@@ -11,9 +11,9 @@ import scipy.io
 from convoy.errors import Refused
 from convoy.scenario.model import limits, toml_file
 from convoy.scenario.model.definition import at
-from convoy.scenario.read.tables import time_columns
+from convoy.scenario.read.sheets.spreadsheet import Row, Sheet
+from convoy.scenario.read.tables import other_columns, time_columns
 from convoy.scenario.read.tables.entry import TableEntry, by_name
-from convoy.scenario.read.tables.spreadsheet import Row, Sheet
 from convoy.text import listed, printable, quoted
 
 
@@ -54,6 +54,7 @@ def _refuse_second_times(names: list[str], arrays: dict[str, Any]) -> None:
     time = arrays[names[0]]
     for name, each in arrays.items():
         is_like = name not in names and each.dtype.kind in "iuf" and each.shape == time.shape
+        is_like = is_like and not other_columns.is_no_time(name.rpartition(".")[2], None)
         if is_like and time_columns.are_other_times(each.tolist(), time.tolist()):
             raise Refused(
                 f"both {quoted(names[0])} and {quoted(name)} may hold the times; add "

@@ -4,9 +4,9 @@ import re
 from collections.abc import Sequence
 
 from convoy.errors import Refused
+from convoy.scenario.read.sheets.spreadsheet import Sheet
+from convoy.scenario.read.sheets.workbook import Stored, clear
 from convoy.scenario.read.tables.entry import Mark
-from convoy.scenario.read.tables.spreadsheet import Sheet
-from convoy.scenario.read.tables.workbook import Stored, clear
 from convoy.text import quoted
 
 MARKS: tuple[Mark, ...] = (".", ",")

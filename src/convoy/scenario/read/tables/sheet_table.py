@@ -5,14 +5,16 @@ import math
 import re
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures
 from convoy.scenario.model.definition import Series
+from convoy.scenario.read.sheets import cell_range
+from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.read.tables import (
-    cell_range,
     codes,
+    last_row,
     numerals,
     samples,
     stated_units,
@@ -21,13 +23,10 @@ from convoy.scenario.read.tables import (
 )
 from convoy.scenario.read.tables.entry import Mark, TableEntry
 from convoy.scenario.read.tables.samples import Samples
-from convoy.scenario.read.tables.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.read.tables.table_block import Block
 from convoy.text import quoted
 
 _WORD = re.compile(r"[\w°/]{2,}|%")
-_SHOWN_DIGITS = 1e-3  # a sheet adds up more digits than it shows
-_NO_CHANCE = 8  # so many numbers do not add up to the next one by chance, as 0, 1 and 2 do
 
 
 def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
@@ -54,10 +53,9 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
         name: _column(sheet, place, times_s, units[place], mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
-    if sheet.header.line and not cell_range.has_last_line(entry.range):  # a MAT-file's vectors have no lines
-        _refuse_summary(sheet, block, np.array(times_s), [each.values for each in columns.values()])
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
-    return samples.series(entry, columns, ends_count=True)
+    doubt = last_row.doubt(sheet, block, entry, list(columns.values()))
+    return replace(samples.series(entry, columns, ends_count=True), doubt=doubt)
 
 
 def _column(
@@ -129,38 +127,6 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
                 f"may hold the times; add time = {quoted(cells[block.time])} if this is one table, or "
                 f"time = {quoted(cells[place])} and {second} if that is a second one"
             )
-
-
-def _refuse_summary(
-    sheet: Sheet, block: Block, times_s: NDArray[np.float64], columns: list[NDArray[np.float64]]
-) -> None:
-    """A row of maxima repeats the last time, just as a jump does. A row of sums passes for a late sample."""
-    changed = [each for each in columns if len(each) > 1 and each[-1] != each[-2] and not np.isnan(each[-1])]
-    if not changed:
-        return
-    sums = [each for each in changed if _ends_in_sum(each)]
-    if times_s[-1] == times_s[-2]:
-        doubt, summary, sample = "repeats the last time with other values", "maxima", "a jump"
-    elif (_ends_in_sum(times_s) and (sums or _is_no_chance(times_s))) or any(map(_is_no_chance, sums)):
-        doubt, summary, sample = "holds the sum of the numbers above it", "sums", "a sample"
-    else:
-        return
-    top = min(row.line for row in (*sheet.above, sheet.header))  # a row of units may stand above
-    before, last = (cell_range.line_to_add(block.columns, top, row.line) for row in sheet.rows[-2:])
-    raise Refused(
-        f"line {sheet.rows[-1].line}: {doubt}; add {before} if it is a summary, such as a row of {summary}, "
-        f"or {last} if it is {sample}"
-    )
-
-
-def _ends_in_sum(numbers: NDArray[np.float64]) -> bool:
-    return math.isclose(numbers[-1], np.nansum(numbers[:-1]), rel_tol=_SHOWN_DIGITS, abs_tol=1e-12)
-
-
-def _is_no_chance(numbers: NDArray[np.float64]) -> bool:
-    """Whether the last one is a sum of many, and not of some that cancel each other."""
-    sizes = np.abs(np.nan_to_num(numbers))
-    return bool(np.count_nonzero(sizes[:-1]) >= _NO_CHANCE and sizes[-1] > sizes[:-1].max())
 
 
 def _refuse_change_of_unit(sheet: Sheet, block: Block) -> None:

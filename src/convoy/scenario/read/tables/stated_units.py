@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 from convoy.errors import Refused
 from convoy.scenario.model import measures
-from convoy.scenario.read.tables.spreadsheet import Row, Sheet, holds_number
-from convoy.scenario.read.tables.workbook import Stored
-from convoy.scenario.resolve import unit_words
+from convoy.scenario.quantities import unit_words
+from convoy.scenario.read.sheets.spreadsheet import Row, Sheet, holds_number
+from convoy.scenario.read.sheets.workbook import Stored
 from convoy.text import quoted
 
 _WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")

@@ -9,11 +9,12 @@ from typing import NamedTuple
 from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.model.definition import at
-from convoy.scenario.read.tables import cell_range, numerals, spreadsheet, stated_units, time_columns
+from convoy.scenario.quantities import unit_words
+from convoy.scenario.read.sheets import cell_range, spreadsheet
+from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet
+from convoy.scenario.read.sheets.workbook import Banner, clear
+from convoy.scenario.read.tables import numerals, stated_units, time_columns
 from convoy.scenario.read.tables.entry import TableEntry, by_name
-from convoy.scenario.read.tables.spreadsheet import COMMENT, Row, Sheet
-from convoy.scenario.read.tables.workbook import Banner, clear
-from convoy.scenario.resolve import unit_words
 from convoy.text import listed, quoted, suggestion
 
 _TOTAL = re.compile(r"(?i)((grand )?totals?|sum|summe|gesamt(summe|ergebnis)?):?")

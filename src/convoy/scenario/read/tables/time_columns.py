@@ -8,10 +8,10 @@ from collections.abc import Collection, Iterator, Sequence
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures
-from convoy.scenario.read.tables import numerals, stated_units
+from convoy.scenario.read.sheets.spreadsheet import LETTER, Sheet
+from convoy.scenario.read.sheets.workbook import Clock, Unclear
+from convoy.scenario.read.tables import numerals, other_columns, stated_units
 from convoy.scenario.read.tables.entry import Mark
-from convoy.scenario.read.tables.spreadsheet import LETTER, Sheet
-from convoy.scenario.read.tables.workbook import Clock, Unclear
 from convoy.text import quoted
 
 NAMES = ("time", "time_s", "zeit", "t")
@@ -120,8 +120,11 @@ def may_start_table(
     A clock that is headed like `time` must start alike. So must any column that `is_shorter` than the table,
     together with a used one.
     """
-    if unit and measures.usual(unit) and not is_unit(unit):
-        return False
+    heading = sheet.header.cells[place]
+    if other_columns.is_cost(heading):
+        return is_shorter
+    if other_columns.is_no_time(heading, unit):  # unless its cells say otherwise
+        return runs_apart(sheet, place, unit, mark, times_s, is_shorter)
     scale = measures.COMMON[measures.of_time(unit or "") or "s"].factor
     numbers, beside_s = [], []
     for row, own_s in zip(sheet.rows, times_s, strict=True):
@@ -132,7 +135,7 @@ def may_start_table(
                 break  # a wide log has many such columns
     if are_other_times(numbers, beside_s):
         return True
-    is_namesake = is_shorter or bool(_LIKE_TIME.match(sheet.header.cells[place]))
+    is_namesake = is_shorter or bool(_LIKE_TIME.match(heading))
     return runs_apart(sheet, place, unit, mark, times_s, is_namesake)
 
 
@@ -146,7 +149,7 @@ def runs_apart(
 ) -> bool:
     """Whether an unused column is a clock, by its cells or its heading, and parts from the table's times."""
     heading = sheet.header.cells[place]
-    if unit and measures.usual(unit) and not is_unit(unit):
+    if unit and measures.usual(unit) and not (is_unit(unit) or is_namesake):
         return False
     filled = [
         (row.cells[place], own_s)
@@ -167,6 +170,9 @@ def runs_apart(
     if not all(a <= b for a, b in itertools.pairwise(counts)):
         return False
     scale = epoch[0] if epoch else measures.COMMON[measures.of_time(named) or "s"].factor
+    if other_columns.is_cost(heading):  # it has a pace of its own, which tells only if it is another unit's
+        span_s, own = (counts[-1] - start) * scale, end_s - start_s
+        return any(own * each / 2 <= span_s <= own * each * 2 for each in (1e-9, 1e-6, 1e-3, 60, 3600))
     offset_s = 0 if is_namesake and not epoch else start_s - start * scale
     slack_s = max((end_s - start_s) / (len(counts) - 1) / 2, bool(epoch))  # half a row, or a whole second
     return any(

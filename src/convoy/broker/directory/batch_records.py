@@ -1,0 +1,261 @@
+"""Which batches there are, and on which brokers their logs belong. It is part of the directory."""
+
+from collections.abc import Mapping
+from itertools import islice
+from typing import Literal
+
+from msgspec import structs
+
+from convoy.broker.directory import batches
+from convoy.broker.directory.backlog import Backlog, Stage
+from convoy.broker.directory.batches import Batch, Slot
+from convoy.broker.directory.entries import (
+    Admitted,
+    Archived,
+    BrokerAdded,
+    BrokerLeaving,
+    BrokerRemoved,
+    Deleted,
+    Location,
+    LogsFound,
+    Paused,
+    SitesSet,
+)
+from convoy.broker.directory.running_time import RunningTime
+from convoy.wire.messages.requests import Act
+
+Fate = Literal["committed", "gone", "undecided"]
+
+
+def _first_act(acts: dict[str, dict[int | None, Act]], target: str) -> Act | None:
+    batch, index = batches.split(target)
+    of_batch = acts.get(batch, {})
+    return min(filter(None, [of_batch.get(index), of_batch.get(None)]), key=lambda act: act.at, default=None)
+
+
+class BatchRecords:
+    """The base of `Directory`, which passes it the entries about batches and brokers."""
+
+    def _clear_batches(self, founders: Mapping[str, Location]) -> None:
+        self.brokers = dict(founders)
+        self.brokers_version = 0
+        self.leaving: set[str] = set()
+        self.removed: set[str] = set()
+        self.settled_overrides = 0
+        self.counted_out: set[str] = set()  # removed brokers on which no later batch may have been placed
+        self.batches: dict[str, Batch] = {}  # oldest first; a deleted one stays, without its details
+        # Frees the disks of old batches, a gain that was not measured. Off, as a deletion cannot be undone.
+        # Set it once results are kept elsewhere. See journal/bugs/004-wrong-clock-deletes-results.md.
+        self.retention_days: float | None = None
+        self.rows_days: float | None = None
+        self.kept: dict[str, Act] = {}  # by batch
+        self.seals: dict[str, Archived] = {}  # of the archived batches
+        self._retention_overrides = 0
+        self.running_time = RunningTime()
+        self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
+        self.deletions: dict[str, dict[int | None, Act]] = {}
+        self.backlogs: dict[str, Backlog] = {}  # of the batches in which runs had to wait
+        self.pauses: dict[str, Act] = {}  # by batch
+        self._by_key: dict[tuple[str, str], str] = {}
+        self._abandoned: set[str] = set()
+        self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
+        self._inferred: dict[str, tuple[Batch, set[int]]] = {}  # with the runs that only seem deleted
+
+    # Batches
+
+    def retention_in_force(self, overrides: int) -> float | None:
+        """None if an override has come since it was set, as that may have undone a later setting."""
+        return self.retention_days if overrides <= self._retention_overrides else None
+
+    def batch_of_key(self, customer: str, key: str) -> Batch | None:
+        return self.batches.get(self._by_key.get((customer, key), ""))
+
+    def fate(self, run: str) -> Fate:
+        batch_id, index = batches.split(run)
+        batch = self.batches.get(batch_id)
+        if batch is None:
+            return "gone" if batch_id in self._abandoned else "undecided"
+        return "committed" if batch.packed and index not in self._deleted.get(batch_id, ()) else "gone"
+
+    def seal_of(self, log: str) -> Archived | None:
+        return self.seals.get(log.partition("-")[0])
+
+    def log_fate(self, log: str) -> Fate:
+        """Like `fate`, but an archived run's log is gone."""
+        return "gone" if self.seal_of(log) else self.fate(log)
+
+    def deleted_runs(self, batch: str) -> set[int]:
+        """Their indexes, in a batch that has others left."""
+        return self._deleted.get(batch, set())
+
+    def seemingly_deleted(self, batch: str) -> set[int]:
+        """The indexes of runs whose logs were dropped for a reason that a restore has erased."""
+        return self._inferred[batch][1] if batch in self._inferred else set()
+
+    def stage(self, log: str) -> Stage:
+        batch_id, index = batches.split(log)
+        backlog = self.backlogs.get(batch_id)
+        if backlog is None or index is None or index >= len(backlog.stages):
+            return Stage.OPEN
+        return Stage(backlog.stages[index])
+
+    def cancellation(self, run: str) -> Act | None:
+        return _first_act(self.cancellations, run)
+
+    def deletion(self, target: str) -> Act | None:
+        """Of a deleted run or batch. None if that was before names were recorded."""
+        return _first_act(self.deletions, target) or self.last_deletion(target)
+
+    def last_deletion(self, batch: str) -> Act | None:
+        return next(reversed(self.deletions.get(batch, {}).values()), None)
+
+    def runs_of(self, batch: Batch) -> list[str]:
+        """Those that are not deleted."""
+        deleted = self._deleted.get(batch.id, ())
+        return (
+            [run for index, run in enumerate(batch.run_ids()) if index not in deleted] if batch.packed else []
+        )
+
+    def logs_of(self, batch: Batch, waiting: bool = False) -> list[str]:
+        """Those of its runs, tables and parts that are not deleted. `waiting` adds runs that have none."""
+        if batch.id in self.seals:
+            return []
+        if (backlog := self.backlogs.get(batch.id)) and not waiting:
+            indexes = (i for i, stage in enumerate(backlog.stages) if Stage.ADMITTED <= stage < Stage.DELETED)
+            return [*batch.table_ids(), *(batches.run_id(batch.id, index) for index in indexes)]
+        return [*batch.table_ids(), *self.runs_of(batch)] if batch.packed else []
+
+    def is_table(self, log: str) -> bool:
+        """Of a committed log."""
+        batch_id, index = batches.split(log)
+        return index is not None and index >= self.batches[batch_id].runs
+
+    def count_runs(self, batch: Batch) -> int:
+        return batch.runs - len(self._deleted.get(batch.id, ())) if batch.packed else 0
+
+    def slot(self, run: str) -> tuple[Batch, Slot]:
+        """Of a committed run."""
+        batch_id, index = batches.split(run)
+        assert index is not None
+        batch, backlog = self.batches[batch_id], self.backlogs.get(batch_id)
+        return batch, batch.slot(index, backlog.members[index] if backlog and index < batch.runs else ())
+
+    def _admit(self, entry: Admitted | LogsFound | Paused) -> None:
+        if isinstance(entry, Paused):
+            if entry.act and self.fate(entry.batch) == "committed":
+                self.pauses.setdefault(entry.batch, entry.act)
+            else:
+                self.pauses.pop(entry.batch, None)
+        elif isinstance(entry, LogsFound):
+            for run in entry.runs:
+                if self.stage(run) < Stage.ADMITTED:
+                    batch, index = batches.split(run)
+                    self.backlogs[batch].move(index or 0, Stage.ADMITTED)
+        elif entry.overrides >= self.settled_overrides:
+            for batch, moves in entry.moves.items():
+                if backlog := self.backlogs.get(batch):
+                    # A broker's removal counts only the logs that were admitted before it began to leave.
+                    backlog.take(moves, set() if batch in self.pauses else set(self.staying()))
+
+    def _commit(self, batch: Batch) -> None:
+        if batch.id in self.batches or batch.id in self._abandoned:
+            return
+        if self.counted_out and any(self.counted_out.intersection(s.members) for s in batch.details.slots):
+            self._abandoned.add(batch.id)  # it was stored before a removal, which has not counted it
+        elif self._has_lost_its_room(batch):
+            self._abandoned.add(batch.id)  # its client tries again, and the disks are then looked at afresh
+        elif self._by_key.setdefault((batch.customer, batch.key), batch.id) == batch.id:
+            self.batches[batch.id] = batch
+            if batch.later:
+                self.backlogs[batch.id] = Backlog(batch)
+        else:
+            self._abandoned.add(batch.id)  # a retry through another broker got there first
+
+    def _has_lost_its_room(self, batch: Batch) -> bool:
+        """Whether batches that its broker had not counted may have taken it."""
+        if (use := batch.disk_use) is None:
+            return False
+        uncounted = islice(reversed(self.batches.values()), max(len(self.batches) - use.counted_batches, 0))
+        return sum(each.disk_use.most_bytes for each in uncounted if each.disk_use) > use.spare_bytes
+
+    def _seal(self, entry: Archived) -> None:
+        batch, last = entry.batch, self.seals.get(entry.batch)
+        if entry.replaces != (last and last.index):
+            return
+        if entry.was_found and self.seemingly_deleted(batch):
+            whole, found = self._inferred.pop(batch)
+            self._deleted[batch] = self._deleted.get(batch, set(range(whole.runs))) - found
+            self.batches[batch] = whole
+            self.backlogs.pop(batch, None)
+        if self.fate(batch) == "committed" and not self._spares(batch, entry.rows_days, self.rows_days):
+            self.seals[batch] = entry
+            if batch in self.backlogs and not self.backlogs[batch].is_over:  # an override has undone its end
+                del self.backlogs[batch]
+
+    def _delete(self, entry: Deleted) -> None:
+        batch = self.batches.get(entry.batch)
+        if batch is None:
+            return
+        named = set(range(batch.runs)) if entry.index is None else {entry.index}
+        if not entry.is_inferred:
+            self.seemingly_deleted(batch.id).difference_update(named)
+        if not batch.packed:
+            return
+        if entry.is_inferred:
+            self._inferred.setdefault(batch.id, (batch, set()))[1].update(named - self.deleted_runs(batch.id))
+        if entry.act:
+            self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
+        deleted = self._deleted.setdefault(batch.id, set())
+        if entry.index is not None:
+            deleted.add(entry.index)
+            if backlog := self.backlogs.get(batch.id):
+                backlog.move(entry.index, Stage.DELETED)
+        if entry.index is None or len(deleted) == batch.runs:
+            self.batches[batch.id] = structs.replace(batch, packed=b"")
+            del self._deleted[batch.id]
+            self.backlogs.pop(batch.id, None)
+            self.pauses.pop(batch.id, None)
+            if not self.seemingly_deleted(batch.id):
+                self.kept.pop(batch.id, None)
+            self.seals.pop(batch.id, None)
+            self.running_time.forget(batch.id)
+
+    def _spares(self, batch: str, days: float | None, setting: float | None) -> bool:
+        """Whether an entry is void that a retention of so many days has brought about."""
+        return days is not None and (days != setting or batch in self.kept)
+
+    # Brokers
+
+    def staying(self) -> dict[str, Location]:
+        """The brokers that are to hold logs."""
+        return {name: each for name, each in self.brokers.items() if name not in self.leaving}
+
+    def sites(self) -> dict[str, list[str]]:
+        """The brokers of each, with those that are leaving."""
+        sites: dict[str, list[str]] = {}
+        for name, each in sorted(self.brokers.items()):
+            if each.site:
+                sites.setdefault(each.site, []).append(name)
+        return sites
+
+    def machines(self) -> dict[str, str]:
+        """The machine of each broker that is to hold logs."""
+        return {name: each.machine for name, each in self.staying().items()}
+
+    def _change_brokers(self, entry: BrokerAdded | BrokerLeaving | BrokerRemoved | SitesSet) -> None:
+        if isinstance(entry, BrokerAdded):
+            if entry.name not in self.removed | self.leaving:
+                self.brokers[entry.name] = entry.location
+        elif isinstance(entry, BrokerLeaving):
+            for name in entry.name, *entry.others:
+                if name in self.brokers and len(self.staying()) > 1:
+                    self.leaving.add(name)
+        elif isinstance(entry, SitesSet):
+            for name, each in self.brokers.items():
+                self.brokers[name] = structs.replace(each, site=entry.sites.get(each.machine, each.site))
+        elif entry.name in self.leaving and entry.counted_batches in (None, len(self.batches)):
+            if entry.counted_batches is not None:
+                self.counted_out.add(entry.name)
+            self.leaving.remove(entry.name)
+            self.removed.add(entry.name)
+            del self.brokers[entry.name]

@@ -1,0 +1,141 @@
+"""Computes each unit again in a runner, from the inputs that the plain loop gave it, and compares the rows.
+
+Addresses and unset memory are the same in all runners, so no host can see that a model depends on them. They
+are others in the plain loop, which alone gives the result. See bug 1644 in journal/bugs.
+"""
+
+import math
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, cast
+
+from convoy.errors import ConvoyError
+from convoy.fmi.package.model import Model
+from convoy.fmi.run import contained
+from convoy.fmi.run.group import Group, ModelError
+from convoy.fmi.run.unit_process import Remote
+from convoy.fmi.runner.owner import CURRENT, Owner
+from convoy.reference.plain_loop import Make
+from convoy.scenario.model.plan import GroupSpec
+from convoy.scenario.semantics.initialisation import Care, Gaps
+
+_DIFFERS = (
+    "it does not repeat itself: a second computation gave other outputs from the same inputs. "
+    "It may use an address, an unset variable, a clock or its folder's name. "
+    "--once gives the rows of the first"
+)
+
+
+class _Repeated:
+    """Stands for the group of one unit, and notes its calls until `catch_up` makes them again."""
+
+    def __init__(self, name: str, first: Group | Remote, make_second: Callable[[], Group]) -> None:
+        self.difference: ModelError | None = None
+        self._name, self._first, self._make_second = name, first, make_second
+        self._second: Group | None = None
+        self._is_followed = True
+        self._initialising: list[Callable[[Group], object]] = []
+        self._inputs: list[bytes] = []
+        self._rows: list[bytes] = []  # not yet compared; at first they begin with row 0
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._first, name)
+
+    def read(self) -> tuple[bytes, bool]:
+        self._initialising.append(Group.read)
+        return self._first.read()
+
+    def set(self, inputs: bytes, gaps: Gaps) -> None:
+        self._initialising.append(lambda group: group.set(inputs, gaps))
+        self._first.set(inputs, gaps)
+
+    def start(self) -> bytes:
+        self._rows.append(self._first.start())
+        return self._rows[0]
+
+    def advance(self, inputs: bytes, count: int, budget_s: float) -> tuple[int, bytes]:
+        first = self._first
+        done, row = first.advance(inputs, count, budget_s)
+        self.failure, self.warned = first.failure, first.warned
+        if done and self._is_followed:
+            self._inputs.append(inputs)
+            self._rows.append(row)
+        return done, row
+
+    def catch_up(self) -> None:
+        """A unit that fails in a runner, or reaches outside it, finishes in no host's runner either."""
+        if not self._is_followed:
+            return
+        rows, inputs, self._rows, self._inputs = self._rows, self._inputs, [], []
+        try:
+            first_step, again = self._repeat(inputs)
+        except (ConvoyError, OSError):
+            self._let_go()
+            return
+        if not b"".join(rows).startswith(again):
+            at = next(at for at, row in enumerate(rows) if not again.startswith(row, at * len(row)))
+            self.difference = ModelError(self._name, first_step + at, "drifted", _DIFFERS)
+        if self.difference or (self._second and self._second.failure):
+            self._let_go()
+
+    def _repeat(self, inputs: list[bytes]) -> tuple[int, bytes]:
+        """The second computation's next rows, after the step of the first of them."""
+        if second := self._second:
+            first_step, rows = second.step + 1, b""
+        else:
+            self._second = second = self._make_second()
+            for call in self._initialising:
+                call(second)
+            first_step, rows = 0, second.start()
+        while inputs and not second.failure:
+            done, more = second.advance(b"".join(inputs), len(inputs), math.inf)
+            inputs, rows = inputs[done:], rows + more
+        return first_step, rows
+
+    def _let_go(self) -> None:
+        second, self._second, self._is_followed = self._second, None, False
+        if second:
+            with suppress(ConvoyError, OSError):
+                second.close()
+
+    def close(self) -> None:
+        self._first.close()
+        self._let_go()
+
+
+class SecondComputation:
+    """Of all the groups that `make` has given."""
+
+    def __init__(self, make: Make, threads: Executor) -> None:
+        self._make, self._threads = make, threads
+        self._units: dict[str, _Repeated] = {}  # of the last attempt at initialising
+        self._progress_fds: dict[str, int] = {}
+
+    def make(self, spec: GroupSpec, models: list[Model], folder: Path, fd: int, care: Care) -> Group | Remote:
+        first, name = self._make(spec, models, folder, fd, care), spec.units[0].name
+        if contained.obstacle(models[0]):
+            return first
+        if name not in self._progress_fds:
+            self._progress_fds[name] = os.dup(fd)
+        second = partial(contained.ContainedGroup, spec, models, folder, self._progress_fds[name], care)
+        self._units[name] = _Repeated(name, first, second)
+        return cast(Group, self._units[name])
+
+    def first_difference(self) -> ModelError | None:
+        """In the steps so far."""
+        list(self._threads.map(_Repeated.catch_up, self._units.values()))
+        found = (each.difference for each in self._units.values() if each.difference)
+        return min(found, key=lambda error: error.step, default=None)
+
+
+@contextmanager
+def second_computation(make: Make) -> Iterator[SecondComputation]:
+    """Its runners end with the threads that started them. What they print is dropped."""
+    owner, cores = Owner(), len(os.sched_getaffinity(0))
+    with open(os.devnull, "wb") as nowhere, ThreadPoolExecutor(cores, "", CURRENT.set, (owner,)) as threads:
+        owner.output_fds = nowhere.fileno(), nowhere.fileno()
+        yield SecondComputation(make, threads)

@@ -1,0 +1,84 @@
+"""An input table from a file of any kind, or from a scenario's constants."""
+
+import os
+import re
+from array import array
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from convoy.errors import Refused
+from convoy.scenario.model import limits
+from convoy.scenario.model.definition import Series, at
+from convoy.scenario.model.interface import Value
+from convoy.scenario.model.parameters import SPACED_QUANTITY
+from convoy.scenario.read.sheets import spreadsheet
+from convoy.scenario.read.tables import table_block
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.text import quoted
+
+_MDF_SUFFIXES = (".mf4", ".mdf")
+
+
+def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
+    """The named columns over time."""
+    is_mdf, is_mat = _is_mdf(entry.file), entry.file.suffix.lower() == ".mat"
+    for key, value in ("sheet", entry.sheet), ("range", entry.range):
+        if value is not None and (is_mdf or is_mat):
+            raise Refused(f"{entry.file}: is no spreadsheet, so it has no {key} {quoted(value)}")
+    if is_mdf:
+        from convoy.scenario.read.mdf import channels  # imports asammdf
+
+        return channels.read(entry, columns)
+    from convoy.scenario.read.tables import sheet_table  # imports numpy
+
+    if is_mat:
+        from convoy.scenario.read.tables import mat_file  # imports scipy
+
+        sheet, entry = mat_file.read(entry, columns), replace(entry, decimal=".")
+    else:
+        sheet = spreadsheet.read(
+            entry.file, table_block.heading_test(entry, columns), entry.sheet, entry.range
+        )
+        is_result = sheet.header.cells[0] == "time" and os.path.isfile(f"{entry.file}.manifest.json")
+        if is_result and not entry.time:
+            entry = replace(entry, time="time", time_unit=entry.time_unit or "s")
+    with at(str(entry.file)):
+        return sheet_table.read(sheet, entry, columns)
+
+
+def _is_mdf(path: Path) -> bool:
+    """Calibration tools save MDF 3 as .dat, and other tools text."""
+    if path.suffix.lower() == ".dat" and path.is_file():
+        with suppress(OSError), path.open("rb") as file:
+            return file.read(8) == b"MDF     "
+    return path.suffix.lower() in _MDF_SUFFIXES
+
+
+def constants(values: dict[str, Value], as_inputs: Collection[str] = ()) -> Series:
+    """A table of one row. Each value is a number, true, false, or a number and its unit, as in "20 degC"."""
+    numbers, units = array("d"), []
+    for name, value in values.items():
+        quantity = _quantity(value)
+        number = float(quantity[1]) if quantity else value
+        if not isinstance(number, int | float) or not abs(number) < limits.TABLE_MAGNITUDE:
+            raise Refused(
+                f'{quoted(name)}: must be a finite number, true, false or like "20 degC", not {quoted(value)}'
+            )
+        numbers.append(number)
+        units.append(quantity[2] if quantity else None)
+    return Series(
+        tuple(values), tuple(units), bytes(8), numbers.tobytes(), "hold", as_inputs=tuple(as_inputs)
+    )
+
+
+def unit_of_constant(value: Value) -> str | None:
+    return quantity[2] if (quantity := _quantity(value)) else None
+
+
+def _quantity(value: Value) -> re.Match[str] | None:
+    """In "1 500 rpm", the unit is not "500 rpm"."""
+    found = SPACED_QUANTITY.fullmatch(value) if isinstance(value, str) else None
+    return found if found and re.match(r"[^\d\s]|1$|1/", found[2]) else None

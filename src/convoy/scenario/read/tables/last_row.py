@@ -1,0 +1,64 @@
+"""Whether a table's last row may be a summary, which would pass for a jump or a late sample."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from convoy.scenario.model.definition import Doubt
+from convoy.scenario.read.sheets import cell_range
+from convoy.scenario.read.sheets.spreadsheet import Sheet
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.scenario.read.tables.samples import Samples
+from convoy.scenario.read.tables.table_block import Block
+
+# A sheet adds up more digits than it shows. Two cells that agree need not be as near as one alone.
+_NEAR, _ROUGHLY = 1e-3, 0.05
+_NO_CHANCE = 8  # so many values do not add up to the next one by chance, as 0, 1 and 2 do
+
+_Floats = NDArray[np.float64]
+
+
+def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples]) -> Doubt | None:
+    """There is none if the row only holds each value or continues its straight line."""
+    if len(sheet.rows) < 2 or not sheet.header.line or cell_range.has_last_line(entry.range):
+        return None  # a MAT-file's vectors have no lines
+    times_s = columns[0].times_s
+    changed = [each.values for each in columns if _turns(times_s, each.values)]
+    if not changed:
+        return None
+    if times_s[-1] == times_s[-2]:
+        cause, sample = "repeats the last time with other values, as a row of maxima does", "a jump"
+    elif any(_sums_up(times_s, each) for each in changed):
+        cause, sample = "holds the sum of the numbers above it", "a sample"
+    else:
+        return None
+    top = min(row.line for row in (*sheet.above, sheet.header))  # a row of units may stand above
+    without, whole = (cell_range.line_to_add(block.columns, top, row.line) for row in sheet.rows[-2:])
+    return Doubt(
+        float(min(times_s[:-1][~np.isnan(each[:-1])].max(initial=0) for each in changed)),
+        float(times_s[-1]),
+        f"{entry.file.name}: line {sheet.rows[-1].line}: {cause}; "
+        f"add {without} if it is a summary, or {whole} if it is {sample}",
+    )
+
+
+def _turns(times_s: _Floats, values: _Floats) -> bool:
+    if np.isnan(values[-1]) or values[-1] == values[-2]:
+        return False
+    spans_s, rises = np.diff(times_s[-3:]).tolist(), np.diff(values[-3:]).tolist()
+    return not (all(spans_s) and math.isclose(rises[0] / spans_s[0], rises[-1] / spans_s[-1]))
+
+
+def _sums_up(times_s: _Floats, values: _Floats) -> bool:
+    """From five rows on, the time is enough. Of four, 0, 10, 20, 30 and 0, 5, 55, 60 are ordinary."""
+    above, total_s = values[:-1][~np.isnan(values[:-1])], times_s[:-1].sum()
+    last, total = values[-1], above.sum()
+    if len(times_s) > 4 and math.isclose(times_s[-1], total_s, rel_tol=_NEAR):
+        return True
+    if math.isclose(times_s[-1], total_s, rel_tol=_ROUGHLY):
+        return any(
+            math.isclose(last, total / n, rel_tol=_ROUGHLY, abs_tol=1e-12) for n in (1, len(above) or 1)
+        )
+    is_no_chance = np.count_nonzero(above) >= _NO_CHANCE and abs(last) > np.abs(above).max()
+    return bool(is_no_chance) and math.isclose(last, total, rel_tol=_NEAR)  # beside a count of the rows

@@ -1,0 +1,20 @@
+"""Waiting for real processes, and looking into folders that they are changing."""
+
+import os
+import time
+from pathlib import Path
+
+
+def until(condition, timeout_s=120, gap_s=0.05):
+    """The condition's first true value."""
+    deadline_s = time.monotonic() + timeout_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline_s, f"not within {timeout_s} s"
+        time.sleep(gap_s)
+    return value
+
+
+def find(folder, pattern="*"):
+    """Like `rglob`, which raises an error if a host removes a folder meanwhile."""
+    paths = (Path(root, name) for root, folders, files in os.walk(folder) for name in (*folders, *files))
+    return (path for path in paths if path.match(pattern))
