@@ -7,7 +7,7 @@ from msgspec import structs
 from convoy.broker.cluster.config import check_location
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
-from convoy.broker.directory import entries
+from convoy.broker.directory import answers, entries
 from convoy.broker.directory.entries import Location
 from convoy.errors import Refused
 from convoy.text import listed, quoted, suggestion
@@ -21,7 +21,7 @@ def add(cluster: Cluster, request: admin.AddBroker) -> Proposal:
     location = _location(directory.brokers, request)
     check_location(name, location)
     if name in directory.removed | directory.leaving | cluster.logs.written_off():
-        raise Refused(f"{name} was removed, and a broker's name is never used again; choose a new one")
+        raise Refused(answers.removed_text(name))
     for other, known in directory.staying().items():
         if other != name and known.address == location.address:
             raise Refused(f"{other} has the address {location.address}; remove it first, or choose another")

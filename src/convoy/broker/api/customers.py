@@ -6,7 +6,6 @@ current, except where a method is told otherwise.
 """
 
 import statistics
-import time
 from collections import Counter
 from collections.abc import Iterable
 from itertools import chain, islice
@@ -16,7 +15,7 @@ import msgspec
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
-from convoy.broker.directory import batches
+from convoy.broker.directory import answers, batches
 from convoy.broker.directory.backlog import STATES, Stage
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.catalogue_limit import supplier_of
@@ -82,10 +81,7 @@ class CustomerRequests:
     def _existing(self, customer: str | None, target: str) -> list[str]:
         if runs := self._find(customer, target):
             return runs
-        if act := self._directory.deletion(target):
-            moment = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(act.at))
-            raise Refused(f"{target} was deleted by {act.by}, at {moment}")
-        raise Refused(f"{target} was deleted")
+        raise Refused(answers.deleted_text(self._directory, target))
 
     # Status
 
@@ -329,9 +325,7 @@ class CustomerRequests:
             return Proposal(
                 Kept(batch, None), f"the retention applies to {batch} again, counted from its end"
             )
-        seal = self._directory.seals.get(batch)
-        remark = ", but its rows are gone already" if seal and not seal.has_rows else ""
-        return Proposal(Kept(batch, self._act(who)), f"{batch} is kept until somebody deletes it{remark}")
+        return Proposal(Kept(batch, self._act(who)), answers.kept_text(self._directory, batch))
 
     async def prepare_pause(self, who: Identity, request: rq.Pause) -> Proposal:
         batch = self._whole_batch(who, request.target, done := "resumed" if request.resumes else "paused")

@@ -3,7 +3,7 @@
 from convoy.broker.api.members import token_digest
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
-from convoy.broker.directory import entries
+from convoy.broker.directory import answers, entries
 from convoy.errors import Refused
 from convoy.text import quoted
 from convoy.wire.messages import requests as rq
@@ -52,6 +52,6 @@ class Tokens:
         if sum(each.owner == who for each in visible.values()) >= _MOST_TOKENS:
             raise Refused(f"{who.name} has {_MOST_TOKENS} tokens; revoke one first")
         if (sha256 := token_digest(request.token_sha256)) in self._cluster.directory.tokens:
-            raise Refused("that token exists; make another")
+            raise Refused(answers.TOKEN_EXISTS)
         token = Token(token_id(sha256), who, request.scope, now_s + request.days * DAY_S, request.label)
         return Proposal(entries.TokenMade(sha256, token, self._cluster.logs.waivers))

@@ -7,6 +7,7 @@ every broker.
 from collections import deque
 from collections.abc import Mapping
 
+from convoy.broker.directory.answers import outcome_of
 from convoy.broker.directory.batch_records import BatchRecords
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.entries import (
@@ -88,13 +89,7 @@ class Directory(BatchRecords):
     def apply(self, index: int, entry: AnyEntry) -> Effect | None:
         """Returns what took effect, for the broker to act on."""
         self.version = index
-        effect: Effect | None
-        if not isinstance(entry, Decided):
-            effect = entry
-        elif not self._is_too_late(entry) and self.decisions.decide(index, entry.claim, entry.outcome):
-            effect = entry.effect
-        else:
-            effect = Abandoned(entry.effect.id) if isinstance(entry.effect, Batch) else None
+        effect = self._decide(entry) if isinstance(entry, Decided) else entry
         if isinstance(effect, Deleted) and self._spares(
             effect.batch, effect.retention_days, self.retention_days
         ):
@@ -102,6 +97,12 @@ class Directory(BatchRecords):
         if effect is not None:
             self._take_effect(effect)
         return effect
+
+    def _decide(self, entry: Decided) -> Effect | None:
+        outcome = outcome_of(entry, self, self.tokens)
+        if not self._is_too_late(entry) and self.decisions.decide(self.version, entry.claim, outcome):
+            return None if outcome.refused else entry.effect
+        return Abandoned(entry.effect.id) if isinstance(entry.effect, Batch) else None
 
     def _is_too_late(self, entry: Decided) -> bool:
         who, revoked = entry.by, self.identities.revoked_since(entry.revocations)
