@@ -20,7 +20,7 @@ from convoy.scenario.resolve import checks
 from convoy.scenario.resolve.checks import Cells, Probe, Watch
 from convoy.scenario.resolve.settings import basis, settings
 from convoy.scenario.semantics.table_sampling import all_rows
-from convoy.wire.messages.verdicts import Case, CheckResult, FigureResult, Judgement, Plot
+from convoy.wire.messages.verdicts import JUDGE_VERSION, Case, CheckResult, FigureResult, Judgement, Plot
 
 CHUNK_ROWS = 4096
 _PLOT_POINTS = 400
@@ -37,7 +37,7 @@ def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
     """Adds to the notes, which stay right if it is interrupted."""
     rules = plan.rules if case.rules is None else case.rules
     limits, figures, refusal = checks.resolve_each(plan, rules)
-    found = Judgement(plan.step_s, settings(plan), basis=basis(plan))
+    found = Judgement(plan.step_s, settings(plan), basis=basis(plan), judge=JUDGE_VERSION)
     if refusal:  # a limit that is broken stays so, whatever is wrong with another rule
         found.error, found.refused = str(refusal), True
     if case.survey:

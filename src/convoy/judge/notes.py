@@ -1,4 +1,7 @@
-"""What a judge has worked out about a run. Saved rows never change, so notes can be missing but not stale."""
+"""What a judge has worked out about a run.
+
+Saved rows never change, and only the code that wrote a note accepts it. So notes are never stale.
+"""
 
 import contextlib
 from pathlib import Path
@@ -11,7 +14,8 @@ from convoy.judge.tally import Envelope, Summary, Tally
 from convoy.scenario.resolve.checks import Probe, Watch
 from convoy.wire.messages.verdicts import Case, Judgement
 
-_FORMAT = 2  # raise it when notes change in shape or meaning; the older ones then count as missing
+_SOURCE = Path(__file__).parents[1]
+_JUDGING_CODE = ("judge/*.py", "scenario/**/*.py", "wire/messages/verdicts.py")
 _CHECKSUM_BYTES = 8
 
 
@@ -36,12 +40,13 @@ class NoteStore:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
+        self._code_digest = _code_digest()
 
     def load(self, case: Case) -> Judgement | Notes:
         """The judgement, if this is what was last asked of the run."""
         with contextlib.suppress(OSError):
             data = self._path(case).read_bytes()
-            if data[:_CHECKSUM_BYTES] == _checksum(case, body := data[_CHECKSUM_BYTES:]):
+            if data[:_CHECKSUM_BYTES] == self._checksum(case, body := data[_CHECKSUM_BYTES:]):
                 file = msgspec.msgpack.decode(body, type=_File)
                 if file.judgement and msgspec.msgpack.encode(file.case) == msgspec.msgpack.encode(case):
                     return file.judgement
@@ -52,11 +57,15 @@ class NoteStore:
         body = msgspec.msgpack.encode(_File(case, judgement, msgspec.Raw(msgspec.msgpack.encode(notes))))
         with contextlib.suppress(OSError):  # a full disk costs only time
             self._path(case).parent.mkdir(parents=True, exist_ok=True)
-            self._path(case).write_bytes(_checksum(case, body) + body)
+            self._path(case).write_bytes(self._checksum(case, body) + body)
 
     def _path(self, case: Case) -> Path:
         return self._folder / case.run.partition("-")[0] / case.run
 
+    def _checksum(self, case: Case, body: bytes) -> bytes:
+        return xxhash.xxh3_64_digest(case.run.encode() + body, seed=self._code_digest)
 
-def _checksum(case: Case, body: bytes) -> bytes:
-    return xxhash.xxh3_64_digest(case.run.encode() + body, seed=_FORMAT)
+
+def _code_digest() -> int:
+    files = sorted(file for pattern in _JUDGING_CODE for file in _SOURCE.glob(pattern))
+    return xxhash.xxh3_64_intdigest(b"".join(file.read_bytes() for file in files))

@@ -10,7 +10,7 @@ import itertools
 from collections.abc import Callable, Generator
 from typing import Any
 
-from msgspec import Raw, msgpack
+from msgspec import Raw, Struct, msgpack, structs
 
 from convoy.broker.archive.reader import rows_are_gone
 from convoy.broker.base.tasks import Future
@@ -19,10 +19,11 @@ from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model import limits
 from convoy.scenario.resolve import checks
 from convoy.scenario.resolve.settings import basis, settings
+from convoy.text import listed
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.peers import Judge, Recall
-from convoy.wire.messages.verdicts import Case, Judgement
+from convoy.wire.messages.verdicts import JUDGE_VERSION, Case, Judgement
 
 FOLLOW_S = 0.5
 _JUDGING_S = 140.0  # a client waits a little longer
@@ -34,6 +35,32 @@ _SURVEYED_STEPS = 16_384  # a shorter run is read quickly enough when somebody a
 _LOOKS_A_SLICE = 100
 _LOOKS_A_PERIOD = 400
 _JOB_BYTES_A_SLICE = 256 << 10
+_FIRST_JUDGES_EDITION = 2  # of plans. Judge 1 did not always name itself, but no older one met such a plan.
+
+
+class _Signature(Struct):
+    """Enough of a `Judgement` to tell whose it is."""
+
+    judge: int = 0
+
+
+_decode_signature = msgpack.Decoder(_Signature | None).decode
+
+
+def _is_current(judgement: Raw) -> bool:
+    signature = _decode_signature(judgement)
+    return signature is not None and signature.judge >= JUDGE_VERSION
+
+
+def _withdrawn(kept: Judgement) -> Judgement:
+    """An older judge's numbers, without its verdicts."""
+    broken = [check.name for check in kept.checks if not check.passed]
+    error = (
+        "it cannot be judged again, as its rows are gone; these numbers are from an older release, "
+        f"which found {listed(broken) or 'no limit'} broken and may have been wrong"
+    )
+    unjudged = [structs.replace(check, passed=None) for check in kept.checks]
+    return structs.replace(kept, checks=unjudged, error=error, refused=True)
 
 
 def _nobody(case: Case) -> Future[Judgement]:
@@ -94,7 +121,8 @@ class Verdicts:
             for peer, own in by_judge.items()
         ]
         for own, answer in asked:
-            found.update(zip((case.run for case in own), await answer or (), strict=False))
+            recalled = zip(own, await answer or (), strict=False)
+            found.update((case.run, each) for case, each in recalled if _is_current(each))
         return [found.get(case.run) for case in cases]
 
     async def known_here(self, cases: list[Case]) -> list[Raw | Judgement | None]:
@@ -118,7 +146,12 @@ class Verdicts:
                     if len(record.data) <= _JOB_BYTES_A_SLICE:
                         job = msgpack.decode(record.data, type=Job)
                         if not (job.shared or job.plan.needs):
-                            found[run] = Judgement(job.plan.step_s, settings(job.plan), basis=basis(job.plan))
+                            found[run] = Judgement(
+                                job.plan.step_s,
+                                settings(job.plan),
+                                basis=basis(job.plan),
+                                judge=JUDGE_VERSION,
+                            )
                     yield len(record.data)
         return found
 
@@ -136,16 +169,28 @@ class Verdicts:
         ):
             answer = await cluster.peers.ask(peer, Judge(case), Judgement, _JUDGING_S)
             if answer is not None and (answer.refused or not answer.error):
-                break
+                if peer == cluster.name or answer.judge >= JUDGE_VERSION:
+                    break
+                answer = None  # that broker may not have been upgraded yet
         return answer or Judgement(error="its judge does not answer")
 
     async def _kept_figures(self, case: Case) -> Judgement:
         try:
             if case.rules is not None:
                 raise rows_are_gone(case.run)
-            return msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
+            kept = msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
+            if (kept.checks or kept.figures) and await self._judge_of(case.run, kept) < JUDGE_VERSION:
+                return _withdrawn(kept)
+            return kept
         except ConvoyError as error:
             return Judgement(error=str(error), refused=isinstance(error, Refused))
+
+    async def _judge_of(self, run: str, kept: Judgement) -> int:
+        """The oldest version that an archived judgement may be from."""
+        if kept.judge:
+            return kept.judge
+        job = msgpack.decode(await self._cluster.archive.member("job", run), type=Job)
+        return int(job.plan.edition >= _FIRST_JUDGES_EDITION)
 
     async def follow(self) -> None:
         """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""

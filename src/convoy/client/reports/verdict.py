@@ -56,7 +56,7 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
     if not whole:
         reasons.append(f"it {unfinished(run.state, run.error)}" if reasons or not run.error else run.error)
     elif not reasons:
-        empty = (check.name for check in judgement.checks if check.passed is None)
+        empty = (check.name for check in judgement.checks if check.worst is None)
         reasons = [f"{name}: the run ended before its span began" for name in empty]
         if reasons or judgement.error:
             verdict = "not judged"

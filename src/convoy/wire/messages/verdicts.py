@@ -7,6 +7,9 @@ from msgspec import Struct, field
 from convoy.scenario.model.rules import Rules
 from convoy.scenario.resolve.settings import Basis
 
+JUDGE_VERSION = 1
+"""Raise it when a stored run's checks or figures would come out otherwise. Earlier verdicts are then void."""
+
 
 class Case(Struct):
     """What a judge is asked."""
@@ -60,3 +63,4 @@ class Judgement(Struct):
     error: str | None = None  # why some or all are missing
     refused: bool = False  # so that asking again will not help
     basis: Basis = field(default_factory=Basis)  # of the settings
+    judge: int = 0  # its JUDGE_VERSION, or 0 if it did not say
