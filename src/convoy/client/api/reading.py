@@ -11,7 +11,7 @@ from convoy.client.base.parallel import in_parallel
 from convoy.client.base.wording import unfinished
 from convoy.errors import Refused, Unavailable
 from convoy.wire.messages import requests
-from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.status import ENDED, RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.batches.batch_table import BatchTable
@@ -46,7 +46,7 @@ class Reading(Following):
 
         start_s, stop_s = (None if each is None else float(each) for each in (start_s, stop_s))
         selection = Selection(patterns_of(signals), start_s, stop_s, operator.index(every))
-        status = run if isinstance(run, RunStatus) else self.run(run)
+        status = run if isinstance(run, RunStatus) and run.state in ENDED else self.run(run)
         deadline_s = time.monotonic() + self.session.timeout_s
         while status.saved_step is None:
             if not status.is_out_of_reach:

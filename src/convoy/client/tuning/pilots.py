@@ -79,7 +79,7 @@ class Pilot:
         if self.step > 0 and have <= min(self.step, most):
             step_s = self.scenario.step_s
             result = self._client.result(
-                self.status, start_s=have * step_s, stop_s=most * step_s, partial=True
+                self.status, start_s=have * step_s, stop_s=min(self.step, most) * step_s, partial=True
             )
             table = pa.Table.from_batches(result.batches(), result.schema).combine_chunks()
             for name in table.column_names[1:] if len(table) else ():
