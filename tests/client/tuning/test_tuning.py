@@ -136,7 +136,7 @@ def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
 
 
 def pilot(step, is_whole, **rows):
-    status = SimpleNamespace(steps=step if is_whole else 1000, error=None)
+    status = SimpleNamespace(steps=step if is_whole else 1000, error=None, warnings={}, stopped_by=None)
     state = {"step": step, "is_whole": is_whole, "is_done": is_whole, "status": status, "steps_per_s": 0}
     return SimpleNamespace(**state, rows=lambda plan: dict(rows), judged=lambda step: Judgement())
 

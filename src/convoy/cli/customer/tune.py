@@ -34,7 +34,7 @@ def tune(
         typer.Option(
             "--except",
             metavar="NAME",
-            help="An output, a pattern or a figure that may move further. Repeatable.",
+            help="An output, a pattern, a figure or a check that may move further. Repeatable.",
         ),
     ] = None,
     minutes: Annotated[float, typer.Option(min=0.1, max=1440, help="The most that it takes.")] = 15,
@@ -171,7 +171,7 @@ def _remarks(found: Findings) -> Iterator[str]:
 def _advice(found: Findings, folder: Path) -> Iterator[str]:
     if near := scatter.each_once(found.excesses, is_scatter=True):
         yield ""
-        for kind in "output", "figure":
+        for kind in "output", "figure", "check":
             if own := [str(each) for each in near if each.error.kind == kind]:
                 yield f"Within scatter, {count(len(own), kind)}: {listed(own, _SHOWN_ERRORS)}."
     if far := scatter.each_once(found.excesses, is_scatter=False):

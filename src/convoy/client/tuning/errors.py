@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 from convoy.scenario.model.interface import FLOATS
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.resolve import checks
+from convoy.scenario.resolve.checks import Watch
+from convoy.wire.messages.status import RunStatus
 from convoy.wire.messages.verdicts import Judgement
 
 FIGURE_SHARE = 0.1  # of the tolerance
@@ -28,9 +30,12 @@ Rows = dict[str, Values]
 
 
 class Error(Struct, frozen=True):
-    """An output's RMS over its range, a figure's change over its size, or 1 for another verdict."""
+    """An output's RMS over its range, a figure's change over its size, or 1 for another verdict.
 
-    kind: Literal["output", "figure", "verdict"]
+    A check's is the change of its worst value over its size, or of its first breach over the run's length.
+    """
+
+    kind: Literal["output", "figure", "check", "verdict"]
     name: str
     signal: str
     share: float
@@ -38,7 +43,7 @@ class Error(Struct, frozen=True):
 
     def of(self, tolerance: float) -> float:
         """Above 1 it is too large."""
-        if self.kind == "verdict":
+        if self.kind == "verdict" or math.isnan(self.share):
             return math.inf if self.share else 0.0
         return self.share * self.growth / (tolerance * (FIGURE_SHARE if self.kind == "figure" else 1))
 
@@ -51,7 +56,7 @@ def in_words(error: Error) -> str:
     if error.kind == "verdict":
         return f"the verdict of {error.name}"
     later = f" (heading for {percent(error.share * error.growth)})" * (error.growth > 1.05)
-    return f"{error.name} by {percent(error.share)}{later}"
+    return f"{'the check ' * (error.kind == 'check')}{error.name} by {percent(error.share)}{later}"
 
 
 def beyond(
@@ -72,11 +77,18 @@ class Extent(NamedTuple):
 
 
 def extent(values: Values) -> Extent:
-    finite = np.where(np.isfinite(values), values, 0.0)
-    return Extent(float(np.ptp(finite, axis=0).max(initial=0)), float(np.abs(finite).max(initial=0)))
+    return Extent(*(float(each.max(initial=0)) for each in _extents(values)))
 
 
-def length(rows: Rows) -> int:
+def _extents(values: Values) -> tuple[Values, Values]:
+    """Each element's range and size, by its finite values."""
+    is_finite = np.isfinite(values)
+    high = values.max(axis=0, where=is_finite, initial=-np.inf)
+    low = values.min(axis=0, where=is_finite, initial=np.inf)
+    return np.maximum(high - low, 0.0), np.maximum(np.maximum(high, -low), 0.0)
+
+
+def length(rows: Mapping[str, Values]) -> int:
     return min(map(len, rows.values()), default=0)
 
 
@@ -92,8 +104,8 @@ def distance(before: Values, after: Values, least_range: float = LEAST_RANGE) ->
     count = min(len(before), len(after))
     with np.errstate(all="ignore"):
         apart = np.where(before[:count] == after[:count], 0.0, after[:count] - before[:count])
-        finite = np.where(np.isfinite(before), before, 0.0)
-        ranges = np.maximum(np.ptp(finite, axis=0), least_range * np.abs(finite).max(axis=0))
+        ranges, sizes = _extents(before)
+        ranges = np.maximum(ranges, least_range * sizes)
         rms = np.sqrt(np.square(apart).mean(axis=0))
         return float(np.where(rms == 0, 0.0, rms / ranges).max(initial=0))
 
@@ -129,16 +141,44 @@ def of_outputs(
 
 
 def of_rules(plan: Plan, before: Judgement, after: Judgement, rows: Mapping[str, Values]) -> Iterator[Error]:
-    """A figure that is a value of a signal may be near 0 by chance, so that signal's range counts too."""
+    """A value of a signal may be near 0 by chance, so its size is at least that signal's range."""
+    limits, figures = checks.resolve(plan, plan.rules)
     for old, new in zip(before.checks, after.checks, strict=True):
-        yield Error("verdict", old.name, plan.rules.checks[old.name].signal, float(old.passed != new.passed))
-    watches = checks.resolve(plan, plan.rules)[1]
+        signal = plan.rules.checks[old.name].signal
+        is_alike = (old.passed, old.worst is None) == (new.passed, new.worst is None)
+        yield Error("verdict", old.name, signal, float(not is_alike))
+        share = _change(old.worst, new.worst, _range(plan, limits[old.name], rows))
+        if old.first_step is not None and new.first_step is not None:
+            share = max(share, _change(old.first_step, new.first_step, length(rows)))
+        if share:
+            yield Error("check", old.name, signal, share)
     for was, now in zip(before.figures, after.figures, strict=True):
-        figure, share = plan.rules.figures[was.name], 0.0 if was.value == now.value else math.inf
-        if share and was.value is not None and now.value is not None:
-            size, column = abs(was.value), checks.column_name(figure.signal, rows)
-            if figure.take in ("min", "max", "final", "mean") and not figure.minus and column in rows:
-                factor = (watches[was.name].conversion or (1.0, 0.0))[0]
-                size = max(size, abs(factor) * extent(rows[column]).range)
-            share = abs(now.value - was.value) / size if size else math.inf
-        yield Error("figure", was.name, figure.signal, share)
+        figure, watch, least_size = plan.rules.figures[was.name], figures[was.name], 0.0
+        if figure.take in ("min", "max", "final", "mean") and not figure.minus:
+            least_size = abs((watch.conversion or (1.0, 0.0))[0]) * _range(plan, watch, rows)
+        yield Error("figure", was.name, figure.signal, _change(was.value, now.value, least_size))
+
+
+def of_remarks(before: RunStatus, after: RunStatus) -> Iterator[Error]:
+    """What a report says of two whole runs, beside their checks and figures."""
+    for unit in sorted(before.warnings.keys() ^ after.warnings.keys()):
+        yield Error("verdict", f"whether {unit} warns", "", 1.0)
+    if before.stopped_by != after.stopped_by:
+        yield Error("verdict", "what ends the run", "", 1.0)
+
+
+def _change(was: float | None, now: float | None, least_size: float) -> float:
+    if was == now:
+        return 0.0
+    if was is None or now is None or not 0 < (size := max(abs(was), least_size)) < math.inf:
+        return math.inf
+    return abs(now - was) / size
+
+
+def _range(plan: Plan, watch: Watch, rows: Mapping[str, Values]) -> float:
+    """Of the narrowest element of a rule's signal, or 0 if that is no output."""
+    cells = watch.probe.signal
+    for column in plan.columns:
+        if 0 <= (first := cells.first - column.cell) < column.variable.cells and column.name in rows:
+            return float(_extents(rows[column.name][:, first : first + cells.count])[0].min())
+    return 0.0

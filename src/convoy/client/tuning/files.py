@@ -1,7 +1,7 @@
 """Copies of scenario files with a `[tuning]` at their end. Their comments and layout stay."""
 
 import os
-from collections.abc import Collection, Iterator, MutableMapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, MutableMapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -43,7 +43,9 @@ def write(source: Path, text: str, folder: Path, tables: Collection[str], ending
     """`text` is what the source held when it was loaded. Its paths lead to the same files from the folder."""
     document = tomlkit.parse(text)
     for holder, key in _paths(document, {name.casefold() for name in tables}):
-        name = str(holder[key])
+        name = (
+            str(holder[key]).replace("\\", "/") if isinstance(key, int) else str(holder[key])
+        )  # as in a sweep
         if not os.path.isabs(os.path.expanduser(name)):
             file = source.parent / name
             holder[key] = os.path.relpath(file.parent.resolve() / file.name, folder.resolve())
@@ -71,8 +73,20 @@ def _paths(document: MutableMapping[str, Any], tables: Collection[str]) -> Itera
     ):
         if key in holder:
             yield holder, key
-    for name, value in sweep.get("grid", {}).items():
-        for rest, axis in value.items() if isinstance(value, MutableMapping) else [("", value)]:
-            owner, _, what = f"{name}.{rest}".rstrip(".").casefold().partition(".")
-            if owner.strip() in tables and what.strip() == "file":
-                yield from ((axis, place) for place in range(len(axis)))
+    for entry, wanted in (
+        (sweep.get("grid", {}), "file"),
+        (sweep.get("sample", {}).get("draw", {}), "file.values"),
+    ):
+        for name, files in _dotted(entry):
+            owner, _, rest = name.casefold().partition(".")
+            if owner in tables and rest == wanted:
+                yield from ((files, place) for place in range(len(files)))
+
+
+def _dotted(table: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """The document's own values, so that they can be changed, by their dotted names."""
+    for name, value in table.items():
+        if isinstance(value, Mapping):
+            yield from ((f"{name}.{rest}", each) for rest, each in _dotted(value))
+        else:
+            yield name, value

@@ -54,7 +54,10 @@ class _Trial(NamedTuple):
     def telling(self, tolerance: float, slack: float) -> list[list[Error]]:
         """A short stretch overstates a figure's error, which then counts from `slack` times its limit."""
         least = 0 if all(each.is_whole for each in self.pilots) else slack
-        return [[e for e in own if e.kind != "figure" or e.of(tolerance) >= least] for own in self.errors]
+        return [
+            [e for e in own if e.kind not in ("figure", "check") or e.of(tolerance) >= least]
+            for own in self.errors
+        ]
 
 
 def tune(

@@ -48,9 +48,10 @@ class Untuned:
         free: list[set[str]] = []
         for plan in plans[: len(chosen)]:
             types.append({each.name: each.variable.type for each in plan.columns if each.unit in plan.units})
-            figures = {name for each in plans for name in each.rules.figures}.intersection(excepted)
+            named = {name for each in plans for name in (*each.rules.figures, *each.rules.checks)}
+            rules = named.intersection(excepted)
             with at(plan.name):
-                free.append(figures | patterns.select([e for e in excepted if e not in figures], types[-1]))
+                free.append(rules | patterns.select([e for e in excepted if e not in rules], types[-1]))
         if earlier := self._pilots.earlier(recorded, plans[len(chosen) :]):
             say(f"Finished runs give the untuned rows of {listed(earlier)}.")
         scouted, plain = (self._pilots.start("untuned", recorded, scouts) for scouts in (True, False))

@@ -16,6 +16,7 @@ from convoy.client.tuning.pilots import Pilot
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import FLOATS
 from convoy.scenario.model.plan import Plan
+from convoy.scenario.resolve.checks import column_name
 
 
 class Yardstick(NamedTuple):
@@ -24,7 +25,7 @@ class Yardstick(NamedTuple):
     scenario: Scenario
     plan: Plan  # which keeps every connected output too
     types: dict[str, str]  # of the kept outputs
-    excepted: set[str]  # the outputs and figures that may move further
+    excepted: set[str]  # the outputs, figures and checks that may move further
     as_submitted: Pilot  # with scouts, for its pace
     exact: Pilot  # for its rows
     stand_in: Pilot | None = None
@@ -49,6 +50,8 @@ class Yardstick(NamedTuple):
         return [replace(each, growth=1.0) for each in found]
 
     def _is_excepted(self, error: Error) -> bool:
+        if error.kind == "check" and column_name(error.signal, self.excepted) in self.excepted:
+            return True
         return error.kind != "verdict" and error.name in self.excepted
 
     def errors_of(self, pilot: Pilot, is_final: bool = False) -> list[Error]:
@@ -72,10 +75,12 @@ class Yardstick(NamedTuple):
 
     def _of_end(self, pilot: Pilot) -> list[Error]:
         """When a stop ends a run counts as a figure."""
+        both_ended = self.furthest.is_whole and pilot.is_whole
+        remarks = list(errors.of_remarks(self.furthest.status, pilot.status)) if both_ended else []
         first = min(self.furthest, pilot, key=lambda each: each.step)
         if not (first.is_whole and (apart := abs(pilot.step - self.furthest.step))):
-            return []
-        return [Error("figure", errors.END, "", apart / self.furthest.step)]
+            return remarks
+        return [Error("figure", errors.END, "", apart / self.furthest.step), *remarks]
 
     def checked(self, pilot: Pilot, tolerance: float, chosen_by_step: int) -> Checked:
         every, noise = (
