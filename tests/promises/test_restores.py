@@ -91,7 +91,8 @@ def test_restored_machines_wait_for_a_host_which_knows_even_with_its_data_emptie
     forget_receipts(cluster)
     restore(cluster)
     denied = lab.convoy("results", run, "-o", "after.csv", "--profile", "leaver.toml")
-    assert denied.returncode == 1 and "missing: s-1" in " ".join(denied.stderr.split())
+    assert denied.returncode == 1 and "most hosts to dial" in " ".join(denied.stderr.split())
+    assert "missing: s-1" in cluster.ask(rq.GetBrokers())[0].doubt
     cluster.fleet.start("s")
     assert halts(cluster)
 
@@ -168,7 +169,8 @@ def test_a_host_that_could_not_keep_its_receipts_vouches_for_no_restore(lab, fla
     cluster.fleet.start("s")
     cluster.fleet.wait_ready("s")
     denied = lab.convoy("status", run)
-    assert denied.returncode == 1 and "missing: s-1" in " ".join(denied.stderr.split()), denied.stderr
+    assert denied.returncode == 1 and "most hosts to dial" in " ".join(denied.stderr.split()), denied.stderr
+    assert "missing: s-1" in cluster.ask(rq.GetBrokers())[0].doubt
 
 
 def test_an_override_after_a_restore_needs_access_to_a_brokers_machine(lab):

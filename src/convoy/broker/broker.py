@@ -278,7 +278,7 @@ class Broker:
             state = "disk failed" if failing else "stopping"
         if self._logs.losses:
             if self.name not in self._peers.beats or self.state != "data lost":
-                logger.error("%s", halt.explanation(self._logs))
+                logger.error("%s", halt.explanation(self._logs, for_operator=True))
             state = "data lost"
         hosts = self._masters.hosts
         reach = (sum(map(hosts.reachable, set(self._hosts.values()))), len(self._hosts))

@@ -64,7 +64,8 @@ def test_a_batch_that_a_restore_has_lost_is_not_denied_and_frees_its_hosts_after
     cluster.run(3)
     restore(cluster, backups)
     reply = cluster.ask(rq.GetStatus([run]))
-    assert not reply.refused and "of the directory was saved" in reply.text
+    assert not reply.refused and "the brokers have halted" in reply.text
+    assert "of the directory was saved" in cluster.ask(rq.GetBatches(), who=OPERATOR).text
     cluster.run(2)
     accept(cluster)
     cluster.until(lambda: not any(host.agent.copies for host in cluster.hosts.values()), 40)

@@ -24,6 +24,11 @@ def assert_waits(cluster, request, words="waiting for most hosts"):
         assert isinstance(reply, rq.Failure) and not reply.refused and words in reply.text, reply
 
 
+def assert_halted(cluster, request, evidence):
+    assert_waits(cluster, request, "the brokers have halted")
+    assert all(evidence in cluster.ask(rq.GetBatches(), name, OPERATOR).text for name in cluster.live())
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_restored_machines_deny_nothing_while_the_hosts_are_away_and_halt_when_they_are_back(seed):
     cluster, _ = with_known_hosts(seed)
@@ -128,7 +133,7 @@ def test_a_clients_receipt_shows_a_loss_of_which_no_host_knows():
     cluster["b3"].broker.receipts.check(Receipts([receipt]))
     assert not cluster.ask(rq.GetStatus([run]), "b3").refused
     cluster.run(5)
-    assert_waits(cluster, rq.GetStatus([run]), "of the directory was saved")
+    assert_halted(cluster, rq.GetStatus([run]), "of the directory was saved")
 
 
 def test_a_loss_shows_even_if_another_entry_has_taken_its_epoch_and_index(monkeypatch):
@@ -488,7 +493,7 @@ def assert_halted_unless_whole(cluster, runs, is_whole):
     if is_whole:
         assert {status.state for status in cluster.status(runs)} == {"finished"}
     else:
-        assert_waits(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")
+        assert_halted(cluster, rq.GetStatus(runs[:1], current=True), "came back with empty or old data")
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -52,7 +52,7 @@ def states(cluster, runs, at=None):
 
 
 def why_it_stays(cluster, name, at):
-    [row] = [row for row in cluster.demand(rq.GetBrokers(), at).brokers if row.name == name]
+    [row] = [row for row in cluster.demand(rq.GetBrokers(), at, OPERATOR).brokers if row.name == name]
     return row.waits_because
 
 

@@ -101,14 +101,15 @@ class Dispatcher:
 
         Gives the doubt that such a request meets.
         """
-        operating = who.role == "operator" and self.operators.is_served_in_doubt(request)
+        is_operator = who.role == "operator"
+        operating = is_operator and self.operators.is_served_in_doubt(request)
         if operating or isinstance(request, rq.GetBrokers) or _asks_why(request):
             await self._startup_check.settle()
         else:
-            await self._startup_check.require_no_doubt()
+            await self._startup_check.require_no_doubt(for_operator=is_operator)
         if self._logs.losses and not isinstance(request, _WHILE_HALTED):
-            raise Unavailable(halt.explanation(self._logs))
-        return self._startup_check.doubt()
+            raise Unavailable(halt.explanation(self._logs, is_operator))
+        return self._startup_check.doubt(is_operator)
 
     async def _serve(self, who: Identity, request: admin.AnyRequest, gone: Gone) -> rq.Reply:
         if who.role not in PEOPLE:

@@ -64,6 +64,7 @@ class OperatorRequests:
         self._told_stores: tuple[list[str], list[str]] = [], []  # as its last statement of a loss named them
 
     def brokers(self, current: bool, for_operator: bool = False) -> rq.BrokerList:
+        """What anyone may know of the brokers. Whatever can name a company or a run is added for operators."""
         rows = []
         for name, location in sorted(self._directory.brokers.items()):
             row = rq.BrokerStatus(name, location.public_address or location.address, location.machine, "down")
@@ -73,19 +74,22 @@ class OperatorRequests:
             if beat := self._cluster.peers.beats.get(name):
                 row.state, row.masters, row.logs = beat.state, beat.masters, beat.logs
                 row.free_bytes, row.slow = beat.free_bytes, beat.slow
-                row.archive_trouble = (beat.archive_trouble or None) if for_operator else None
             rows.append(row)
-        delays = (beat.removal_delay for beat in self._cluster.peers.beats.values())
-        delay = next(filter(None, delays), None)
-        for row in rows:
-            row.waits_because = delay if row.leaving else None
         days = self._directory.retention_in_force(self._cluster.logs.overrides)
         suspended = None if days else self._directory.retention_days
-        removed = sorted(self._directory.removed)
-        doubt, shares = self._startup_check.doubt(), dict(self._directory.shares)
-        listing = rq.BrokerList(rows, not current, days, doubt, suspended, removed, shares=shares)
+        doubt, removed = self._startup_check.doubt(for_operator), sorted(self._directory.removed)
+        listing = rq.BrokerList(rows, not current, days, doubt, suspended, removed, is_whole=for_operator)
         listing.rows_retention_days = days and self._directory.rows_days
+        if for_operator:
+            self._add_for_operator(listing)
         return listing
+
+    def _add_for_operator(self, listing: rq.BrokerList) -> None:
+        beats, listing.shares = self._cluster.peers.beats, dict(self._directory.shares)
+        delay = next(filter(None, (beat.removal_delay for beat in beats.values())), None)
+        for row in listing.brokers:
+            row.waits_because = delay if row.leaving else None
+            row.archive_trouble = (beats[row.name].archive_trouble or None) if row.name in beats else None
 
     def is_served_in_doubt(self, request: admin.AnyRequest) -> bool:
         """The rest waits: these brokers may be written off, or have forgotten the caller's revocation."""

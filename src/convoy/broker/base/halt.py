@@ -12,9 +12,11 @@ _POLL_S = 0.05
 _SHOWN_LOSSES = 8
 
 
-def explanation(logs: Logs) -> str:
+def explanation(logs: Logs, for_operator: bool = False, run: str = "") -> str:
+    """The evidence may name any company's runs, so others get only what is about the `run` that they ask of."""
+    evidence = (f": {each}" for each in logs.losses if for_operator or f"run {run} " in each)
     return (
-        f"the brokers have halted, because saved data may be missing: {logs.losses[0]}. "
+        f"the brokers have halted, because saved data may be missing{next(evidence, '')}. "
         "An operator must restore it or accept the loss; `convoy broker override` says more"
     )
 

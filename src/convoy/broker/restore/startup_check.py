@@ -152,7 +152,7 @@ class StartupCheck:
             self.end()
         elif self._tasks.now_s > since_s + _PATIENCE_S and not self._reported:
             self._reported = True
-            log.error("%s", self.doubt())
+            log.error("%s", self.doubt(for_operator=True))
 
     async def _brokers_vouch(self) -> bool:
         cluster, tasks = self._cluster, self._tasks
@@ -180,7 +180,7 @@ class StartupCheck:
         suppliers = self._cluster.directory.suppliers.closings.values()
         return {host for each in suppliers for host in each.lasting if each.statements[host].terms}
 
-    def doubt(self) -> str | None:
+    def doubt(self, for_operator: bool = False) -> str | None:
         """Why this broker serves nobody. One that has no majority says that instead, where it can."""
         if self.state == "sure" or self._logs.losses:
             return None
@@ -189,7 +189,9 @@ class StartupCheck:
         if self._state == "absent" and self._is_alone():
             return None
         known = self._known_hosts()
-        awaited = f"most hosts to dial (missing: {listed(sorted(known - self._heard))})"
+        awaited = "most hosts to dial"
+        if for_operator:  # their names show which suppliers the cluster has
+            awaited += f" (missing: {listed(sorted(known - self._heard))})"
         peers = listed(self._logs.waiting_for(DIRECTORY)) or "each other"
         return (
             "the brokers cannot tell whether their data is current, as most of them have restarted or were "
@@ -203,9 +205,9 @@ class StartupCheck:
         while self.doubt() and self._tasks.now_s < min(until_s, self._since_s + _PATIENCE_S):
             await self._tasks.sleep(_POLL_S)
 
-    async def require_no_doubt(self, limit_s: float = _PATIENCE_S) -> None:
+    async def require_no_doubt(self, limit_s: float = _PATIENCE_S, for_operator: bool = False) -> None:
         await self.settle(limit_s)
-        if doubt := self.doubt():
+        if doubt := self.doubt(for_operator):
             raise Unavailable(doubt)
 
     async def find_shown_entries(self) -> None:

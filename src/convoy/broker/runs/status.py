@@ -264,7 +264,7 @@ class Surveyor:
         status = outline(self._directory, run)
         members = self._logs.members(run) or self._directory.slot(run)[1].members
         status.waiting_for = sorted(members or self._directory.brokers)  # a run that waits has none yet
-        status.notes = [f"It waits for an operator: {halt.explanation(self._logs)}."]
+        status.notes = [f"It waits for an operator: {halt.explanation(self._logs, run=status.id)}."]
         return status
 
     def _remember(self, run: str, data: bytes) -> None:

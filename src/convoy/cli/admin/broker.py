@@ -284,7 +284,10 @@ def share(
     if company and weight is not None:
         _order(profile, admin.SetShare(company, weight))
         return
-    shares = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList).shares
+    reply = _ask(profile, rq.GetBrokers(current=True), rq.BrokerList)
+    if not reply.is_whole:
+        raise Refused("only an operator may see the shares")
+    shares = reply.shares
     for name in [company] if company else sorted(shares):
         say(f"{name}: {shares.get(name, 1):g}")
     if not company:

@@ -290,6 +290,9 @@ class BrokerList(Reply):
     survives: Survival | None = None  # if it was asked for, and the brokers can tell
     shares: dict[str, float] = {}  # of the companies that were given one
     rows_retention_days: float | None = None
+    is_whole: bool = (
+        True  # only an operator gets `shares`, and a broker's `waits_because` and `archive_trouble`
+    )
 
 
 class GetJob(Request):
