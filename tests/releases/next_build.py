@@ -58,7 +58,7 @@ def _reserve(self, broker, place, plain=Agent._reserve):
     plain(self, broker, replace(place, spec=replace(place.spec, units=tuple(all))))
 Agent._reserve = _reserve""",
     "wire/messages/offers.py": """
-def in_parts(offer, plain=in_parts, replace=msgspec.structs.replace):
+def with_needs(offer, plain=with_needs, replace=msgspec.structs.replace):
     marked = (replace(m.interface, doubled=m.interface.name == "novel") for m in offer.models)
     return plain(replace(offer, models=[replace(m, interface=i) for m, i in zip(offer.models, marked)]))""",
     "broker/submit/resolving.py": """

@@ -59,11 +59,11 @@ class Side:
             rq.GetStatus(), rq.GetStatus(["last"]), rq.GetStatus([run]), rq.GetStatus([batch], summary=True),
             rq.GetBatches(True), rq.GetModels(), rq.GetHosts(), rq.GetBrokers(survival=True), rq.GetJob(run),
             rq.GetBrokers(current=True), rq.GetRows(run), rq.GetRunIds(batch), rq.GetTable(run, 0),
-            rq.GetVerdicts({run: 0}, at_hand=True), rq.GetTicket(), rq.GetTokens(), rq.Check(packed, jobs=True),
+            rq.GetVerdicts({run: 0}, at_hand=True), rq.GetTicket(), rq.Check(packed, jobs=True),
             rq.Check(pack_scenarios([toys.ring([about.host[:-3]], 5)])), rq.Submit("same", packed),
             rq.Keep(batch), rq.Pause(batch, resumes=True), rq.Cancel(run), rq.Delete(f"{batch}-1"),
             rq.MakeToken(about.token, "read", 1, "again"), rq.RevokeToken(token_id(about.token)[:-1]),
-            admin.GetMembers(), admin.Override([]),
+            rq.GetTokens(), admin.GetMembers(), admin.Override([]),
         ]  # fmt: skip
 
     def ask_everything(self, other):

@@ -483,7 +483,7 @@ class Broker:
             self._tasks.spawn(self._inputs.serve(host, message)).then(partial(self._shell.to_host, host.name))
             return
         if type(message) is OfferPart:
-            self.cluster.catalogue.gather(host.company, host.name, message.models)
+            self.cluster.catalogue.offers.gather(host.company, host.name, message.models)
             return
         if type(message) is Offer:
             message = self.cluster.catalogue.hear(host.company, host.name, message)

@@ -6,7 +6,7 @@ import logging
 import msgspec
 
 from convoy.broker.base.tasks import Future
-from convoy.broker.submit.resolving import Finished, Order, Piece, Stopped
+from convoy.broker.submit.resolving import Finished, Order, Piece, Stopped, Uses
 from convoy.wire.jobs.child import frame
 from convoy.wire.jobs.parent import read_frame, start_child
 from convoy.wire.link.background import Background
@@ -110,7 +110,7 @@ class _Resolution:
             if self._child:
                 log.error("a resolver has ended", extra={"reason": repr(error)})
             piece = Stopped(f"the process that resolves scenarios failed ({error})", refused=False)
-        if self._child and isinstance(piece, Finished):
+        if self._child and isinstance(piece, Finished | Uses):
             self._resolvers.give_back(self._child)
             self._child = None
         coming.set(piece)

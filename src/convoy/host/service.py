@@ -42,7 +42,7 @@ from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
 from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
-from convoy.wire.messages.offers import in_parts
+from convoy.wire.messages.offers import in_parts, with_needs
 from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.stepping import ForCopy, Guess, Inputs, ToHost
 from convoy.wire.trust.identity import Barred, Credentials
@@ -126,7 +126,7 @@ class Service:
             self._offers[link] = offer
             link.on_room = partial(self._resume, link)
         else:
-            for part in in_parts(offer):
+            for part in in_parts(with_needs(offer)):
                 link.send_bulk(part)
 
     def _resume(self, link: Link) -> None:

@@ -49,7 +49,7 @@ def test_an_oversized_model_is_left_out_of_an_offer_which_counts_only_once_it_is
     *parts, last = in_parts(Offer([*bad, *large], 1.0, 1))
     catalogue = Catalogue(Directory({}))
     for part in parts:
-        catalogue.gather("ash", "ash-1", part.models)
+        catalogue.offers.gather("ash", "ash-1", part.models)
     assert len(parts) == 3 and not catalogue.visible(None)
     outputs = msgpack.encode([(each.name, each.shape, each.cells) for each in toys.interface("ash").outputs])
     dropped = {"inputs": (), "outputs": (), "parameters": (), "customers": ()}
@@ -62,7 +62,7 @@ def test_an_oversized_model_is_left_out_of_an_offer_which_counts_only_once_it_is
 
 def test_a_part_of_an_offer_is_forgotten_with_its_link():
     catalogue = Catalogue(Directory({}))
-    catalogue.gather("ash", "ash-1", [model("withdrawn")])
+    catalogue.offers.gather("ash", "ash-1", [model("withdrawn")])
     catalogue.offer("ash-1", [])
     assert catalogue.hear("ash", "ash-1", Offer([], 1.0, 1)).models == []
 

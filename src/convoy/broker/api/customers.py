@@ -217,16 +217,20 @@ class CustomerRequests:
         own = (batch for batch in directory.batches.values() if customer in (None, batch.customer))
         return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
-    def models(self, customer: str | None, request: rq.GetModels) -> rq.Models:
-        catalogue, visible, size_bytes, next_model = self._cluster.catalogue, {}, 0, None
-        for model, versions in catalogue.visible(customer).items():
+    async def models(self, customer: str | None, request: rq.GetModels) -> rq.Models:
+        catalogue, page, size_bytes, next_model = self._cluster.catalogue, [], 0, None
+        for model in catalogue.open_to(customer):
             if size_bytes > PAGE_BYTES:
                 next_model = model
                 break
             if model >= request.first:
-                # Raw is sent as it is, and the client decodes an Interface.
-                visible[model] = [cast(Interface, msgspec.Raw(version)) for version in versions]
-                size_bytes += sum(map(len, catalogue.versions(model)))
+                page.append(model)
+                size_bytes += catalogue.size_bytes(model)
+        await catalogue.apply_terms(self._cluster.tasks, page)
+        visible = {  # Raw is sent as it is, and the client decodes an Interface.
+            model: [cast(Interface, msgspec.Raw(version)) for version in versions]
+            for model, versions in catalogue.visible(customer, set(page)).items()
+        }
         return rq.Models(
             [versions[0] for versions in visible.values()],
             {model: catalogue.hosts_offering(model) for model in visible},
@@ -244,7 +248,7 @@ class CustomerRequests:
         return {model: statistics.median(each) for model, each in costs_s.items()}
 
     def hosts(self, customer: str | None) -> rq.Hosts:
-        suppliers = set(map(supplier_of, self._cluster.catalogue.visible(customer)))
+        suppliers = set(map(supplier_of, self._cluster.catalogue.open_to(customer)))
         hosts = self._cluster.masters.hosts.status()
         return rq.Hosts([host for host in hosts if customer is None or host.supplier in suppliers])
 

@@ -120,8 +120,6 @@ class Dispatcher:
         if self.stopping and isinstance(request, rq.Submit):
             raise Unavailable("it is stopping")
         startup_check = await self._require_standing(who, request)
-        if isinstance(request, rq.Submit | rq.Check | rq.GetModels | rq.GetHosts):
-            await self._cluster.catalogue.apply_terms(self._tasks)
         doubt = await read_barrier.establish(self._cluster.directory_log, request, gone)
         if doubt is None and not isinstance(request, admin.Override):
             await self._startup_check.find_shown_entries()
@@ -158,7 +156,7 @@ class Dispatcher:
             case rq.GetBatches():
                 return customers.batches(customer, request)
             case rq.GetModels():
-                return customers.models(customer, request)
+                return await customers.models(customer, request)
             case rq.GetHosts():
                 return customers.hosts(customer)
             case rq.GetBrokers():

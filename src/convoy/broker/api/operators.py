@@ -64,7 +64,7 @@ class OperatorRequests:
         self._told_stores: tuple[list[str], list[str]] = [], []  # as its last statement of a loss named them
 
     def brokers(self, current: bool, for_operator: bool = False) -> rq.BrokerList:
-        """What anyone may know of the brokers. Whatever can name a company or a run is added for operators."""
+        """What anyone may know of the brokers. What can name a company or a run is added for operators."""
         rows = []
         for name, location in sorted(self._directory.brokers.items()):
             row = rq.BrokerStatus(name, location.public_address or location.address, location.machine, "down")

@@ -13,7 +13,7 @@ _SHOWN_LOSSES = 8
 
 
 def explanation(logs: Logs, for_operator: bool = False, run: str = "") -> str:
-    """The evidence may name any company's runs, so others get only what is about the `run` that they ask of."""
+    """The evidence may name any company's runs, so others get only what is about their own `run`."""
     evidence = (f": {each}" for each in logs.losses if for_operator or f"run {run} " in each)
     return (
         f"the brokers have halted, because saved data may be missing{next(evidence, '')}. "

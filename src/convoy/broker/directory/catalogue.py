@@ -5,6 +5,7 @@ import logging
 from collections import ChainMap, Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
 from itertools import chain, islice
+from operator import is_not
 from typing import NamedTuple
 
 import msgspec
@@ -12,6 +13,7 @@ import msgspec
 from convoy.broker.base.tasks import Tasks
 from convoy.broker.directory import catalogue_limit
 from convoy.broker.directory.entries import ModelKnown
+from convoy.broker.directory.offer_store import OfferStore, Version
 from convoy.broker.directory.state import Directory
 from convoy.broker.directory.statements import Statements
 from convoy.errors import Refused
@@ -20,24 +22,15 @@ from convoy.scenario.model.interface import Interface
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import EVERYONE, Names, Terms, narrowed
 from convoy.wire.messages.hosting import Offer, Offered
-from convoy.wire.messages.offers import (
-    MAX_MODELS,
-    MAX_WHOLE_STATEMENT_BYTES,
-    Malformed,
-    OfferBudget,
-    kept,
-    weigh,
-)
+from convoy.wire.messages.offers import MAX_MODELS, MAX_WHOLE_STATEMENT_BYTES
 
 logger = logging.getLogger(__name__)
-
-Version = bytes
-"""An encoded Interface. Comparing these is quick, and holds even where a start value is NaN."""
 
 _Entry = tuple[str, Version, bool]  # of an offer: model, version, current
 
 _REMEMBERED_VERSIONS = 8
 _SLICE_BYTES = 256 << 10
+_decode_customers = msgspec.msgpack.Decoder(Names | None).decode
 
 
 class _Narrowed(NamedTuple):
@@ -77,6 +70,7 @@ class _Build(msgspec.Struct):
 
     sha256: str
     platform: str
+    customers: msgspec.Raw = msgspec.Raw(msgspec.msgpack.encode(None))
 
 
 class Catalogue:
@@ -85,11 +79,9 @@ class Catalogue:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self.statements = Statements(directory)
+        self.offers = OfferStore()
         self._narrowed: dict[Version, tuple[tuple[Terms, ...], _Narrowed | None]] = {}
         self._builds: dict[Version, _Build] = {}  # as `versions` compares them several times a second
-        self._budgets: dict[
-            str, tuple[OfferBudget, list[_Entry]]
-        ] = {}  # by host: what has come of its next offer
         self._offers: dict[str, list[_Entry]] = {}  # by host
         self._current: dict[str, Counter[Version]] = {}  # by model: how many hosts call a version current
         self._offered: dict[str, Counter[Version]] = {}
@@ -110,31 +102,22 @@ class Catalogue:
         """Every model that was ever offered, whether or not its hosts are still there."""
         return ChainMap(self._directory.suppliers.models, self._pending)
 
-    def gather(self, supplier: str, host: str, models: list[Offered]) -> None:
-        """Takes a part of an offer, less models past a limit. Raises Refused for what no host sends."""
-        (budget, entries), problems = self._budgets.setdefault(host, (OfferBudget(), [])), []
-        for offered in models:
-            interface = offered.interface
-            if interface.supplier != supplier:
-                raise Refused(f"a host of {supplier} offered a model of {quoted(interface.supplier)}")
-            try:
-                size_bytes = weigh(interface)
-                budget.add(kept(offered), size_bytes)
-                entries.append(_entry(offered))
-            except Malformed:
-                raise
-            except Refused as error:
-                problems.append(f"{quoted(interface.name)}: {error}")
-        if problems:
-            logger.warning("%d models of %s are left out, such as %s", len(problems), host, problems[0])
+    def _recorded(self, model: str) -> tuple[Version, ...]:
+        """The directory's versions. It is made to share those on offer, so each is compared only once."""
+        models, supplier = self._directory.suppliers.models, catalogue_limit.supplier_of(model)
+        shared = tuple(self.offers.shared(supplier, version) for version in models.get(model, ()))
+        if any(map(is_not, shared, models.get(model, ()))):
+            models[model] = shared
+        return shared
 
     def hear(self, supplier: str, host: str, last: Offer) -> Offer:
         """Takes the end of an offer, and gives the whole, with each model as it is `Kept`."""
         limits.require(
             len(msgspec.msgpack.encode(last.statement)), MAX_WHOLE_STATEMENT_BYTES, "bytes of policy"
         )
-        self.gather(supplier, host, last.models)
-        budget, entries = self._budgets[host]
+        self.offers.gather(supplier, host, last.models)
+        whole = self.offers.finish(host)
+        entries = [(offered.interface.model, version, offered.current) for offered, version in whole]
         if last.statement:
             self.statements.hear(supplier, host, last.statement)
         before = self._offers.get(host, [])
@@ -146,14 +129,15 @@ class Catalogue:
         self._withdrawn |= {version for _, version, _ in before}
         self._withdrawn &= {
             version
-            for model, versions in self._directory.suppliers.models.items()
-            for version in versions
+            for model in self._directory.suppliers.models
+            for version in self._recorded(model)
             if version not in self._offered.get(model, ())
         }
-        return msgspec.structs.replace(last, models=budget.models)
+        return msgspec.structs.replace(last, models=[offered for offered, _ in whole])
 
     def offer(self, host: str, models: list[Offered]) -> None:
         """Replace what a host offers. A lost host offers nothing."""
+        self.offers.forget(host)
         self._replace(host, [_entry(offered) for offered in models])
 
     def note_draining(self, host: str, draining: bool) -> None:
@@ -166,7 +150,6 @@ class Catalogue:
         self._drained = Counter(version for _, version, current in offers if current)
 
     def _replace(self, host: str, entries: list[_Entry], unready: Container[str] = ()) -> None:
-        self._budgets.pop(host, None)
         self._coming.pop(host, None)
         self._unoffered.pop(host, None)
         for model, _, _ in self._offers.get(host, ()):
@@ -184,7 +167,7 @@ class Catalogue:
         unrecorded = (self._pending.keys() | self._current.keys()) - self._directory.suppliers.models.keys()
         self._pending = dict(catalogue_limit.fitting(self._offered_first(unrecorded)))
         held = {v for table in (self._offered, self._known) for versions in table.values() for v in versions}
-        self._narrowed = {version: each for version, each in self._narrowed.items() if version in held}
+        self._narrowed = {version: self._narrowed[version] for version in held if version in self._narrowed}
         self._builds = {version: self._builds[version] for version in held if version in self._builds}
 
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, catalogue_limit.Versions]]:
@@ -215,7 +198,7 @@ class Catalogue:
         (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
         are draining, it yields to the same build on a host that would take a run.
         """
-        known = self._directory.suppliers.models.get(model, ())
+        known = self._recorded(model)
         votes = self._current.get(model)
         if votes and known and model in self._stand_ins:
             votes = votes - self._outdated(model, self._build(known[0]))
@@ -235,7 +218,8 @@ class Catalogue:
 
     def _decoded(self, version: Version) -> _Build:
         if version not in self._builds:
-            self._builds[version] = msgspec.msgpack.decode(version, type=_Build)
+            self._builds[version] = build = msgspec.msgpack.decode(version, type=_Build)
+            build.customers = build.customers.copy()  # or it would keep this copy of the version alive
         return self._builds[version]
 
     def _terms(self, model: str, version: Version) -> tuple[tuple[Terms, ...], tuple[Terms, ...]]:
@@ -285,10 +269,33 @@ class Catalogue:
         }
         return bool(missing & self._withdrawn) or (bool(holders) and holders <= self._offers.keys())
 
-    async def apply_terms(self, tasks: Tasks) -> None:
+    def open_to(self, customer: str | None) -> list[str]:
+        """The models that `visible` may give, in order. This decodes no variables."""
+        models, held_by = (
+            sorted(self._known.keys() | self._current.keys()),
+            functools.cache(self.statements.held),
+        )
+
+        def is_open(model: str) -> bool:
+            supplier, _, name = model.partition("/")
+            if (held := held_by(supplier)) is not None and name not in held:
+                return False  # no host holds it any more, so nobody could take back what it last allowed
+            return any(admits(model, version) for version in self.versions(model)[:1])
+
+        def admits(model: str, version: Version) -> bool:
+            own = _decode_customers(self._decoded(version).customers)
+            lists = [own, *(each.customers for each in chain(*self._terms(model, version)))]
+            return all(names is None or customer in names or EVERYONE in names for names in lists)
+
+        return models if customer is None else list(filter(is_open, models))
+
+    def size_bytes(self, model: str) -> int:
+        return sum(map(len, self.versions(model)))
+
+    async def apply_terms(self, tasks: Tasks, models: Iterable[str]) -> None:
         """Does in slices what the next `visible` would do at once, which for large models takes seconds."""
         size_bytes = 0
-        for model in sorted(self._known.keys() | self._current.keys()):
+        for model in models:
             for version in self.versions(model):
                 before = self._narrowed.get(version)
                 self._narrow(model, version)
@@ -297,17 +304,15 @@ class Catalogue:
                     size_bytes = 0
                     await tasks.pause()
 
-    def visible(self, customer: str | None) -> dict[str, list[Version]]:
+    def visible(self, customer: str | None, among: Container[str] | None = None) -> dict[str, list[Version]]:
         """By model, the versions that a customer may see, the current one first. None sees all.
 
         All its supplier's closings hold, whichever host made the offer.
         """
-        visible, held_by = {}, functools.cache(self.statements.held)
-        for model in sorted(self._known.keys() | self._current.keys()):
-            supplier, _, name = model.partition("/")
-            held = held_by(supplier)
-            if customer is not None and held is not None and name not in held:
-                continue  # no host holds it any more, so nobody could take back what it last allowed
+        visible = {}
+        for model in self.open_to(customer):
+            if among is not None and model not in among:
+                continue
             versions = [self._narrow(model, version) for version in self.versions(model)]
             shared = [v for v in versions if v and v.is_open(customer)]
             if shared and shared[0] is versions[0]:

@@ -61,6 +61,7 @@ class Order(Struct):
     packs_jobs: bool  # for a check that sends them back
     at_once: int = limits.SCENARIOS  # the first so many get their logs now, and the others wait
     unoffered: dict[str, int] = {}  # by model: the reason
+    others: list[str] = []  # the customer's models that are not in `models`
 
 
 class Resolved(Struct, gc=False):
@@ -81,6 +82,12 @@ class Resolved(Struct, gc=False):
         return Slot(
             self.name, self.steps, size_bytes, members, units, self.has_rules, self.memory_bytes, self.loops
         )
+
+
+class Uses(Struct, tag=True):
+    """The only piece, if the batch uses any of the order's `others`: the models that a new order needs."""
+
+    models: list[str]
 
 
 class Digest(Struct, tag=True):
@@ -123,7 +130,7 @@ class Stopped(Struct, tag=True):
     refused: bool = True  # or else another broker may do better
 
 
-Piece = Digest | Runs | Part | Tables | Finished | Stopped
+Piece = Uses | Digest | Runs | Part | Tables | Finished | Stopped
 
 
 def pieces(order: Order) -> Iterator[Piece]:
@@ -180,7 +187,7 @@ class _Resolver:
             if lacking := min(wanted.intersection(self._order.unoffered) - models.keys(), default=None):
                 with at(scenario.origin):
                     raise Refused(unoffered.explain(lacking, self._order.unoffered[lacking]))
-            offered += [_named(model) for model in models if model not in wanted]
+            offered += [_named(model) for model in sorted({*models, *self._order.others} - wanted)]
         return _with_needs(
             resolve_all([scenario], offered, self._order.costs_s)[0], scenario, offered
         ), offered
@@ -231,6 +238,15 @@ def _waiting_runs(runs: Iterator[_Run]) -> Iterator[Part]:
 
 def _pieces(order: Order) -> Iterator[Piece]:
     parcel = unpack_scenarios(order.scenarios)
+    if order.others:
+        scenarios, known = (
+            map(parcel.bare_scenario, range(len(parcel.entries))),
+            {*order.models, *order.others},
+        )
+        used = known.intersection(unit.model for each in scenarios for unit in each.units.values())
+        if not used <= order.models.keys():
+            yield Uses(sorted(used))
+            return
     if order.batch:
         yield Digest(_digest(parcel))
     resolver, stored_bytes = _Resolver(order, parcel), 0

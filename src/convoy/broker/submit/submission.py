@@ -12,8 +12,10 @@ A try that never gets to 3 leaves logs that belong to no batch; `Held.sweep` fre
 import logging
 import secrets
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
 from random import Random
 from typing import NamedTuple, Protocol
 
@@ -39,6 +41,7 @@ from convoy.broker.submit.resolving import (
     Runs,
     Stopped,
     Tables,
+    Uses,
     parts,
 )
 from convoy.broker.upkeep.orphans import ORPHAN_S
@@ -63,6 +66,7 @@ _RESOLVING_S = 135.0  # a client waits only a little longer
 _SLICE_RUNS = 16
 _SLICE_BYTES = 4 << 20
 _SLICE_MODELS = 8
+_CATALOGUE_BYTES = 2 << 20  # of a larger one, a resolver gets only the models that it asks for
 _SLICE_KINDS = 50
 _SLICE_UNITS = 4000
 _PARCEL_RUNS = 100
@@ -89,12 +93,14 @@ class Resolution(Protocol):
         """Ends the work, if there is any left."""
 
 
-class _Work(NamedTuple):
+@dataclass(slots=True)
+class _Work:
     """A batch that is being resolved."""
 
     order: Order
     resolution: Resolution
     deadline_s: float
+    order_with: Callable[[list[str]], Awaitable[Order]]  # these models
 
 
 class _Outcome(NamedTuple):
@@ -207,14 +213,18 @@ class Submissions:
         in_hand[customer] += 1
         turn.callback(self._room.fire)
         turn.callback(in_hand.subtract, [customer])
-        order = await self._order(customer, batch, request)
-        resolution = self._start(order)
-        turn.callback(resolution.close)
-        return _Work(order, resolution, self._cluster.tasks.now_s + _RESOLVING_S)
+        order_with = partial(self._order, customer, batch, request)
+        order = await order_with([])
+        work = _Work(order, self._start(order), self._cluster.tasks.now_s + _RESOLVING_S, order_with)
+        turn.callback(lambda: work.resolution.close())
+        return work
 
-    async def _order(self, customer: str, batch: str, request: Check | Submit) -> Order:
+    async def _order(self, customer: str, batch: str, request: Check | Submit, used: list[str]) -> Order:
         cluster, models = self._cluster, dict[str, Raw]()
-        visible = cluster.catalogue.visible(customer)
+        names = cluster.catalogue.open_to(customer)
+        given = set(names if sum(map(cluster.catalogue.size_bytes, names)) <= _CATALOGUE_BYTES else used)
+        await cluster.catalogue.apply_terms(cluster.tasks, sorted(given))
+        visible = cluster.catalogue.visible(customer, given)
 
         def encode(model: str) -> None:
             models[model] = Raw(msgspec.msgpack.encode(list(map(Raw, visible[model]))))
@@ -228,6 +238,7 @@ class Submissions:
         return Order(
             request.scenarios, models, costs_s, customer, batch, cluster.unix_s(), priority, request.scouts,
             packs_jobs, room if batch else limits.SCENARIOS, unoffered=cluster.catalogue.unoffered(customer),
+            others=[name for name in names if name not in given],
         )  # fmt: skip
 
     async def _next(self, work: _Work, gone: Gone) -> Piece:
@@ -240,6 +251,11 @@ class Submissions:
             raise Refused(f"the batch was not resolved within {_RESOLVING_S:.0f} s; submit it in parts")
         if isinstance(piece, Stopped):
             raise (Refused if piece.refused else Unavailable)(piece.reason)
+        if isinstance(piece, Uses):
+            work.resolution.close()
+            work.order = await work.order_with(piece.models)
+            work.resolution = self._start(work.order)
+            return await self._next(work, gone)
         return piece
 
     async def _resolve(self, work: _Work, dealer: Dealer | None, gone: Gone) -> _Outcome:

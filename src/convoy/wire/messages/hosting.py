@@ -52,6 +52,26 @@ class Offered(Struct):
     probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
     limits: Limits = Limits()  # from which `seats` and `shared_seats` follow
     likeness: Count = 0  # of a pure model: a host with the same number can take this one's samples
+    sent_ahead: bool = False  # `interface` only names the build. The whole is the last that this link carried
+
+
+Build = tuple[str, str]  # a model's name, and a hash
+
+
+class Interfaces(Message):
+    """Host to broker: encoded interfaces for its next Offer, which drops all that it does not name."""
+
+    encoded: Annotated[list[bytes], Meta(max_length=20_000)]
+
+
+class OfferHeard(Message):
+    """Broker to host: first on every connection, and then once it has taken in each Interfaces and Offer.
+
+    A broker that sends none must be given only whole offers, with nothing sent ahead.
+    """
+
+    lacking: list[Build] = []  # what it has left out of that Offer
+    room_bytes: Count = 0  # for more offers of the supplier
 
 
 class OfferPart(Message):

@@ -14,16 +14,17 @@ from convoy.scenario.model import limits
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import Statement, Terms
-from convoy.wire.messages.hosting import Offer, Offered, OfferPart
+from convoy.wire.messages.hosting import Build, Offer, Offered, OfferPart
 
 MAX_MODELS = 5000  # that one host offers
 MAX_INTERFACE_BYTES = 4 << 20
 MAX_OFFER_BYTES = 256 << 20  # of all its interfaces
 MAX_STATEMENT_BYTES = 4 << 20  # of its terms for all its models
 MAX_WHOLE_STATEMENT_BYTES = 16 << 20  # with its builds' labels and its owner's acts
-_PART_BYTES = 1 << 20
+PART_BYTES = 1 << 20
+LISTING_BYTES = 1 << 10  # what a broker counts for each host that offers a model
 _MAX_DIMENSIONS = 64
-_MAX_NAMING_CHARACTERS = 1024  # a broker keeps these decoded. A file's name has at most 255
+MAX_NAMING_CHARACTERS = 1024  # a broker keeps these decoded. A file's name has at most 255
 _ADVICE = "publish fewer `parameters` or `outputs`"
 
 
@@ -31,12 +32,21 @@ class Malformed(Refused):
     """No FMU has such variables."""
 
 
+def build_of(interface: Interface) -> Build:
+    return interface.name, interface.sha256
+
+
+def most_cost_bytes(size_bytes: int) -> int:
+    """The most room that a broker counts for an interface of this size, which it holds with its outputs."""
+    return LISTING_BYTES + 2 * size_bytes
+
+
 def weigh(interface: Interface) -> int:
     """Its size in bytes. Raises Refused if no offer may hold it."""
     size_bytes = len(msgspec.msgpack.encode(interface))
     limits.require(size_bytes, MAX_INTERFACE_BYTES, "bytes of published names and start values", _ADVICE)
     naming = len(interface.name) + len(interface.sha256) + len(interface.platform)
-    limits.require(naming, _MAX_NAMING_CHARACTERS, "characters of name, hash and platform")
+    limits.require(naming, MAX_NAMING_CHARACTERS, "characters of name, hash and platform")
     for others in (interface.outputs, interface.parameters):  # an output's start value is a parameter
         variables = (*interface.inputs, *others)
         if len({each.name for each in variables}) < len(variables) or not all(map(_is_sound, variables)):
@@ -94,17 +104,21 @@ class Kept(Offered, kw_only=True):
     encoded_outputs: bytes
 
 
-def kept(offered: Offered) -> Kept:
-    bare = msgspec.structs.replace(offered.interface, inputs=(), outputs=(), parameters=(), customers=())
+def kept(interface: Interface) -> tuple[Interface, bytes]:
+    """The interface and the outputs of a `Kept`."""
+    bare = msgspec.structs.replace(interface, inputs=(), outputs=(), parameters=(), customers=())
     bare = msgspec.structs.replace(bare, description="", version="", fmi_version="", scouts_problem=None)
-    fields = msgspec.structs.asdict(msgspec.structs.replace(offered, interface=bare))
-    return Kept(**fields, encoded_outputs=msgspec.msgpack.encode(outputs_of(offered)))
+    return bare, msgspec.msgpack.encode(_outputs(interface))
 
 
 def outputs_of(offered: Offered) -> list[Output]:
     if isinstance(offered, Kept):
         return msgspec.msgpack.decode(offered.encoded_outputs, type=list[Output])
-    return [Output(each.name, each.shape, each.cells) for each in offered.interface.outputs]
+    return _outputs(offered.interface)
+
+
+def _outputs(interface: Interface) -> list[Output]:
+    return [Output(each.name, each.shape, each.cells) for each in interface.outputs]
 
 
 def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str, Terms]:
@@ -120,17 +134,24 @@ def stated(terms: Mapping[str, Terms], absent: tuple[str, ...] = ()) -> dict[str
     return fitting
 
 
+def with_needs(offer: Offer) -> Offer:
+    """Each interface then says what it takes to read it rightly."""
+
+    def marked(offered: Offered) -> Offered:
+        interface = msgspec.structs.replace(offered.interface, needs=capabilities.needs(offered))
+        return msgspec.structs.replace(offered, interface=interface) if interface.needs else offered
+
+    return msgspec.structs.replace(offer, models=list(map(marked, offer.models)))
+
+
 def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
-    """Messages that are each quick to decode and to judge."""
+    """The whole offer, in messages that are each quick to decode and to judge."""
     models: list[Offered] = []
     size_bytes = 0
     for offered in offer.models:
-        if needs := capabilities.needs(offered):
-            interface = msgspec.structs.replace(offered.interface, needs=needs)
-            offered = msgspec.structs.replace(offered, interface=interface)
         models.append(offered)
         size_bytes += len(msgspec.msgpack.encode(offered))
-        if size_bytes >= _PART_BYTES:
+        if size_bytes >= PART_BYTES:
             yield OfferPart(models)
             models, size_bytes = [], 0
     yield msgspec.structs.replace(offer, models=models)
