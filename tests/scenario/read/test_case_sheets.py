@@ -140,7 +140,7 @@ def test_an_ordinary_sheet_of_cases_is_still_read(tmp_path, csv):
      ("battery", "voltcell/cells_lfp", "pack.model")],
 )  # fmt: skip
 def test_a_column_of_files_or_models_is_no_label_until_declared(tmp_path, heading, cell, meant):
-    csv = f"name,{heading}\na,{cell}"
+    csv = f"name,{heading},pack.soc0\na,{cell},1"
     assert f'did you mean "{meant}"? If it is only a label' in refusal(tmp_path, swept(tmp_path, csv))
     [plan] = plans(tmp_path, swept(tmp_path, csv, f'labels = ["{heading}"]'))
     assert plan.stated.labels[heading] == cell
@@ -171,12 +171,12 @@ def test_a_label_or_a_name_is_no_unit_and_a_comment_no_case(tmp_path, csv):  # b
 
 
 def test_a_column_named_like_an_input_that_nothing_feeds_is_no_label(tmp_path):  # bug 364
-    csv = "name,on\nfirst,yes\nsecond,no"
+    csv = "name,on,pack.soc0\nfirst,yes,0\nsecond,no,1"
     assert 'did you mean "inverter.on"' in refusal(tmp_path, swept(tmp_path, csv))
     assert plans(
         tmp_path, swept(tmp_path, csv, "[constants]\nc = true\n" + wire("constants.c", "inverter.on"))
     )
-    assert plans(tmp_path, swept(tmp_path, "name,speed\nfirst,slow"))
+    assert plans(tmp_path, swept(tmp_path, "name,speed,pack.soc0\nfirst,slow,1"))
 
 
 def test_a_swept_resolution_keeps_its_place(tmp_path):  # bug 372
@@ -260,3 +260,30 @@ def test_a_factor_for_a_plain_constant_does_not_serve_one_with_a_unit(tmp_path):
         tmp_path, swept(tmp_path, csv, f"[constants]\nv = 3\n{scaled}")
     )
     assert plans(tmp_path, swept(tmp_path, csv, f'[constants]\nv = "3 mph"\n{scaled}'))
+
+
+@pytest.mark.parametrize(
+    "csv",
+    ['"name, pack.soc0"\n"cold, 0.2"', "name stop\nshort 2\nlong 4", "name\ncold\nhot",
+     'stop;name, pack.mode\n1;cold, eco', "pack.soc0,name stop\n1,short 2", "name,pack.soc0\ncold,",
+     'stop;pack.label, pack.seed\n1;x, 2', 'stop;name, soc\n1;cold, 0.2', 'stop;name|soc\n1;cold|0.2'],
+)  # fmt: skip
+def test_a_sheet_whose_columns_are_not_split_or_set_nothing_is_refused(tmp_path, csv):  # bug 2022
+    assert "a column of its own" in refusal(tmp_path, swept(tmp_path, csv))
+
+
+def test_a_label_may_still_be_a_phrase(tmp_path):
+    assert plans(tmp_path, swept(tmp_path, "pack.soc0;reason for stop;town, country\n1;empty;Ulm, Germany"))
+
+
+@pytest.mark.parametrize("key", ['sheet = "a"', 'decimal = ","', 'labels = ["a"]'])
+def test_a_sheets_keys_need_a_sheet(tmp_path, key):
+    assert "add cases" in refusal(tmp_path, vehicle(f"[sweep]\n{key}\ngrid.stop = [1]"))
+
+
+@pytest.mark.parametrize("header", ["name,note", "name,pack.label", "note,pack.label", "pack.label,name"])
+def test_a_comment_never_becomes_a_case(tmp_path, header):  # bug 2018
+    csv = header + ",stop\n{}\ncold,x,1\nhot,y,2"
+    for comment in "# cold, then hot", "# 2 cases, cold first":
+        assert "starts like a comment" in refusal(tmp_path, swept(tmp_path, csv.format(comment)))
+        assert len(plans(tmp_path, swept(tmp_path, csv.format(f'"{comment}"')))) == 2

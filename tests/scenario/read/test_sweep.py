@@ -219,7 +219,7 @@ def test_columns_of_labels_set_nothing_and_stay_with_the_run(folder):
      ("label", "7"), ("pakc.cell_id", "7")],
 )  # fmt: skip
 def test_what_may_be_a_mistyped_setting_is_no_label_until_declared(folder, heading, cell):
-    (folder / "cases.csv").write_text(f"name,{heading}\na,{cell}")
+    (folder / "cases.csv").write_text(f"name,{heading},pack.soc0\na,{cell},1")
     assert f'add labels = ["{heading}"]' in refusal(folder, vehicle(CASES))
     assert plans(folder, vehicle(CASES + f'labels = ["{heading}"]'))[0].stated.labels[heading] == cell
 

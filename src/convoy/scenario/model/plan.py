@@ -261,6 +261,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     connectors: dict[str, tuple[ConnectorUnit | None, ConnectorUnit | None]] = {}  # by UNIT.INPUT
     events: tuple[Event, ...] = ()
     any_step: tuple[str, ...] = ()  # the units that say so
+    guesses: tuple[str, ...] = ()  # each UNIT.INPUT that has a value in `parameters`, but is connected
 
 
 class Plan(Struct, frozen=True):

@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable, Collection
 
 from convoy.errors import Refused
+from convoy.scenario.model import measures
 from convoy.scenario.read.sheets import spreadsheet
 from convoy.scenario.read.sheets.spreadsheet import Row, Sheet
 from convoy.scenario.read.tables import stated_units
@@ -13,7 +14,8 @@ from convoy.text import quoted
 
 NAME_HEADINGS = ("name", "case", "run")
 QUANTITY = re.compile(r"(?s)(.*?\d)\s([^\s\d].*|1/.+)")  # as a spreadsheet's number format writes it
-_NUMBERED = re.compile(r"# \d")
+_NUMBERED = re.compile(r"# \d\S*")
+_LONE_NUMBER = re.compile(r"(?:^|[,;|:\s])[-+\u2212]?\.?\d")
 
 
 def split(heading: str) -> tuple[str, str | None]:
@@ -79,24 +81,47 @@ def refuse_split_numbers(sheet: Sheet, places: Collection[int], labelled: Collec
             )
 
 
-def without_comments(sheet: Sheet, name_place: int | None) -> Sheet:
-    """A comment is a row of nothing but a phrase that starts with "# ", where a name belongs."""
-    lone = [row for row in sheet.rows if name_place is not None and not any(_without(row, name_place))]
-    comments = {row.line for row in lone if spreadsheet.COMMENT.match("".join(row.cells))}
-    names = {row.line: row.cells[name_place or 0] for row in sheet.rows}
-    marked = [
-        line for line, name in names.items() if line not in comments and spreadsheet.COMMENT.match(name)
-    ]
-    for line in marked if comments else ():
-        if not _NUMBERED.match(names[line]):
-            raise Refused(
-                f"line {line}: {quoted(names[line])} has values like a case, but starts like the comment in "
-                f"line {min(comments)}; remove the row, or the # from its name"
-            )
-    if marked:  # where cases with values are named "# 2" and "# 3", the "# 1" without any is a case too
-        comments = {line for line in comments if not _NUMBERED.match(names[line])}
-    return sheet._replace(rows=[row for row in sheet.rows if row.line not in comments] or list(sheet.rows))
+def refuse_unsplit(heading: str, cells: list[str], is_key: Callable[[str], object]) -> None:
+    """Columns that were never split would pass as one label, or as a setting and its unit."""
+    (text, unit), filled = split(heading), list(filter(None, cells))
+    if is_key(text):
+        is_unsplit = bool(unit and not measures.usual(unit) and heading.endswith(unit) and is_key(unit))
+    else:
+        words = [word.strip("\"'") for word in re.split(r"[,;|:\s]+", heading)]
+        keys = [word for word in words if is_key(word)] if len(words) > 1 else []
+        has_numbers = any(_LONE_NUMBER.search(cell) for cell in filled)
+        is_parted_alike = any(
+            mark in heading and all(cell.count(mark) >= heading.count(mark) for cell in filled)
+            for mark in ",;|\t"
+        )
+        is_unsplit = any("." in key for key in keys) or (has_numbers and (bool(keys) or is_parted_alike))
+    if is_unsplit:
+        raise Refused(
+            f"{quoted(heading)} looks like several headings in one cell; give each a column of its own, "
+            f"which a CSV file parts by commas, semicolons or tabs.{labels.advice(heading)}"
+        )
 
 
-def _without(row: Row, place: int) -> list[str]:
-    return row.cells[:place] + row.cells[place + 1 :]
+def without_comments(sheet: Sheet, name_place: int | None, places: Collection[int]) -> Sheet:
+    """A comment is a row of nothing but a phrase that starts with "# ". `places` are those of settings.
+
+    With more cells, it may be a case, a case that is switched off, or a comment with a separator in it.
+    """
+    comments, numbered, has_numbered_cases = set(), set(), False
+    for line, cells in sheet.rows:
+        for place in (each for each in {0, name_place or 0} if spreadsheet.COMMENT.match(cells[each])):
+            if is_numbered := place not in places and _NUMBERED.fullmatch(cells[place]):
+                numbered.add(line)
+            if sum(map(bool, cells)) == 1:
+                comments.add(line)
+            elif is_numbered:
+                has_numbered_cases = True
+            else:
+                like = f"the comment in line {min(comments)}" if comments else "a comment"
+                raise Refused(
+                    f"line {line}: {quoted(cells[place])} has values like a case, but starts like {like}; "
+                    "remove the # if it is a case, and otherwise put the whole line in one cell, in quotes"
+                )
+    if has_numbered_cases:  # where cases with values are named "# 2" and "# 3", so is the "# 1" without any
+        comments -= numbered
+    return sheet._replace(rows=[row for row in sheet.rows if row.line not in comments])

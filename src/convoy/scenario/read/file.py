@@ -227,9 +227,11 @@ class _Vehicle:
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
-        sources = (wire.source for wire in file.connections)
-        self._read = dict.fromkeys([*sources, *self._rules.signals(), *kept])
-        for signal in self._read:
+        shown = [*self._rules.signals(), *kept]
+        hidden = {each.input for each in file.events if (each.at, each.until, each.add) == (0, None, None)}
+        self._heeded = {w.source for w in file.connections if w.target not in hidden and w.factor != 0}
+        self._heeded.update(shown)
+        for signal in (*(wire.source for wire in file.connections), *shown):
             producer, _, column = signal.partition(".")
             if producer in wired:
                 wired[producer][column] = None
@@ -280,8 +282,8 @@ class _Vehicle:
             elif kind == "constant":
                 if not self._is_read(f"{CONSTANTS}.{parameter}"):
                     raise Refused(
-                        f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as no connection, "
-                        "check or figure reads it; connect it, or if it is for later checks, name it in keep"
+                        f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as it reaches no "
+                        "input, check or figure; connect it, or if it is for later checks, name it in keep"
                     )
                 constants[parameter] = value
                 has_unit = any(map(table_file.unit_of_constant, (value, self.constants[parameter])))
@@ -294,6 +296,11 @@ class _Vehicle:
                     del resolutions[parameter]  # it goes last, or a more general one would always win
                 resolutions[parameter] = value
             elif kind == "file":
+                if not any(self._is_read(f"{owner}.{column}") for column in self._columns[owner]):
+                    raise Refused(
+                        f"{case.origin}: {owner}.file would change nothing, as no column reaches an input, "
+                        f"check or figure; connect one with from = {quoted(owner + '.COLUMN')}"
+                    )
                 entries[owner] = replace(entries[owner], file=value)
             elif kind == "version":
                 units[owner] = replace(units[owner], version=value)
@@ -368,9 +375,10 @@ class _Vehicle:
                             "one unit, or a sweep for each"
                         )
 
-    def _is_read(self, constant: str) -> bool:
-        kept = (each for each in self._file.keep or () if each.startswith(f"{CONSTANTS}."))
-        return constant in self._read or patterns.fits(constant, kept)
+    def _is_read(self, column: str) -> bool:
+        """Of a table or of the constants. An event that lasts all through a run hides a connection."""
+        kept = (each for each in self._file.keep or () if each.startswith(f"{column.partition('.')[0]}."))
+        return column in self._heeded or patterns.fits(column, kept)
 
     def _require_effect(self, pattern: str) -> None:
         """Of a pattern whose resolution a sweep sets."""

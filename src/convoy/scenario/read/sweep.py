@@ -92,6 +92,7 @@ class Keys:
     def __init__(self, units: Collection[str], tables: Collection[str], constants: Collection[str]) -> None:
         self._constants = {f"{CONSTANTS}.{name}": Key("constant", CONSTANTS, name) for name in constants}
         self._units, self._tables = units, tables
+        self.example = f"{next(iter(units), 'UNIT')}.PARAMETER"
         self._folded = {name.casefold(): name for name in (*units, *tables)}
         self._by_bare_name = {
             labels.folded(name): form.format(name)
@@ -141,6 +142,8 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
         raise Refused(f'{path}: sweep: is empty; give cases = "FILE.csv", a [sweep.grid] or a [sweep.sample]')
     if not entry.cases and (entry.units or entry.range):
         raise Refused(f'{path}: sweep: units and range describe a sheet of cases; in a grid, write "20 degC"')
+    if not entry.cases and (entry.sheet or entry.decimal or entry.labels):
+        raise Refused(f'{path}: sweep: sheet, decimal and labels describe a sheet; add cases = "FILE.xlsx"')
     rows = _rows(entry.cases, entry, keys, name) if entry.cases else [Case(name, str(path), ())]
     with at(f"{path}: sweep.grid"):
         axes = _axes(entry.grid, keys, path)
@@ -272,7 +275,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             spreadsheet.block_of(sheet, [*columns, *([] if name_place is None else [name_place])])
         if name_place is not None:
             case_sheet.refuse_second_names(sheet, name_place, columns)
-        whole, sheet = sheet, case_sheet.without_comments(sheet, name_place)
+        whole, sheet = sheet, case_sheet.without_comments(sheet, name_place, columns)
         columns = _with_units(sheet, name_place, columns, keys, entry.units)
         mark = entry.decimal or _decimal_mark(
             sheet, [p for p in columns if columns[p][0].kind not in _TEXT_KINDS]
@@ -304,6 +307,11 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             if name_place is not None:
                 said = {"case": str(cells[name_place])} | said
             found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming))
+        if not any(case.settings for case in found):
+            raise Refused(
+                f"line {sheet.header.line}: no case sets anything, so all would be alike; give each setting "
+                f'a column of its own, with values under a heading such as {quoted(keys.example)} or "stop"'
+            )
         over = stated_units.over(sheet)
         for place, (key, unit) in columns.items():
             values = [_cell(cells[place], key, unit, mark) for _, cells in sheet.rows if cells[place]]
@@ -379,6 +387,7 @@ def _columns(sheet: spreadsheet.Sheet, keys: Keys, declared: Collection[str], pa
         else:
             text, unit = case_sheet.split(heading)
             cells = [row.cells[place] for row in sheet.rows]
+            case_sheet.refuse_unsplit(heading, cells, keys.find)
             if not keys.find(text) and (meant := keys.meant(text, cells, path)):
                 raise Refused(
                     f"cannot set {quoted(text)}; did you mean {quoted(meant)}?{labels.advice(heading)}"

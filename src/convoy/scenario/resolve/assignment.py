@@ -25,6 +25,7 @@ class Assigned(NamedTuple):
 
     values: dict[str, Value]  # as the model takes them
     written: dict[str, dict[str, Value]]  # what gave those that were not written just so
+    parts: list[tuple[Part, bool]]  # what each entry that counts sets, and whether a sweep gave it
 
 
 class _Given(NamedTuple):
@@ -73,7 +74,7 @@ def assign(
             if needs_units:
                 _require_unit(name, given)
             by_variable[part.whole.identity].append(given)
-    found = Assigned({}, {})
+    found = Assigned({}, {}, [])
     for rivals in by_variable.values():
         winners = rivals if len(rivals) == 1 else list(_winners(rivals))
         whole, first = winners[0].part.whole, winners[0]
@@ -93,6 +94,7 @@ def assign(
             except Refused as error:
                 raise placed(f"parameter {first.key}", error) from None
         found.values[whole.name] = value
+        found.parts.extend((elements.part(whole, each.part.at), each.rank == _SWEEP) for each in winners)
         if parts or value != first.meant:
             found.written[whole.name] = {each.part.variable.name: each.meant for each in winners}
     return found

@@ -1,6 +1,6 @@
 """Resolves the many cases of a sweep quickly, as most differ from an earlier one only in a few numbers."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 
 from msgspec import msgpack
@@ -10,7 +10,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import validation
 from convoy.scenario.model.definition import Scenario, Unit
 from convoy.scenario.model.interface import Interface, Variable
-from convoy.scenario.model.plan import Plan
+from convoy.scenario.model.plan import UNCONNECTED, Feed, Plan
 from convoy.scenario.resolve import labels
 from convoy.scenario.resolve.assignment import Assigned, assign, assign_number
 from convoy.scenario.resolve.catalogue import Catalogue, Entry
@@ -23,18 +23,20 @@ _encode = msgpack.Encoder().encode
 class _Unit:
     """One unit of a resolved case, and which of its parameters can change nothing else in the plan."""
 
-    def __init__(self, name: str, unit: Unit, entry: Entry, needs_units: bool) -> None:
+    def __init__(self, name: str, unit: Unit, entry: Entry, needs_units: bool, feeds: Iterable[Feed]) -> None:
         self._name, self._needs_units = name, needs_units
         entry = entry.fitted(assign(name, unit, entry, entry.size_names).values, unit.may_end)
         self._assigned = assign(name, unit, entry)
         self._encoded = _encode((unit.parameters, unit.origins))
         is_plain = len(self._assigned.values) == len(unit.parameters)  # no two keys name one variable
         parts = (entry.part(name, "parameter", key) for key in self._assigned.values if is_plain)
+        fed = {entry.variable(name, "input", feed.variable).identity for feed in feeds}
         self._free = {
             key: part
             for part in parts
             if (key := part.whole.name) in unit.parameters
             and key not in entry.size_names
+            and part.whole.identity not in fed
             and _is_number(part.whole)
         }
         self._given = _given(unit)
@@ -50,11 +52,16 @@ class _Unit:
                     raise Refused("it needs a plan of its own")
                 values[key] = assign_number(self._name, unit, self._free[key], needs_units=self._needs_units)
                 written[key] = {key: unit.parameters[key]} if values[key] != unit.parameters[key] else {}
-        return Assigned(values, {key: written[key] for key in values if written.get(key)})
+        return Assigned(values, {key: written[key] for key in values if written.get(key)}, [])
 
 
 def _is_number(variable: Variable) -> bool:
     return not (variable.items or variable.guarded) and variable.type not in ("String", "Binary")
+
+
+def _may_hide(feed: Feed) -> bool:
+    """Whether it may leave its variable's parameter without effect, which `first_guesses` must judge."""
+    return feed.cell != UNCONNECTED or any(not (each.adds or each.first_row) for each in feed.overrides)
 
 
 def _given(unit: Unit) -> dict[str, bytes]:
@@ -73,7 +80,9 @@ class _Case:
     def _prepare(self) -> None:
         catalogue, needs_units = Catalogue(self._models), self._scenario.read_as is None
         entries = {name: catalogue.find(unit) for name, unit in self._scenario.units.items()}
-        self._units = {n: _Unit(n, unit, entries[n], needs_units) for n, unit in self._scenario.units.items()}
+        for _, spec in self.plan.unit_specs():
+            name, unit = spec.name, self._scenario.units[spec.name]
+            self._units[name] = _Unit(name, unit, entries[name], needs_units, filter(_may_hide, spec.feeds))
         self._interfaces = [entry.interface for entry in entries.values()]
 
     def varied(self, scenario: Scenario) -> Plan:

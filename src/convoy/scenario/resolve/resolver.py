@@ -15,6 +15,7 @@ from convoy.scenario.resolve import (
     checks,
     enumerations,
     events,
+    first_guesses,
     labels,
     renumbering,
     resolutions,
@@ -144,6 +145,8 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
         connections, stated, edition=0 if scenario.earlier else EDITION,
     )  # fmt: skip
+    if guesses := first_guesses.checked(scenario, plan, assigned, couplings, effects):
+        plan = replace(plan, stated=replace(stated, guesses=guesses))
     if scenario.rules:
         plan = replace(plan, rules=scenario.rules)
         if scenario.read_as is not None:  # a rule that no longer fits stays unjudged, as in the repeated run

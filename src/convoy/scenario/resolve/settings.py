@@ -42,7 +42,7 @@ def settings(plan: Plan) -> dict[str, Setting]:
         found[f"{name}.model"] = f"{supplier}/{unit.model}"
         found[f"{name}.version"] = unit.sha256[:_HASH_CHARACTERS]
         for key, value in unit.parameters.items():
-            found[_parameter(name, key)] = _cell(value)
+            found[_parameter(plan, name, key)] = _cell(value)
     for table in plan.tables:
         if table.name == CONSTANTS and len(table.times_s) == 8:
             values = struct.unpack(f"<{len(table.columns)}d", table.values)
@@ -56,14 +56,18 @@ def settings(plan: Plan) -> dict[str, Setting]:
 
 def basis(plan: Plan) -> Basis:
     found = Basis(
-        {_parameter(*signal.split(".", 1)): each for signal, each in plan.stated.parameter_units.items()},
+        {
+            _parameter(plan, *signal.split(".", 1)): each
+            for signal, each in plan.stated.parameter_units.items()
+        },
         tables={
             f"{table.name}.file": _table_hash(plan, table)
             for table in plan.tables
             if f"{table.name}.file" in plan.stated.labels
         },
         items={
-            _parameter(*key.split(".", 1)): _cell(each) for key, each in plan.stated.parameter_items.items()
+            _parameter(plan, *key.split(".", 1)): _cell(each)
+            for key, each in plan.stated.parameter_items.items()
         },
     )
     for column in (each for each in table_columns(plan) if each.unit == CONSTANTS):
@@ -143,7 +147,9 @@ def varied(runs: Sequence[Mapping[str, Setting]]) -> list[str]:
     return list(filter(varies, dict.fromkeys(name for run in runs for name in run)))
 
 
-def _parameter(unit: str, key: str) -> str:
+def _parameter(plan: Plan, unit: str, key: str) -> str:
+    if f"{unit}.{key}" in plan.stated.guesses:
+        return f"{unit}.{key} (connected: first guess)"
     return f"{unit}.{'parameters.' * (key in ('model', 'version'))}{key}"
 
 

@@ -81,7 +81,7 @@ def test_a_column_of_numbers_with_a_long_unit_is_no_label(tmp_path, cell):  # bu
     with pytest.raises(Refused, match="only a label"):
         plans(tmp_path, f"name,Stiffness\nsoft,{cell}\n")
     for label in "2 passengers", "50 km/h cruise", "4WD/Winter", "2 incl. trailer", "01_run.mat", "2 of 3":
-        assert plans(tmp_path, f"name,Stiffness\nsoft,{label}\n")
+        assert plans(tmp_path, f"name,Stiffness,a.engine\nsoft,{label},V8\n")
 
 
 @pytest.mark.parametrize("cell", ["#N/A", "#REF!", "#NV", "#DIV/0!", "#¡VALOR!", "Err:502"])

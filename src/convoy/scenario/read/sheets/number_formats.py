@@ -8,9 +8,19 @@ from typing import NamedTuple
 from convoy.scenario.quantities import unit_words
 
 _TOKEN = re.compile(r'"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general|e[-+])|.', re.DOTALL)
+_TIME_FIELD = re.compile(r"(?i)[dmyhs]|\[(h+|m+|s+)\]")
+_CONDITION = re.compile(r"\[[<>=]")
 _DIGITS = ("0", "#", "?", "general")
 _NUMBER_SECTIONS = 3  # for positive numbers, negative ones and zero; a fourth is for text
 _GROUPERS = " '\u2019\u00a0\u202f"
+
+# The built-in formats of East Asian and Thai spreadsheets (ECMA-376, part 1, 18.8.30), as Western ones that
+# mean the same. A file has only their numbers. Those that are a date in any language count as dates.
+LOCAL = {
+    **dict.fromkeys([*range(27, 37), *range(50, 59), *range(71, 82)], "yyyy-mm-dd"),
+    32: "h:mm", 33: "h:mm:ss", 67: "0%", 68: "0.00%",
+    75: "h:mm", 76: "h:mm:ss", 78: "mm:ss", 79: "[h]:mm:ss", 80: "mm:ss.0",
+}  # fmt: skip
 
 
 class Shown(NamedTuple):
@@ -19,6 +29,9 @@ class Shown(NamedTuple):
     units: tuple[str, ...] = ()
     is_percent: bool = False
     is_scaled: bool = False  # a reader sees another number than the stored one
+    is_time: bool = False  # in some section, the number is days, and is shown as a date or a duration
+    is_duration: bool = False  # it shows hours, minutes or seconds, for all positive numbers
+    is_elapsed: bool = False  # it counts on past a day, as `[h]` does
 
 
 @lru_cache(maxsize=1024)
@@ -34,6 +47,9 @@ def shown(form: str) -> Shown:
         tuple(dict.fromkeys(unit for section in each for unit in section.units)),
         any(section.is_percent for section in each),
         any(section.is_scaled for section in each),
+        any(section.is_time for section in each),
+        all(section.is_duration for section in (each if _CONDITION.search(form) else each[:1])),
+        each[0].is_elapsed,
     )
 
 
@@ -45,6 +61,9 @@ def beside_text(form: str) -> str:
 
 
 def _section(tokens: list[str]) -> Shown:
+    if fields := {token.lower() for token in tokens if _TIME_FIELD.fullmatch(token)}:
+        is_elapsed = any(len(field) > 1 for field in fields)
+        return Shown(is_time=True, is_duration=is_elapsed or bool(fields & {"h", "s"}), is_elapsed=is_elapsed)
     digits = [place for place, token in enumerate(tokens) if token.lower() in _DIGITS]
     if not digits:
         return Shown()

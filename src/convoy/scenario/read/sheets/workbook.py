@@ -19,6 +19,7 @@ from convoy.text import printable, quoted
 
 SUFFIXES = (".xlsx", ".xlsm")
 _UNPACKED_BYTES = 512 << 20
+_DAY_S, _MOST_DAYS = 86_400, 2_900_000  # dates end with the year 9999
 _TRUE, _FALSE = ("1", "true"), ("0", "false")
 
 
@@ -80,6 +81,7 @@ class Workbook:
                 openpyxl.load_workbook(io.BytesIO(data), read_only=True, data_only=saved, keep_links=False)
                 for saved in (True, False)
             )
+            self._values._date_formats = set()  # `_text` tells durations, of which the library misses some
         self.names = [sheet.title for sheet in self._values.worksheets]
         self.visible = [sheet.title for sheet in self._values.worksheets if sheet.sheet_state == "visible"]
 
@@ -258,6 +260,13 @@ def _unclear(text: str, why: str) -> Unclear:
     return cell
 
 
+def _clock(duration: datetime.timedelta, form: str) -> Clock:
+    minutes, rest = divmod(duration, datetime.timedelta(minutes=1))
+    clock = Clock(f"{minutes // 60}:{minutes % 60:02}:{rest.total_seconds():09.6f}")
+    clock.shows_hours, clock.shows_seconds = (letter in form.lower() for letter in "hs")
+    return clock
+
+
 def _text(cell: Any, written: Any) -> str:
     value = cell.value
     if value is None:
@@ -269,20 +278,30 @@ def _text(cell: Any, written: Any) -> str:
     if isinstance(value, datetime.time):
         value = datetime.timedelta(0, value.second, value.microsecond, 0, value.minute, value.hour)
     if isinstance(value, datetime.timedelta):
-        minutes, rest = divmod(value, datetime.timedelta(minutes=1))
-        clock = Clock(f"{minutes // 60}:{minutes % 60:02}:{rest.total_seconds():09.6f}")
-        clock.shows_hours, clock.shows_seconds = (letter in cell.number_format.lower() for letter in "hs")
-        return clock
+        return _clock(value, cell.number_format)
     if isinstance(value, bool) or not isinstance(value, int | float):
         return str(value).strip()
-    shown = number_formats.shown(cell.number_format)
+    form = cell.number_format
+    if form == "General":  # as the library calls any built-in format that it does not know
+        form = number_formats.LOCAL.get(cell.style_array.numFmtId, form)
+    shown = number_formats.shown(form)
+    if shown.is_time and abs(value) < _MOST_DAYS:
+        from openpyxl.utils.datetime import from_excel
+
+        if shown.is_duration and (shown.is_elapsed or value < 1):
+            seconds = value * _DAY_S  # days that were saved with few digits mean whole milliseconds
+            digits = 6 if abs(seconds - round(seconds, 5)) < 1e-9 else 3
+            return _clock(datetime.timedelta(seconds=round(seconds, digits)), form)
+        if value >= 1:
+            return str(from_excel(value, cell.parent.parent.epoch))
     if shown.is_percent:
         return f"{value * 100:.15g}%"  # as in a CSV file, and refused for the same doubt
-    if shown.is_scaled or len(shown.units) > 1:
+    if shown.is_time or shown.is_scaled or len(shown.units) > 1:
         how = "as another number" if shown.is_scaled else "in several units"
+        how = "as a date or a time" if shown.is_time else how
         return _unclear(
             repr(value),
-            f"{cell.coordinate} holds {value!r}, but its format {quoted(cell.number_format)} shows it {how}; "
+            f"{cell.coordinate} holds {value!r}, but its format {quoted(form)} shows it {how}; "
             "format the column as plain numbers, and put their unit in the heading",
         )
     stored = Stored(repr(value))

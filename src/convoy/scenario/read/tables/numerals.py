@@ -46,8 +46,22 @@ def is_doubtful(text: str) -> bool:
     return len({number(text, "."), number(text, ",")} - {None}) > 1
 
 
+def _refuse_lists(sheet: Sheet, column: int) -> None:
+    """FMPy writes an array into a comma-separated file as `100 200`. An array is as long in every row."""
+    filled = [(line, cells[column]) for line, cells in sheet.rows if cells[column]]
+    spaced = [(line, text) for line, text in filled if " " in text and _NUMBER["."].fullmatch(text)]
+    if spaced and (sheet.separator == "," or len({text.count(" ") for _, text in filled}) == 1):
+        line, text = spaced[0]
+        raise Refused(
+            f"line {line}: {quoted(text)} may be one number or an array; give each element a column, or if "
+            'it is one number, add decimal = "." or decimal = "," where the scenario names this file'
+        )
+
+
 def decimal_mark(sheet: Sheet, columns: Sequence[int]) -> Mark:
     """The mark that the numbers in these columns prove. Where they leave a doubt that matters, Refused."""
+    for column in columns:
+        _refuse_lists(sheet, column)
     proofs: dict[Mark, str] = {}
     doubt = None
     for line, cells in sheet.rows:

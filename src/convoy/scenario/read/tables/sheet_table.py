@@ -12,9 +12,11 @@ from convoy.scenario.model import limits, measures
 from convoy.scenario.model.definition import Series
 from convoy.scenario.read.sheets import cell_range
 from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet
+from convoy.scenario.read.sheets.workbook import Clock
 from convoy.scenario.read.tables import (
     codes,
     last_row,
+    meant_times,
     numerals,
     samples,
     stated_units,
@@ -49,8 +51,9 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     for name, place in zip(names, block.used, strict=True):
         if entry.units == "inputs" and not units[place]:
             stated_units.refuse_inputs(sheet.header.cells[place], name, block.unread[place])
+    meant_s = meant_times.meant(np.array(times_s)).tolist()
     columns = {
-        name: _column(sheet, place, times_s, units[place], mark, entry.max_gap)
+        name: _column(sheet, place, meant_s, units[place], mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
@@ -85,6 +88,11 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
     times_s: list[float] = []
     for row, clock_s in zip(sheet.rows, clocks_s, strict=True):
         time_s = _value(sheet, row, place, mark) * scale if clock_s is None else clock_s
+        if clock_s is None and 0 < time_s < scale and any(isinstance(each, Clock) for each in clocks[:1]):
+            raise Refused(
+                f"line {row.line}: {row.cells[place]} may be a fraction of a day, as other cells of "
+                f"{quoted(heading)} are durations; give the whole column one format"
+            )
         if times_s and time_s < times_s[-1]:
             raise Refused(
                 f"line {row.line}: time goes back from {times_s[-1]:g} s to {time_s:g} s; sort by time"
