@@ -73,6 +73,12 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
     def details(self) -> Details:
         return _unpack(self.packed)
 
+    @property
+    def has_older_digest(self) -> bool:
+        """Releases before 0.6.0 hashed scenarios otherwise. Only their details lack the key "later"."""
+        keys = msgspec.msgpack.decode(zstandard.decompress(self.packed), type=dict[str, Raw])
+        return "later" not in keys
+
     def kind(self, index: int) -> Slot:
         """Like `slot`, but the name and members may be missing."""
         details, place = self.details, index - (self.runs - self.later)

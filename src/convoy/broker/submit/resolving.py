@@ -291,7 +291,11 @@ def _digest(parcel: Parcel) -> bytes:
     """Stored batches have theirs, so what is hashed must stay as it is, down to the tables' parts."""
     digest = hashlib.sha256()
     for index, entry in enumerate(parcel.entries):
-        scenario = structs.replace(parcel.bare_scenario(index), origin="")
+        scenario = parcel.bare_scenario(index)
+        tables = {name: structs.asdict(table) for name, table in scenario.tables.items()}
+        for table in tables.values():
+            del table["doubt"]  # it follows from the numbers, and its wording may change
+        scenario = structs.replace(scenario, origin="", tables=tables)
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))
     for part in parts([numbers.size_bytes for numbers in parcel.tables], 16, 256 << 10):
         digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))

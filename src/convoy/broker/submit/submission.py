@@ -146,18 +146,19 @@ class Submissions:
             if batch is None:
                 return Proposal(await self._store_batch(who, request, work, first.digest, gone))
         whose = f"batch {batch.id}" + (f" of {batch.submitted_by}" if batch.submitted_by else "")
-        if batch.digest != first.digest and not batch.secret:  # those releases hashed scenarios otherwise
+        if not batch.packed:
+            raise Refused(f"this key was used for {whose}, which is deleted; choose a new key")
+        if batch.digest != first.digest and batch.has_older_digest:
             raise Refused(
-                f"this key was used before the upgrade to 0.5.0, for {whose}, whose scenarios cannot be "
+                f"this key was used before the upgrade to 0.6.0, for {whose}, whose scenarios cannot be "
                 f"compared with these; see convoy status {batch.id}. A new key would submit another batch"
             )
         if batch.digest != first.digest:
             raise Refused(f"this key was used for other scenarios, in {whose}; choose a new key")
-        if (batch.priority, batch.scouts) != (request.priority, request.scouts):
+        if (batch.priority, batch.scouts, batch.cold) != (request.priority, request.scouts, request.cold):
             options = f"priority {batch.priority}, {'with' if batch.scouts else 'no'} scouts"
+            options += ", cold" if batch.cold else ", not cold"
             raise Refused(f"this key was used with other options ({options}), in {whose}; choose a new key")
-        if not batch.packed:
-            raise Refused(f"this key was used for {whose}, which is deleted; choose a new key")
         return Proposal(None)
 
     def accepted(self, customer: str, key: str) -> Submitted:

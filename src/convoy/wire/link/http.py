@@ -136,8 +136,9 @@ class Gate(asyncio.Protocol):
         if isinstance(head, h11.Request) and (is_upload or isinstance(event, h11.EndOfMessage)):
             path, _, query = head.target.decode("latin-1").partition("?")
             headers = {name.decode(): value.decode("latin-1") for name, value in head.headers}
-            request = Request(head.method.decode(), unquote(path), dict(parse_qsl(query)), headers, body)
-            request.repeats_a_key = len(parse_qsl(query)) > len(request.query)
+            pairs = parse_qsl(query, keep_blank_values=True)
+            request = Request(head.method.decode(), unquote(path), dict(pairs), headers, body)
+            request.repeats_a_key = len(pairs) > len(request.query)
             if is_upload:
                 self._arrival = asyncio.Event()
                 request.read_body = partial(self._read_body, int(headers.get("content-length", 0)))
