@@ -22,6 +22,7 @@ def test_a_large_batch_is_counted_paused_and_cancelled(lab):
         runs = client.wait(batch)
         assert len(runs) == 2000 and runs[-1].state == "cancelled"
         assert client.job(runs[-1].id).plan.groups[0].spec.units[0].parameters == {"p": 1999}
+        assert [run.parameters for run in client.report(batch).runs] == [{"a.p": p} for p in range(2000)]
 
 
 @pytest.mark.parametrize("rules", [None, Rules({"low": Check(signal="a.y", max=9.0)})])

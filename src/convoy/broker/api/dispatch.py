@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from convoy.broker.api.customers import CustomerRequests, customer_of
+from convoy.broker.api.names import runs_named
 from convoy.broker.api.operators import OperatorRequests
 from convoy.broker.api.tokens import Tokens
 from convoy.broker.base import halt
@@ -138,6 +139,8 @@ class Dispatcher:
             case rq.Check():
                 return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
+                if request.named and (runs := await runs_named(self._cluster, who, request.named)):
+                    request.targets, request.rest_of = runs, "status"
                 return await customers.status(who, request, doubt, startup_check)
             case rq.GetRows():
                 return await customers.rows(customer, request)

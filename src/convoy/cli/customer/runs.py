@@ -163,16 +163,13 @@ def status(
     with Client(profile) as client:
         if wait or timeout_s:
             runs, verdicts = _wait(client, targets or (), timeout_s)
-        elif targets and summary:
-            reply = client.summary(*targets)
-            runs, unlisted = reply.runs, reply.unlisted
-        elif targets:
-            runs = client.status(*targets, brief=not as_json)
         else:
-            newest = client.statuses(brief=not as_json, summary=summary)
-            runs, older_runs, stale, unlisted = newest.runs, newest.older_runs, newest.stale, newest.unlisted
+            ask = client.statuses_of if targets else client.statuses
+            reply = ask(targets or (), brief=not as_json, summary=summary)
+            runs, older_runs, stale, unlisted = reply.runs, reply.older_runs, reply.stale, reply.unlisted
             if stale:
-                complain("The broker that answered has no majority, so the newest batches may be missing.")
+                doubt = "this may be out of date" if targets else "the newest batches may be missing"
+                complain(f"The broker that answered has no majority, so {doubt}.")
     if as_json:
         remarks = {"older_runs": older_runs, "stale": stale}
         print_json({"runs": runs} | {key: value for key, value in remarks.items() if value})

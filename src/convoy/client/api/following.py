@@ -75,13 +75,16 @@ class Following:
 
         `brief` is quicker for a large batch: several runs may then come without `units`, `loops` and `moves`.
         """
-        return self._statuses_of(targets, brief, summary=False).runs
+        return self.statuses_of(targets, brief=brief).runs
 
     def summary(self, *targets: Target) -> requests.Statuses:
         """Like a brief `status`, but most of a large batch's runs are only counted, in `unlisted`."""
-        return self._statuses_of(targets, brief=True, summary=True)
+        return self.statuses_of(targets, brief=True, summary=True)
 
-    def _statuses_of(self, targets: Sequence[Target], brief: bool, summary: bool) -> requests.Statuses:
+    def statuses_of(
+        self, targets: Sequence[Target], *, brief: bool, summary: bool = False
+    ) -> requests.Statuses:
+        """Like `statuses`, for targets of any kind."""
         words = [_word(target) for target in targets]
         try:
             return self.statuses(words, brief=brief, current=not words, summary=summary)
@@ -136,13 +139,14 @@ class Following:
     def _id_of(self, target: str) -> str:
         if target == "last":
             return self.statuses([target], brief=True, summary=True).runs[0].batch
-        newest = self.statuses(brief=True, current=True)
+        first = self._page(requests.GetStatus(brief=True, current=True, named=target))
+        newest = self._completed(first, "status", brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
         own = own or [run for run in named if run.submitted_by is None]  # from before that was recorded
         if named and not own:
             raise Refused(
-                f"no recent run of yours is named {quoted(target)}; to take that of "
+                f"no run of yours is named {quoted(target)}; to take that of "
                 f"{named[-1].submitted_by}, give its id, {named[-1].id}"
             )
         ids = [run.id for run in own if run.batch == own[-1].batch]

@@ -28,7 +28,6 @@ _DIGESTS_AT_ONCE = 16
 _JUDGED_RUNS = 16  # in one request
 _JUDGED_REQUESTS = 8
 _PLOTTED_RUNS = 30
-_UNBEGUN_RUNS = 500  # of more, a report leaves out the settings, as each costs its broker a job's reading
 _BATCHES_SEARCHED = 100
 
 
@@ -108,8 +107,7 @@ class Judging(Reading):
 
         rules = checks if checks is None or isinstance(checks, Rules) else load_rules(Path(checks))
         runs = self.status(target, brief=True)
-        begun = [run for run in runs if run.saved_step != -1 or run.state == "failed"]
-        found = self.judge(begun if len(runs) - len(begun) > _UNBEGUN_RUNS else runs, rules)
+        found = self.judge(runs, rules)
         if rules and isinstance(checks, str | PathLike) and (tables := RuleTables(Path(checks), rules)):
             for job in self.jobs([run for run in runs if run.id in found]):
                 if why := tables.difference(job.plan):

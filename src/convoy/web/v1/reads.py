@@ -39,14 +39,10 @@ def answer(client: Client, path: str, query: dict[str, str]) -> Response:
 
 
 def _status(client: Client, target: str, asked: routes.StatusQuery) -> routes.Status:
-    unlisted: Counter[State] = Counter()
-    if asked.summary:
-        reply = client.summary(target)
-        runs, unlisted = reply.runs, sum((Counter(each.counts) for each in reply.unlisted), unlisted)
-    else:
-        runs = client.status(target, brief=asked.brief)
-    states = {*unlisted, *(run.state for run in runs)}
-    return routes.Status(states.issubset(ENDED), runs, dict(unlisted))
+    reply = client.summary(target) if asked.summary else client.statuses_of([target], brief=asked.brief)
+    unlisted = sum((Counter(each.counts) for each in reply.unlisted), Counter[State]())
+    states = {*unlisted, *(run.state for run in reply.runs)}
+    return routes.Status(states.issubset(ENDED), reply.runs, dict(unlisted), reply.stale)
 
 
 def _results(client: Client, run: str, asked: routes.ResultQuery) -> Response:

@@ -69,6 +69,7 @@ class Status(Struct):
     ended: bool
     runs: list[RunStatus]
     unlisted: Annotated[dict[State, int], Meta(description="The runs that a summary leaves out, by state.")]
+    stale: Annotated[bool, Meta(description="The broker has no majority, so every run shows as stalled.")]
 
 
 class Error(Struct):

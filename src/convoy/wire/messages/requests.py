@@ -158,6 +158,7 @@ class GetStatus(Request):
     current: bool = False  # fail rather than give a stale answer
     rest_of: Literal["status", "cancel"] | None = None  # the targets are the `rest` of the reply to that
     summary: bool = False  # of a large batch, only count the runs that wait or have ended: see `Unlisted`
+    named: str | None = None  # in place of targets: the reply need only have the newest runs of this name
 
 
 class Unlisted(Struct):
