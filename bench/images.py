@@ -44,27 +44,29 @@ def _soon_step(status: RunStatus) -> float:
 def measure(lab: Lab, options: argparse.Namespace, settings: dict[str, object]) -> None:
     case, steps, small = options.case, options.steps, 300 * (options.case == "crowd")
     is_large, is_open = case == "large", case == "open"
-    step = WORK % options.work + LOG * (not is_open) + STIR * is_large
+    step = WORK % options.work + LOG * (not (is_open or options.pure)) + STIR * is_large
     lab.fmu("m", [Y], xml={"saves": is_open}, leave=FILL * is_large, step=step)
     lab.fmu("small", [U, Y], xml={"saves": False}, step="R[2] = R[1];")
     lab.fmu("echo", [U, Y], supplier="t", step="R[2] = R[1];")
     text = tomli_w.dumps(settings).replace("\n[", "\n[suppliers.SUPPLIER.")
     lab.up(2, 3, 60, text)
     nodes = Fleet(lab.dir)
-    nodes.kill("s-2")
+    if not options.second:
+        nodes.kill("s-2")
     units = {"a": "m", "b": "t/echo"} | {f"c{number}": "small" for number in range(small)}
     wires = [("a.y", f"{name}.u") for name in units if name != "a"]
     with Client(lab.dir / "profile.toml") as client:
         run = lab.submit(lab.scenario("run", units, wires, step=1, stop=steps))
         while _soon_step(client.run(run)) < options.at:
             time.sleep(4 * POLL_S)
-        nodes.start("s-2")
+        if not options.second:
+            nodes.start("s-2")
         nodes.wait_ready("s-2")
         time.sleep(SETTLE_S)
         status, began_s = client.run(run), time.monotonic()
-        nodes.kill("s-1")
-        shutil.rmtree(lab.dir / "nodes/s-1/data", ignore_errors=True)
-        lost = {name for name, unit in status.units.items() if unit.host == "s-1"}
+        nodes.kill(host := status.units["a"].host)
+        shutil.rmtree(lab.dir / f"nodes/{host}/data", ignore_errors=True)
+        lost = {name for name, unit in status.units.items() if unit.host == host}
         cost_ms = 1e3 * (status.units["a"].step_cost_s or 0)
         print(f"{len(lost)} units die at step {status.saved_step}; the first takes {cost_ms:.2f} ms a step")
         while True:
@@ -96,6 +98,8 @@ def main() -> None:
     parser.add_argument("--at", type=int, default=150_000, help="about the step of the death")
     parser.add_argument("--work", type=int, default=400_000, help="multiplications in a step")
     parser.add_argument("--finish", action="store_true", help="wait for the second computation too")
+    parser.add_argument("--pure", action="store_true", help="keep no log, so that images need no audit")
+    parser.add_argument("--second", action="store_true", help="have the second host there all along")
     parser.add_argument("--replay", action="store_true", help="take no snapshots of either kind")
     options = parser.parse_args()
     print(machine())

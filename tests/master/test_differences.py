@@ -4,6 +4,7 @@ import pytest
 from support import toys
 from support.stepping import World
 
+from convoy.master.runlog import confirmed_step
 from convoy.wire.formats.records import Kind
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
@@ -43,6 +44,22 @@ def test_a_model_that_does_not_repeat_itself_fails_its_run(purpose):
     world.finish()
     assert log.status().error.startswith('Unit "u1" (birch/toy) does not repeat itself')
     assert "at step 70." in log.status().error
+
+
+@pytest.mark.parametrize("purpose", PURPOSES)
+@pytest.mark.parametrize("end", ["failed", "cancelled", "finished"])
+def test_no_row_is_served_while_a_replay_disputes_it(purpose, end):  # bugs 20 and 2014
+    world, log = replaying(purpose, spoilt_replays=1 if end == "finished" else 1000)
+    while confirmed_step(log) is None:
+        assert not log.last(Kind.END)
+        world.run(0.001)
+    assert confirmed_step(log) == log.status().confirmed_step == 69
+    if end == "cancelled":
+        world.masters.cancel(log.job.id, world.now_s)
+    else:
+        world.fail_over()
+    world.finish()
+    assert (log.status().state, confirmed_step(log)) == (end, None if end == "finished" else 69)
 
 
 @pytest.mark.parametrize("purpose", PURPOSES)

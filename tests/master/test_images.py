@@ -1,39 +1,55 @@
-"""A copy that is restored from an image saves at once, and the second computation checks it."""
+"""A pure copy that is restored from an image saves at once. Any other's rows wait for an audit."""
 
 import itertools
 
 import pytest
 from master.test_repeats import LONG, seconds, world_of
-from master.test_restores import Story
+from master.test_restores import SHAPES, Story
 from support import toys
 from support.stepping import Host
 
 from convoy.errors import Refused
 from convoy.host.owner.config import Policy
 from convoy.scenario.model.definition import Scenario, Unit
-from convoy.wire.formats.records import Kind
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 
 
+@pytest.fixture(autouse=True, params=[True, False], ids=["pure", "contained"])
+def is_pure(request, monkeypatch):
+    monkeypatch.setattr(Host, "has_images", True)
+    monkeypatch.setattr(Host, "is_pure", request.param)
+    return request.param
+
+
 @pytest.fixture
 def story(monkeypatch):
-    monkeypatch.setattr(Host, "has_images", True)
     return Story(monkeypatch)
 
 
-@pytest.mark.parametrize("fails_over", [False, True])
-def test_an_image_that_went_wrong_late_is_named_and_its_rows_are_withheld(story, fails_over):  # bug 884
+@pytest.mark.parametrize("failovers", [0, 3])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_an_image_that_goes_wrong_late_costs_only_time(monkeypatch, shape, failovers):  # bug 884
+    """Something of its new host reaches it, so one that was pure until then is so no more."""
+    story = Story(monkeypatch, shape)
+
+    def advance(group, inputs, count, budget_s, what="step", advance=toys.ToyGroup.advance):
+        late_step = getattr(story, "new_step", 10**9) if group.spec.units[0].name == "u1" else 10**9
+        if what == "scout":  # it is sealed, and ends there
+            count = min(count, max(late_step - 1 - group.step, 0) if group.step < late_step else count)
+        result = advance(group, inputs, count, budget_s, what)
+        if group.step >= late_step:
+            group.purity_problem = "it looks at a file of the host's"
+        return result
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     story.lose_host(flawed=True)
-    story.world.until(lambda: story.log.status().saved_step > story.new_step)
-    if fails_over:
+    assert story.log.status().recoveries[0].from_image
+    for _ in range(failovers):
+        story.world.run(1)
         story.world.fail_over()
-    story.world.until(lambda: story.log.last(Kind.END), 2000)
-    status = story.log.status()
-    assert status.state == "failed" and status.confirmed_step == story.new_step - 1
-    assert "restored from an image" in status.error and f"at step {story.new_step}" in status.error
-    story.world.run(5)
-    assert all(host.agent.unfaithful for host in story.birch if host.agent)
+    story.finish()
+    assert not story.misled
 
 
 @pytest.mark.parametrize("hangs", [False, True])  # bug 886
@@ -53,7 +69,7 @@ def test_a_sound_image_is_not_blamed(story, monkeypatch, hangs):
 
 @pytest.mark.parametrize("fails_over", [False, True])
 @pytest.mark.parametrize("is_foreign", [False, True])
-def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_foreign, fails_over):
+def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_pure, is_foreign, fails_over):
     """A foreign one gives the saved rows, and goes wrong in the first new step."""
     story.world.hosts[story.log.status().units["u1"].host].kill()
     story.world.run(0.1)
@@ -68,12 +84,12 @@ def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_foreign, f
 
     monkeypatch.setattr(toys.ToyGroup, "restore", restore)
     status = story.finish()
-    assert [each.from_step > 0 for each in status.recoveries] == [not is_foreign] and not status.moves
+    assert [each.from_step > 0 for each in status.recoveries] == [not is_foreign]
+    assert len(status.moves) == (not is_foreign and not is_pure)  # its audit has taken over
 
 
 def trailed(monkeypatch, **settings):
     """A long run, at step 1,250 of 1,500."""
-    monkeypatch.setattr(Host, "has_images", True)
     monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", 10.0)
     world = world_of(hosts=3, **settings)
     log = world.submit(LONG, scouts=False)
@@ -90,7 +106,7 @@ def finish(world, log):
 
 @pytest.mark.parametrize("seats", [None, 4])
 @pytest.mark.parametrize("fault", ["the first's host", "the second's host", "with the master", "a drain"])
-def test_no_copy_begins_at_step_0_again(monkeypatch, fault, seats):  # bug 113
+def test_no_copy_begins_at_step_0_again(monkeypatch, is_pure, fault, seats):  # bug 113
     world, log = trailed(monkeypatch, defaults=Policy(seats=seats))
     first, (second,) = world.hosts[log.status().units["u1"].host], seconds(world)
     monkeypatch.setattr(toys.ToyGroup, "start", None)  # nor is it initialised
@@ -101,7 +117,23 @@ def test_no_copy_begins_at_step_0_again(monkeypatch, fault, seats):  # bug 113
     if fault == "with the master":
         world.fail_over()
     finish(world, log)
-    assert min(world.steps) > 500 and len(log.status().moves) == (fault == "a drain")
+    is_audited = not is_pure and fault in ("the first's host", "a drain")  # by the second, which takes over
+    assert min(world.steps) > 500 and len(log.status().moves) == (fault == "a drain") + is_audited
+
+
+@pytest.mark.parametrize("is_like", [True, False])
+def test_no_move_makes_saving_wait_for_an_audit(story, monkeypatch, is_pure, is_like):
+    """On an unlike host, a pure image is pure no more."""
+
+    def restore(group, path, restore=toys.ToyGroup.restore):
+        restore(group, path)
+        group.purity_problem = group.purity_problem if is_like else "it is not watched"
+
+    monkeypatch.setattr(toys.ToyGroup, "restore", restore)
+    for host in story.birch:
+        host.successor_delay_s = 0.0
+    story.world.hosts[story.log.status().units["u1"].host].agent.draining = True
+    assert [each.from_image for each in story.finish().moves] == [is_pure and is_like]
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""A pure group is computed once, if another host comes to the same rows and memory in one stretch."""
+"""With `compute_once`, a pure group repeats one stretch, if that gives the same rows and memory."""
 
 from collections import Counter
 
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Host
 
+from convoy.host.owner.config import Policy
 from convoy.master.copies import samples
 from convoy.master.placement import moves
 from convoy.wire.formats.records import Kind
@@ -20,6 +21,7 @@ ONCE, TWICE = STEPS + STEPS // samples.SHARE, 2 * STEPS
 def start(monkeypatch):
     monkeypatch.setattr(Host, "has_images", True)
     monkeypatch.setattr(Host, "is_pure", True)
+    monkeypatch.setattr(Host, "computes_once", True)
 
     def start(hosts=2):
         world = world_of(hosts=hosts)
@@ -53,6 +55,11 @@ def groups(world):
 
 def test_only_the_stretch_is_taken_again(start):
     assert finish(*start()) == ONCE
+
+
+def test_by_default_it_is_computed_twice(start, monkeypatch):  # bug 2014
+    monkeypatch.setattr(Host, "computes_once", Policy().access().compute_once)
+    assert finish(*start()) == TWICE
 
 
 def test_with_no_other_host_it_is_computed_twice(start):

@@ -362,6 +362,10 @@ def a_restored_unit_is_never_replayed(record, _):
     finished(record).moves.append(Rebuild("west", 0, 900))
 
 
+def an_impure_image_is_never_audited(record, _):  # bug 884
+    finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True))
+
+
 def a_restored_unit_was_replayed_only_before(record, _):
     finished(record).moves.append(Rebuild("east", 0, 210, number=1))
     finished(record).recoveries.append(Rebuild("east", 100, 200, number=2))
@@ -483,6 +487,7 @@ def a_host_listens(record, _):
         (a_finished_run_withholds_rows, "snapshots are confirmed"),
         (rows_are_withheld_without_a_snapshot, "snapshots are confirmed"),
         (a_restored_unit_is_never_replayed, "snapshots are confirmed"),
+        (an_impure_image_is_never_audited, "snapshots are confirmed"),
         (a_restored_unit_was_replayed_only_before, "snapshots are confirmed"),
         (rows_are_withheld_during_an_audit, "snapshots are confirmed"),
         (more_is_saved_than_computed, "statuses make sense"),

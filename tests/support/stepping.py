@@ -10,6 +10,7 @@ from random import Random
 import msgspec
 from support import toys
 
+from convoy.fmi.package.model import Access
 from convoy.fmi.run.progress import Progress
 from convoy.fmi.runner.guard import Uncontained
 from convoy.host.agent import TICK_S, Agent
@@ -153,7 +154,7 @@ class Host:
     """The agent's shell, and its library."""
 
     worker_type = Worker
-    has_images = is_pure = False
+    has_images = is_pure = computes_once = False
     likeness = 1
     successor_delay_s = 0.0  # more for each message to a move or an audit, until it has caught up
     goodbye_s = 0.0  # that a worker's models take to end
@@ -271,7 +272,7 @@ class Host:
                 shared_seats=shared,
                 start="plain",
                 limits=Limits(self.config.defaults.seats, self.config.defaults.instances, self.seats),
-                likeness=self.is_pure * self.likeness,
+                likeness=self.is_pure * self.computes_once * self.likeness,
             )
         ]
 
@@ -282,7 +283,7 @@ class Host:
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
     def model(self, name, sha256, customer=None):
-        return toys.ToyModel(self.has_images, self.is_pure)
+        return toys.ToyModel(self.has_images, self.is_pure, Access(compute_once=self.computes_once))
 
     def hang_timeout_s(self, name):
         return 3.0

@@ -15,6 +15,7 @@ from graphlib import TopologicalSorter
 import msgspec
 from msgspec.structs import replace
 
+from convoy.fmi.package.model import Access
 from convoy.fmi.run.group import ModelError
 from convoy.fmi.run.scouts import Answer
 from convoy.scenario.model.definition import Event, Scenario, Unit, Wire
@@ -202,6 +203,7 @@ class Crash(BaseException):
 class ToyModel(msgspec.Struct):
     is_contained: bool
     is_pure: bool = False
+    access: Access = Access()
 
 
 class ToyGroup:

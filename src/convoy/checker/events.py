@@ -62,6 +62,7 @@ class Rebuild(Struct):
     to_step: int
     number: int = 0
     from_image: bool = False
+    is_pure: bool = False
 
 
 class Loop(Struct, omit_defaults=True):
@@ -97,10 +98,13 @@ class Run(Struct, omit_defaults=True):
 
     @property
     def restored_units(self) -> set[str]:
-        """Those whose latest rebuild was from a model's own state, so that their audit has not caught up."""
+        """Those whose latest rebuild was from any snapshot but a pure image, so that it lacks its audit."""
         rebuilds = sorted([*self.recoveries, *self.moves], key=lambda each: each.number)
-        latest = {each.unit: each for each in rebuilds}
-        return {unit for unit, each in latest.items() if each.from_step and not each.from_image}
+        # An image that was restored as the last row came has given no row.
+        latest = {
+            each.unit: each for each in rebuilds if not (each.from_image and each.to_step == self.steps)
+        }
+        return {unit for unit, each in latest.items() if each.from_step and not each.is_pure}
 
     @property
     def is_under_way(self) -> bool:

@@ -135,8 +135,10 @@ class HostedCopy:
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
         create = Create(start, place.spec, models, self._restoring, place.run)
-        is_pure = self.has_images and self.has_snapshots and all(model.is_pure for model in models)
-        self.sample = Sample(place, shell) if is_pure else None
+        self._is_pure = self.has_images and all(model.is_pure for model in models)
+        is_sampled = self._is_pure and self.has_snapshots and all(each.access.compute_once for each in models)
+        self.sample = Sample(place, shell) if is_sampled else None
+        start.stretch = start.stretch if is_sampled else None
         if self.sample and start.stretch and not start.is_sample:
             create.sample_path = str(self.sample.file)
         if self.sample and start.stretch and start.is_sample:
@@ -287,6 +289,7 @@ class HostedCopy:
         self._answered_s = now_s
         for message in messages:
             if type(message) is Outputs:
+                self._is_pure = message.is_pure
                 meter.step_cpu_s += message.cpu_s
                 self._step_cpu_s += message.cpu_s
                 cpu_s += message.cpu_s
@@ -389,7 +392,7 @@ class HostedCopy:
             self._agent.evict(self)
         elif step > 0:
             cost = self.snapshotting.cost
-            move_s = cost.recovery_s if self.has_images else cost.from_step_0_s
+            move_s = cost.recovery_s if self._is_pure else cost.from_step_0_s
             self.burden.move_s = round(self._initialising_s + move_s, 2)
             if self._shell.now_s() - self._outlook_s >= _OUTLOOK_S:
                 self.tell_outlook(replays)
@@ -406,7 +409,7 @@ class HostedCopy:
                 crowded_s,
                 move_to,
                 burden.move_s,
-                has_images=self.has_images,
+                has_images=self._is_pure,
                 needs_origin=cost.origin_saves_s > self._initialising_s,
             )
         )

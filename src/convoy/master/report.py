@@ -83,7 +83,7 @@ class Report:
         result.computed_step = max(self._exact.computed_step, result.saved_step)
         if state == "finished" and self._exact.stop:
             result.steps, result.stopped_by = self._exact.stop
-        confirmed_step = min(min(slot.marks.confirmed, slot.right_step) for slot in self._slots)
+        confirmed_step = min([slot.marks.confirmed for slot in self._slots] + self._record.undisputed_steps)
         result.confirmed_step = confirmed_step if confirmed_step < result.saved_step else None
         return result
 

@@ -99,6 +99,13 @@ class Difference(Struct):
     rivals: Rivals | None = None  # if the rows were dropped, to be computed afresh
     verdict: Verdict | None = None
 
+    @property
+    def is_dispute(self) -> bool:
+        """Whether a copy from step 0 contradicts a row that the run has kept, and has not been outvoted."""
+        return (
+            self.unit is not None and not (self.restored or self.rivals) and self.verdict in (None, "model")
+        )
+
 
 class PlacesRecord(Struct):
     """What a new master must know about the groups' copies."""
@@ -115,7 +122,6 @@ class PlacesRecord(Struct):
     seconds: dict[int, Place] = {}  # by group
     repeated_groups: list[int] = []  # that have given all the run's rows twice
     second_lines: dict[int, int] = {}  # by group: see `Repeating.line`
-    imaged_steps: dict[int, int] = {}  # by group: the first step that a copy from an image gave
     pure: dict[int, tuple[int, str, int]] = {}  # by group that lacks only its sample: see `samples.Purity`
     # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
     unconfirmed: dict[int, int] = {}
@@ -123,11 +129,16 @@ class PlacesRecord(Struct):
     @property
     def confirmed_step(self) -> int | None:
         """The last row that may be served, if a later one may be wrong."""
-        return min(self.unconfirmed.values(), default=None)
+        return min([*self.unconfirmed.values(), *self.undisputed_steps], default=None)
+
+    @property
+    def undisputed_steps(self) -> list[int]:
+        """The last row before each dispute."""
+        return [each.first_step - 1 for each in self.differences if each.is_dispute]
 
 
 def confirmed_step(log: RunLog) -> int | None:
-    """The last row that may be served, if an earlier release saved later ones from a doubtful snapshot."""
+    """The last row that may be served, if a later one may be wrong."""
     if end := log.last(Kind.END):
         return msgpack.decode(end[1], type=RunStatus).confirmed_step
     places = log.last(Kind.PLACES)

@@ -16,8 +16,13 @@ LOGS = """
 """
 
 
-def test_a_late_death_costs_no_replay_from_step_0(lab):
-    lab.fmu("logger", [U, Y], xml={"saves": False}, step=LOGS)
+PURE = "R[2] += h * (1 - R[1]); for (volatile int i = 0; i < 60000; i++) {}"
+WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
+
+
+@pytest.mark.parametrize("step", [pytest.param(PURE, marks=WATCHED), LOGS], ids=["pure", "contained"])
+def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure(lab, step):  # bug 884
+    lab.fmu("logger", [U, Y], xml={"saves": False}, step=step)
     lab.up(hosts=2, more=SETTINGS)
     wires = [("a.y", "b.u"), ("b.y", "a.u")]
     run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger"}, wires, step=0.001, stop=8))
@@ -26,7 +31,8 @@ def test_a_late_death_costs_no_replay_from_step_0(lab):
     assert lab.columns(run) == lab.reference()
     status = lab.status(run)
     assert [each["from_step"] > 0 for each in status["recoveries"]] == [True, True]
-    assert status["moves"] == []  # a replay from step 0 would have taken over
+    assert [each["is_pure"] for each in status["recoveries"]] == [step == PURE] * 2
+    assert [each["from_step"] for each in status["moves"]] == ([] if step == PURE else [0, 0])  # the audit
 
 
 def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
@@ -115,13 +121,13 @@ def test_an_open_unit_whose_late_rows_follow_addresses_fails_its_run_on_one_host
         assert "does not repeat itself" in (lab.wait(run)["error"] or "")
 
 
-@pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
+@WATCHED
 def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
     # A sample waits for its image no longer than a replay would take, and a first upload takes 2 s.
     step = "for (volatile int i = 0; i < (R[3] > 1 ? 100000 : 1000000); i++) R[2] += 1e-9;"
     step += "if (R[3] > 1 && t > 30) R[2] = clock();"
     lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
-    lab.up(hosts=2)
+    lab.up(hosts=2, more="defaults.compute_once = true")
     assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
     entries = [json.loads(line) for file in find(lab.dir, "*-s-?.jsonl") for line in file.open()]
     sample_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")

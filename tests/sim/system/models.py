@@ -88,7 +88,7 @@ class WatchedGroup(toys.ToyGroup):
     def __init__(self, spec, host):
         super().__init__(spec, host.files, self._flaw)
         self._cluster, self._slice_steps = host.world, host.slice_steps
-        self._real, self._wrong_step = True, None
+        self._real, self._wrong_step, self._is_restored = True, None, False
 
     def _chance(self, mishap):
         chance = self._cluster.chances.get(mishap)
@@ -100,7 +100,7 @@ class WatchedGroup(toys.ToyGroup):
             return True
         if step == self._wrong_step:
             return True
-        return what == "restore" and not self.has_images and self._chance("restore wrongly")
+        return what == "restore" and bool(self.purity_problem) and self._chance("restore wrongly")
 
     def read(self):
         for index, unit in enumerate(self.spec.units):
@@ -125,6 +125,9 @@ class WatchedGroup(toys.ToyGroup):
             count = min(count, self._slice_steps)
             if self.has_images and self.step + count > self.spec.units[0].parameters["x0"] % 1000:
                 raise Uncontained("it calls socket")
+            if not self.purity_problem and self.step + count > self.spec.units[0].parameters["x0"] % 701:
+                self.purity_problem = "it looks at a file of the host's"
+                self._may_go_wrong()
         elif self._chance("scout fails"):
             count = self._cluster.random.randrange(count)
         elif self._chance("overlook"):
@@ -149,7 +152,11 @@ class WatchedGroup(toys.ToyGroup):
         if self._chance("crash in restoring"):
             raise toys.Crash(0, 0, self._cluster.random.random() < 0.3)
         super().restore(path)
-        # In a step that no copy has taken, so only an audit can tell.
-        if not self.has_images and self._chance("go wrong later"):
+        self._is_restored = True
+        self._may_go_wrong()
+
+    def _may_go_wrong(self):
+        """In a step that no copy has taken, so only an audit can tell."""
+        if self._is_restored and self.purity_problem and self._chance("go wrong later"):
             furthest_step = self._cluster.checker.furthest_steps[self.spec.units[0].name]
             self._wrong_step = furthest_step + self._cluster.random.choice([1, 1, 2, 5, 20])

@@ -24,6 +24,7 @@ TIDY_S = 20.0
 MIXED_FROM = 1_000_000  # seeds from here on have units' own steps, same-step connections, means and events
 IMAGES_FROM = 2_000_000  # and from here on, most hosts have images
 PURE_FROM = 6_000_000  # and from here on, most of those watch for purity
+TWICE = range(6_500_000, 7_000_000)  # but in these, they take no samples
 
 # Short runs reach the code behind these limits only if the limits are small.
 SMALL_LIMITS = {
@@ -78,7 +79,7 @@ class Story(Faults):
         self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
         self.mixes, self.has_images = seed >= MIXED_FROM, seed >= IMAGES_FROM
-        self.has_pure = seed >= PURE_FROM
+        self.has_pure, self.computes_once = seed >= PURE_FROM, seed not in TWICE
         self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
         aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
         self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
@@ -136,6 +137,7 @@ class Story(Faults):
             self.hosts[name] = host = Host(self.cluster, name, interface, round_trip_s, **settings)
             host.has_images = self.has_images and interface.exact_state and random.random() < 0.85
             host.is_pure = self.has_pure and random.random() < 0.9
+            host.computes_once = self.computes_once
             host.slice_steps, host.slice_s = random.choice([(200, 0.002), (20, 0.2), (5, 0.1), (5, 0.2)])
             self.note(f"{name}: {settings}, scouts {interface.scouts}, exact_state {interface.exact_state}")
 

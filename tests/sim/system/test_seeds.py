@@ -14,7 +14,7 @@ from sim.checker import Violation
 from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
-from sim.system.story import IMAGES_FROM, MIXED_FROM, PURE_FROM, Story
+from sim.system.story import IMAGES_FROM, MIXED_FROM, PURE_FROM, TWICE, Story
 
 SEEDS = 200
 
@@ -27,6 +27,7 @@ SEEDS = 200
         *range(MIXED_FROM, MIXED_FROM + 30, 10),
         *range(IMAGES_FROM, IMAGES_FROM + 30, 10),
         *range(PURE_FROM, PURE_FROM + 20, 10),
+        *TWICE[:20:10],
         *range(WAITING_FROM, WAITING_FROM + 20, 10),
     ],
 )

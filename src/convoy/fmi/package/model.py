@@ -63,7 +63,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     network: Network | None = None  # None is "own", but its owner has not said so
     unconfined: bool = False  # it may run where namespaces are refused
     images: bool = True  # it lives in a runner if it is contained
-    compute_once: bool = True  # if it is pure
+    compute_once: bool = False  # if it is pure
 
 
 class Model(Struct, frozen=True, omit_defaults=True):

@@ -241,7 +241,7 @@ class _Trials:
         if not (first.rows and verdict.repeatable):
             return verdict
         one = Pass(max(first.rows), save_at=(50,), scouts=True)
-        impurity = purity.obstacle(self._model) if self._model.access.compute_once else "it is not watched"
+        impurity = purity.obstacle(self._model)
         self._model = replace(self._model, is_contained=True, is_pure=not impurity)
         (saving,) = self.run(one)
         if (problem := _difference(first, saving)) and not impurity:  # it may only have met a trap

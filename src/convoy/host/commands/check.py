@@ -275,8 +275,8 @@ def _model(config: HostConfig, library: Library, offer: Offered) -> Iterator[Fin
     )
     if prepared.model.access.images and prepared.images_problem:
         yield Finding("note", name, f"it has no images: {prepared.images_problem}")
-    if model.access.compute_once and model.is_contained and prepared.purity_problem:
-        yield Finding("note", name, f"it is computed twice in full: {prepared.purity_problem}")
+    if model.is_contained and prepared.purity_problem:
+        yield Finding("note", name, f"it is not pure, so its images are audited: {prepared.purity_problem}")
     if chosen(config.exact_state, name) and not prepared.restores:
         yield Finding("note", name, f"exact_state is ignored: {prepared.restore_problem}")
     if chosen(config.scouts, name) and prepared.scouts_problem:

@@ -42,5 +42,5 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
     costs = prepared.step_cost_s, prepared.memory_bytes
     stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
     limits = Limits(rules.seats, rules.instances, rules.host_seats)
-    likeness = purity.likeness() if model.is_pure and config.shares_vault else 0
+    likeness = purity.likeness() if model.is_pure and model.access.compute_once and config.shares_vault else 0
     return Offered(interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits, likeness)

@@ -62,7 +62,10 @@ class Policy(Struct, frozen=True):
     network: Network | None = None
     unconfined: bool | None = None  # it runs without namespaces where the machine refuses them
     images: bool | None = None  # false keeps a contained model out of runners; see docs/snapshots.md
-    compute_once: bool | None = None  # false has a pure model computed twice in full; see journal/pure.md
+    # Repeats only a sixteenth of a pure model's steps, which saves over a third of all CPU. Off, as a host
+    # that computes wrongly for a moment then gives a finished run. Set it for studies that nobody signs off.
+    # See journal/pure.md.
+    compute_once: bool | None = None
 
     def access(self) -> Access:
         if len(self.forward or ()) > _MOST_FORWARDED:
@@ -74,7 +77,7 @@ class Policy(Struct, frozen=True):
             self.network,
             bool(self.unconfined),
             self.images is not False,
-            self.compute_once is not False,
+            bool(self.compute_once),
         )
 
     def __post_init__(self) -> None:

@@ -213,11 +213,8 @@ class Stepper:
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
         window_steps = self._rounds.windows.window_steps if self._rounds else 0
-        self._send(
-            Attached(
-                self._copy, turn, first - 1, end - 1, self._restored_step, window_steps, self._has_images
-            )
-        )
+        origin = self._has_images, not self.group.purity_problem
+        self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps, *origin))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:
             # A block is checked only whole, so small ones first let saving go on while other groups catch up.

@@ -132,13 +132,8 @@ class Blame:
             self._condemn(slot, mishap)
 
     def _condemn(self, slot: Slot, mishap: Mishap) -> None:
-        if slot.imaged_step and mishap.step >= slot.imaged_step:
-            self._supervisor.distrust_snapshots(slot, failure.culprit(slot.marks, mishap))
-            slot.right_step = mishap.step - 1
-            self._fail_now(failure.unlike_image(slot.marks, mishap, slot.imaged_step))
-        else:
-            sentence = failure.describe(slot.marks, mishap._replace(kind="differs")).sentence
-            self._fail_now(sentence + self._other_cause)
+        sentence = failure.describe(slot.marks, mishap._replace(kind="differs")).sentence
+        self._fail_now(sentence + (self._other_cause or failure.MODEL_OR_HOST))
 
     def _note_contradiction(self, copy: Copy, mishap: Mishap) -> None:
         """Keeps both rows, if they came from the same inputs. The rebuilt group then gives a third."""

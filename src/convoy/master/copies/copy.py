@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from convoy.master.copies.ageing import AGE_S, Ageing
 from convoy.master.copies.samples import Purity
 from convoy.master.copies.table import Role
-from convoy.master.exact.marks import UNLIMITED, Marks
+from convoy.master.exact.marks import Marks
 from convoy.master.exact.sheet import Past
 from convoy.master.placement.host import Host
 from convoy.scenario.model.interface import CELL_BYTES
@@ -46,6 +46,7 @@ class Copy:
     may_restore: bool = False
     restored_step: int | None = None  # None until it has been created
     from_image: bool = False
+    is_pure: bool = False  # nothing but its inputs has reached it since step 0, through any image
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
     has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
     is_awaited: bool = False  # of a second copy: it was started to audit a restore
@@ -61,8 +62,8 @@ class Copy:
 
     @property
     def needs_confirming(self) -> bool:
-        """Whether its new rows may be wrong. A model's saved state can lack something; an image cannot."""
-        return self.from_snapshot and not self.from_image
+        """Whether its new rows may be wrong. Of a restored copy, only purity rules that out."""
+        return self.from_snapshot and not self.is_pure
 
     @property
     def trails(self) -> bool:
@@ -165,8 +166,6 @@ class Slot:
     second: Copy | None = None
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
-    imaged_step: int | None = None  # the first that a copy from an image gave
-    right_step: int = UNLIMITED  # the rows of such a copy have proved wrong after this, so results end here
     history: History = field(default_factory=History)
     repeating: Repeating = field(default_factory=Repeating)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows

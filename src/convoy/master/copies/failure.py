@@ -28,6 +28,7 @@ _DEEDS = {
     "differs": "does not repeat itself: when rebuilt, it did not do as it had done before",
     "restored": "came from a snapshot that a replay from step 0 has shown to be wrong, first",
 }
+MODEL_OR_HOST = " Either the model depends on more than its inputs, or a host has computed wrongly."
 _STANDSTILLS = {
     "closings": "waits, after the brokers' loss, until its supplier has run `convoy host reopen`",
     "stopped": "has been stopped",
@@ -77,14 +78,6 @@ def describe(marks: Marks, mishap: Mishap) -> Failure:
         return crash_between_calls(marks, mishap.step)
     sentence = _sentence(marks, mishap, _DEEDS.get(mishap.kind, "failed"))
     return Failure(mishap.step, marks.index, sentence, mishap.digest)
-
-
-def unlike_image(marks: Marks, mishap: Mishap, imaged_step: int) -> str:
-    deed = f"was restored from an image before step {imaged_step}, and replays from step 0 gave other rows"
-    return (
-        f"{_sentence(marks, mishap, deed)} Either the image was not exact, or the model does not repeat"
-        " itself. This build gets no more images, so submit the run again."
-    )
 
 
 def crash_between_calls(marks: Marks, step: int) -> Failure:

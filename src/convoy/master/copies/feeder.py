@@ -60,7 +60,7 @@ class Feeder:
         if second and attached.step > exact.saved_step:  # it was working under an earlier master
             return False
         copy.restored_step, stream.taken = attached.restored_step, attached.step
-        copy.from_image = attached.from_image
+        copy.from_image, copy.is_pure = attached.from_image, attached.is_pure
         self._ceiling = max(self._ceiling, attached.step)
         stream.attached, stream.done, stream.sent = True, attached.kept_step, attached.step
         stream.bulk = second or stream.sent == stream.done < marks.real - _BULK_STEPS
@@ -90,10 +90,9 @@ class Feeder:
         if outputs.cpu_s and copy.role is not Role.SECOND:
             slot.cpu_s += outputs.cpu_s
             slot.timed_steps += count
+        copy.is_pure &= outputs.is_pure
         if first > marks.real:
             copy.repeats = False
-            if copy.from_image:
-                slot.imaged_step = min(slot.imaged_step or first, first)
             exact.take(marks, count, rows, outputs.digest, copy.needs_confirming)
             slot.ageing.note(marks.real, self._clock.now_s)
         else:

@@ -148,7 +148,7 @@ class Repeats:
             return None
         return copy if copy.host.reachable and not copy.host.load.draining else None
 
-    def would_keep(self, slot: Slot) -> bool:
+    def would_keep(self, slot: Slot, is_new: bool = True) -> bool:
         """Whether the group merits a second copy before its last row, and that would be in nobody's way.
 
         A model that calls on the system may hold a licence or a port. Its owner allows two instances only by
@@ -163,7 +163,8 @@ class Repeats:
             return False
         if copy.host.rations(group):  # with images, it loses little if it must give its seats up again
             has_images = self.may_restore(slot) and self._roster.image_step(slot) > 0
-            return has_images and self._seating.taken_share(copy.host, group, True) <= _EARLY_SEAT_SHARE
+            most_share = _EARLY_SEAT_SHARE if is_new else _YIELD_SEAT_SHARE
+            return has_images and self._seating.taken_share(copy.host, group, is_new) <= most_share
         return group.exact_state or copy.host.is_self_contained(group)
 
     def give_way(self, to: Slot) -> None:
@@ -285,7 +286,7 @@ class Repeats:
             if snapshots and not copy.moved and self._sample_takers(slot, [copy.host]):
                 copy.is_sample = copy.may_restore = slot.purity.is_tried = True
                 copy.repeats, start.replay_s = False, slot.step_cost_s * self._exact.end_step
-            elif snapshots and not copy.moved:
+            elif snapshots and not (copy.moved or copy.is_awaited):
                 start.line, start.image_step = slot.repeating.line, self._roster.image_step(slot)
                 copy.may_restore = start.image_step > 0
             self._roster.send(copy, start)

@@ -1,8 +1,8 @@
 """Keeps every group of a started run supplied with a working copy: rebuilt when lost, moved when slow.
 
 A group that takes long to rebuild gets a standby as soon as its host alone falls silent. The standby catches
-up while the host has its time to come back, and is dropped if it does. Any new copy may restore an image.
-Only a standby or a rebuilt one may restore a model's own state, and an audit from step 0 then follows it.
+up while the host has its time to come back, and is dropped if it does. An audit from step 0 follows any
+restore but that of a pure image. So a move restores an image only if that is pure, or its audit is at hand.
 An audit also judges a replay that differed.
 A second copy that trails the run (repeats.py) spares the group those replays: it becomes the audit, or the
 working copy.
@@ -44,7 +44,7 @@ def _patience_s(successor: Copy) -> float:
 
 
 def _is_audited(outlook: Outlook | None) -> bool:
-    """Whether the group would restore a model's own state. Only then is a replay from step 0 the longer."""
+    """Whether the group would restore any but a pure image. Only then is a replay from step 0 the longer."""
     return bool(outlook and outlook.move_s > outlook.recovery_s and not outlook.has_images)
 
 
@@ -98,7 +98,6 @@ class CopySupervisor:
         for slot, place in zip(roster.slots, record.places, strict=False):
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
-            slot.imaged_step = record.imaged_steps.get(slot.marks.index)
             slot.repeating.line = record.second_lines.get(slot.marks.index, 0)
             if audit := record.audits.get(slot.marks.index):
                 roster.adopt_place(slot, audit, Role.AUDIT)
@@ -119,7 +118,6 @@ class CopySupervisor:
         seconds = {copy.slot.marks.index: Place(copy.name, copy.host.name, None) for copy in started}
         whole = slots if self._exact.is_complete else []
         repeated = [slot.marks.index for slot in whole if not self._repeats.is_owed(slot)]
-        imaged = {slot.marks.index: slot.imaged_step for slot in slots if slot.imaged_step}
         lines = {slot.marks.index: slot.repeating.line for slot in slots if slot.repeating.line}
         pure = {
             slot.marks.index: (each.step, each.host.name, each.memory_sum)
@@ -128,12 +126,12 @@ class CopySupervisor:
             and each.host
             and each.is_known(self._exact.end_step)
         }
-        now = seconds, repeated, imaged, lines
-        same = now == (record.seconds, record.repeated_groups, record.imaged_steps, record.second_lines)
+        now = seconds, repeated, lines
+        same = now == (record.seconds, record.repeated_groups, record.second_lines)
         same = same and pure == record.pure and unconfirmed.keys() == record.unconfirmed.keys()
         if same and not (self._changed or self._differences.changed):
             return None
-        record.seconds, record.repeated_groups, record.imaged_steps, record.second_lines = now
+        record.seconds, record.repeated_groups, record.second_lines = now
         self._changed = self._differences.changed = False
         record.unconfirmed, record.pure = unconfirmed, pure
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
@@ -329,7 +327,8 @@ class CopySupervisor:
         if slot.working and slot.working.outlook:
             start.cores = slot.working.outlook.cores
         start.moving = copy.role is Role.MOVING
-        if start.moving and self._would_restore(slot) and not slot.history.lost_on:
+        saves_on = not slot.purity.has_fallen or self._repeats.stand_in(slot)
+        if start.moving and saves_on and self._would_restore(slot) and not slot.history.lost_on:
             start.image_step = self._roster.image_step(slot)
             copy.may_restore = start.image_step > 0
         # Only one, since the snapshot that the vault lists may be damaged.
@@ -413,6 +412,9 @@ class CopySupervisor:
     def take_over(self, copy: Copy, steps_per_s: float) -> None:
         """Once a successor has nearly caught up."""
         slot = copy.slot
+        if copy.role is Role.MOVING and copy.needs_confirming and not self._repeats.stand_in(slot):
+            self.drop(copy)  # its audit would hold the run up, where a move from step 0 does not
+            return
         draining = bool(slot.working and slot.working.host.load.draining)
         behind = slot.marks.real - copy.stream.done
         in_bulk = copy.stream.bulk and behind > 0
@@ -428,7 +430,7 @@ class CopySupervisor:
         # A restored copy that is older than its audit owes it nothing, so it can go on to check it in turn.
         old = copy.slot.working
         audited = old and old.stream.attached and old.placed_s < copy.placed_s
-        if old and audited and copy.trails and copy.is_level and self._repeats.would_keep(copy.slot):
+        if old and audited and copy.trails and copy.is_level and self._repeats.would_keep(copy.slot, False):
             self._roster.demote(old)
         self._roster.promote(copy)
         if copy.slot.history.lost_at is None:
@@ -450,8 +452,9 @@ class CopySupervisor:
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
         steps, record = (copy.restored_step or 0, copy.stream.done), self._record
         number = 1 + max((each.number for each in record.recoveries[-1:] + record.moves[-1:]), default=0)
+        origin = copy.from_image, copy.from_image and copy.is_pure
         entries += [
-            Recovery(unit, *steps, round(max(seconds, 0), 3), number, copy.from_image)
+            Recovery(unit, *steps, round(max(seconds, 0), 3), number, *origin)
             for unit in copy.slot.marks.units
         ]
         del entries[:-_LISTED]

@@ -35,7 +35,8 @@ class Recovery(Struct):
     to_step: int
     seconds: float
     number: int = 0  # counts up through a run's recoveries and moves together
-    from_image: bool = False  # so no audit from step 0 followed
+    from_image: bool = False
+    is_pure: bool = False  # of such an image: nothing but its inputs had reached it, so it needed no audit
 
 
 StopCause = Literal["noise", "integer", "last bits", "resolution"]
@@ -111,7 +112,7 @@ class RunStatus(Struct):
     computed_step: int | None = None  # the last that every unit has taken; it may go down
     repeated_step: int | None = None  # the last that every unit has taken twice; it may go down
     repeating_s: float = 0.0  # how long that is likely to go on after the last row is saved
-    # Only of a run that a release up to 0.4.0 began: later rows rest on a snapshot, and are not served.
+    # Later rows are not served: a replay from step 0 disputes them, or 0.4.0 saved them from a snapshot.
     confirmed_step: int | None = None
     submitted_by: str | None = None  # these three come from the directory, and are in no run's log
     cancelled_by: str | None = None

@@ -259,7 +259,8 @@ class Attached(ForCopy):
     step: int
     restored_step: Count
     window_steps: Count = 0  # of its last Guess, from which a new master goes on
-    from_image: bool = False  # what it was restored from is exact
+    from_image: bool = False
+    is_pure: bool = False  # as in Outputs. Any image that it came through was shown to hold the same memory
 
 
 class Outputs(ForCopy):
@@ -328,7 +329,7 @@ class Outlook(ForCopy):
     crowded_s: Amount = 0.0  # how much longer, if all its host's copies were rebuilt at once
     move_to: Remark | None = None  # its host asks to be rid of it, and names one that has room
     move_s: Amount = 0.0  # how long a copy from step 0 would take to catch up
-    has_images: bool = False  # so no replay from step 0 would follow a restore
+    has_images: bool = False  # pure ones, so no replay from step 0 would follow a restore
     needs_origin: bool = True  # initialising a new copy takes less than fetching what that would give it
 
 
