@@ -6,7 +6,8 @@
 
 ## What is built
 
-A model whose probe stayed pure starts in a **watched** runner, unless its policy says `compute_once = false`.
+A model whose probe stayed pure starts in a **watched** runner. That spares its images [an audit](audited-images.md). It is computed once only if its policy says `compute_once = true`:
+that was the default until [a faulty host's rows finished a run](bugs/2014-a-faulty-host-finishes-wrong-rows.md).
 
 **The rule:** one computation is enough only where a second, on another host, would provably have begun in the same state and met nothing new.
 
