@@ -62,6 +62,19 @@ def test_no_row_is_served_while_a_replay_disputes_it(purpose, end):  # bugs 20 a
     assert (log.status().state, confirmed_step(log)) == (end, None if end == "finished" else 69)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 20: rows are saved before they are compared"
+)
+def test_a_host_that_errs_for_a_moment_costs_only_time():
+    world, spoilt = World(), []
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3)
+    world.flaw = lambda what, step: step == 70 and not spoilt and not spoilt.append(step)
+    log = world.submit(SCENARIO, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", ROWS)
+
+
 @pytest.mark.parametrize("purpose", PURPOSES)
 def test_one_wrong_replay_is_outvoted_logged_and_kept_in_the_runs_record(purpose, caplog):
     world, log = replaying(purpose, spoilt_replays=1)
