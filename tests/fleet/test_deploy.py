@@ -88,6 +88,21 @@ def test_writing_again_keeps_keys_and_founders(tmp_path):
         write(tmp_path, SITES.replace("c.test", "d.test"))
 
 
+@pytest.mark.parametrize(
+    "name", ["machines/v1/voltcell-v1/host.toml", "machines/a/systemd/convoy-a-1.service", "operator.toml"]
+)
+def test_writing_again_loses_no_edit(tmp_path, name):  # bug 2281
+    write(tmp_path, SITES)
+    path = tmp_path / "out" / name
+    path.write_text(edited := path.read_text() + "# closed to rivals\n")
+    with pytest.raises(Refused, match=f"edits to {name} would be lost"):
+        write(tmp_path, SITES)
+    assert path.read_text() == edited
+    (tmp_path / "out/written.json").unlink()  # as an earlier release left the folder
+    write(tmp_path, SITES), write(tmp_path, SITES)
+    assert [each.read_text() for each in tmp_path.rglob("*.before-*")] == [edited]
+
+
 def test_a_running_cluster_can_move_to_one_port_for_each_machine(tmp_path):
     write(tmp_path, SITES)
     assert list(write(tmp_path, SITES.replace("public_address", "shared_address")).added) == [

@@ -58,7 +58,9 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
 def test_a_host_that_cannot_write_its_audit_log_runs_nothing_until_it_can(tmp_path):
     with running(tmp_path, make("exact", 1, 200, 1), hosts=1) as night:
         (host,) = night.fleet.status("eastwork-1")
-        (obstacle := Path(host.data, "audit")).write_text("a file is in the folder's way")
+        (obstacle := Path(host.config).with_name("credentials") / "audit").write_text(
+            "a file is in the folder's way"
+        )
         batch = night.client.submit(night.scenarios).batch
         until(lambda: "audit log" in convoy("host", "status", "--config", host.config).stdout)
         until(lambda: [each.name for each in night.client.hosts() if each.draining] == ["eastwork-1"])

@@ -293,7 +293,7 @@ class Fleet:
     def copies(self, offset_s):
         """Those whose start and end are both in an audit log, with `offset_s` added to their times."""
         found = {}
-        for path in self.dir.glob("nodes/*/data/audit/*.jsonl"):
+        for path in self.dir.glob("nodes/*/credentials/audit/*.jsonl"):
             for line in path.read_bytes().splitlines():
                 with contextlib.suppress(ValueError, KeyError):  # we damaged it ourselves
                     entry = json.loads(line)

@@ -19,7 +19,7 @@ def test_five_hosts_never_use_more_than_four_seats(tmp_path):
         assert {run.state for run in night.client.wait(batch)} == {"finished"}
     lines = [
         line
-        for path in tmp_path.glob("fleet/nodes/*/data/audit/*.jsonl")
+        for path in tmp_path.glob("fleet/nodes/*/credentials/audit/*.jsonl")
         for line in path.read_text().splitlines()
     ]
     changes = {"started": 1, "ended": -1}

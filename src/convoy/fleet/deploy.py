@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from convoy.broker.directory.entries import Location
 from convoy.errors import Refused
-from convoy.fleet import configs, sites, systemd
+from convoy.fleet import configs, edits, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
 from convoy.wire.messages.survival import Survival
@@ -46,7 +46,9 @@ def write(path: Path, out: Path) -> Deployment:
     """Safe to repeat after a change to the description: keys and founders stay."""
     described = sites.read(path)
     try:
-        return _write(described, _found(described, path, out), out)
+        founding = _found(described, path, out)
+        with edits.protected(out):
+            return _write(described, founding, out)
     except OSError as error:
         raise Refused(f"{error.filename or out}: cannot write there: {error.strerror}") from None
 

@@ -68,6 +68,14 @@ def test_a_run_does_not_replace_a_batchs_table_of_its_name(tmp_path, format):
     assert export(tmp_path, run("night", "b1-1"), format=format) == [f"night~2.{format}"]
 
 
+@pytest.mark.parametrize("format", ["csv", "parquet", "mf4"])
+def test_a_users_own_file_is_not_replaced(tmp_path, format):  # bug 2280
+    (own := tmp_path / f"cycle.{format}").write_text("time,speed\n0,1\n")
+    with pytest.raises(Refused, match="move it away"):
+        export(tmp_path, run("other", "b1-1"), run("cycle", "b1-2"), format=format)
+    assert list(tmp_path.iterdir()) == [own] and own.read_text() == "time,speed\n0,1\n"
+
+
 def test_like_named_runs_of_one_batch_keep_their_own_files(tmp_path):
     one, other = run("car", "b1-1"), run("car", "b1-2")
     assert export(tmp_path, one) == ["car.csv"]

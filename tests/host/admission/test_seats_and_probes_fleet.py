@@ -82,7 +82,7 @@ def test_a_run_that_cannot_start_leaves_its_seat_to_sound_runs_between_its_tries
     lab.wait(bad, lambda status: status["state"] == "stalled")
 
     def starts():
-        text = "".join(log.read_text() for log in sorted(lab.dir.glob("nodes/s-1/data/audit/*")))
+        text = "".join(log.read_text() for log in sorted(lab.dir.glob("nodes/s-1/credentials/audit/*")))
         return [each["run"] for each in map(json.loads, text.splitlines()) if each["event"] == "started"]
 
     sound, before = lab.submit(lab.scenario("sound", {"a": SLOW})), len(starts())

@@ -93,7 +93,7 @@ def test_a_run_keeps_its_seats_between_two_attempts_to_start(lab, limit):
     runs = [lab.submit(lab.scenario(f"c{n}", units)) for n in range(3)]
     assert [lab.wait(run)["state"] for run in runs] == ["finished"] * 3
     for host in "s-1", "s-2":
-        logs = sorted(lab.dir.glob(f"nodes/{host}/data/audit/*.jsonl"))
+        logs = sorted(lab.dir.glob(f"nodes/{host}/credentials/audit/*.jsonl"))
         entries = [json.loads(line) for log in logs for line in log.read_text().splitlines()]
         starts = [each["run"] for each in entries if each["event"] == "started"]
         assert starts and starts == sorted(starts, key=runs.index)

@@ -231,7 +231,7 @@ def test_a_reference_leads_to_the_details_which_stay_text(write, convoy, tmp_pat
         "failed", customer="rival", run="b2-0\x1b[2J", log="cell.r0 < 0\n\x1b[31mgiving up"
     )
     audit.close()
-    with next((tmp_path / "data" / "audit").iterdir()).open("a") as file:
+    with next((write().credentials / "audit").iterdir()).open("a") as file:
         file.write('{"torn')
     status, text = convoy("host", "audit", reference)
     assert status == 0 and "cell.r0 < 0" in text and "korvath" not in text and "\x1b" not in text

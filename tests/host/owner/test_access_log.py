@@ -37,6 +37,22 @@ def references(config):
     return [entry.get("reference") for entry in access_log.entries(config)]
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_it_outlasts_an_emptied_data_folder(tmp_path, is_upgraded):  # bug 2282
+    config = SimpleNamespace(name="ash-1", audit=None, data=tmp_path / "data", credentials=tmp_path)
+    (config.data / "audit").mkdir(parents=True)
+    earlier = ["ash-1-0"] * is_upgraded
+    if is_upgraded:
+        (config.data / "audit/2020-01-01-ash-1.jsonl").write_text('{"reference": "ash-1-0"}\n')
+    assert references(config) == earlier
+    log = access_log.AccessLog(config)
+    made = log.record("started")
+    assert asyncio.run(log.written())
+    log.close()
+    shutil.rmtree(config.data)
+    assert references(config) == [*earlier, made]
+
+
 def test_a_stuck_disk_holds_up_those_who_wait_for_it_but_not_the_agent(config, disk_answers):
     async def main():
         log = access_log.AccessLog(config)

@@ -112,9 +112,12 @@ class _Folder:
             if _folded(path.name) in self._given:
                 continue
             owners = _owners(path)
-            if not owners and path.stem == stem:  # no result, so it is replaced as `-o FILE` would be
-                earlier.append(path)
-            elif len(owners) == 1 and owners[0].name == name:
+            if not owners and path.stem == stem:
+                raise Refused(
+                    f"{path} is in the way of the result of {quoted(name)}, and has no manifest that shows "
+                    "it to be an earlier one; move it away, or give another folder"
+                )
+            if len(owners) == 1 and owners[0].name == name:
                 if batch and owners[0].batch == batch:
                     own.setdefault(owners[0].run, path)
                 else:

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from convoy.file_io import sync_folder
+from convoy.file_io import sync_folder, write_whole
 from convoy.host.owner import running_copies
 from convoy.host.owner.config import HostConfig
 from convoy.host.owner.running_copies import Entry
@@ -35,7 +35,14 @@ _NO_ANSWER = "the disk does not answer"
 
 
 def folder(config: HostConfig) -> Path:
-    return config.audit or config.data / "audit"
+    return config.audit or config.credentials / "audit"
+
+
+def _files(config: HostConfig, pattern: str) -> list[Path]:
+    """By name. Those that an earlier release kept in `data` count until a start has moved them."""
+    folders = [config.audit] if config.audit else [config.data / "audit", folder(config)]
+    by_name = {path.name: path for each in folders for path in each.glob(pattern)}
+    return [by_name[name] for name in sorted(by_name)]
 
 
 class _Entry(NamedTuple):
@@ -67,7 +74,7 @@ class AccessLog:
 
     def __init__(self, config: HostConfig) -> None:
         self._host = config.name
-        self._folder = folder(config)
+        self._config, self._folder = config, folder(config)
         self._queue: deque[_Entry] = deque()  # an entry leaves it once it is on the disk
         self._usage: list[Entry] = []  # the latest note of running copies, until the writer takes it
         self._running_file = self._folder / f"{self._host}{running_copies.SUFFIX}"
@@ -137,6 +144,7 @@ class AccessLog:
             logger.error("not in the audit log: %s", line)
 
     def _keep_writing(self) -> None:
+        self._persist(self._move_in)
         self._persist(self._end_killed_copies)
         while True:
             with self._changed:
@@ -158,6 +166,14 @@ class AccessLog:
             except OSError as error:
                 self._error = error.strerror or str(error)
                 time.sleep(_RETRY_S)
+
+    def _move_in(self) -> None:
+        for path in _files(self._config, "*.json*"):
+            if path.parent != self._folder:
+                self._folder.mkdir(mode=0o700, exist_ok=True)
+                write_whole(self._folder / path.name, path.read_bytes())
+                sync_folder(self._folder)
+                path.unlink()
 
     def _end_killed_copies(self) -> None:
         """Their ends go where `read` looks for them, so a further kill counts none of them twice."""
@@ -213,9 +229,9 @@ class AccessLog:
 
 def entries(config: HostConfig) -> Iterator[Entry]:
     """Day by day, and then a `running` entry for each copy that has no end yet."""
-    for path in sorted(folder(config).glob("*.jsonl")):
+    for path in _files(config, "*.jsonl"):
         yield from running_copies.lines(path)
-    for path in sorted(folder(config).glob(f"*{running_copies.SUFFIX}")):
+    for path in _files(config, f"*{running_copies.SUFFIX}"):
         yield from running_copies.read(path).copies.values()
 
 

@@ -190,7 +190,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
 
     keep_replaced_s: Annotated[float, Meta(ge=0)] = 48 * 3600.0
     models_in_vault: bool = True
-    audit: Path | None = None  # by default a folder in `data`
+    audit: Path | None = None  # by default a folder in `credentials`, as `data` may be emptied
     # Helps to debug a model's crash, a gain that was not measured. Off, as a dump holds models and states,
     # and a crash reporter may upload it. Turn it on only while you debug. See journal/boundaries.md.
     core_dumps: bool = False

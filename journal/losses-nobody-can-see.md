@@ -1,0 +1,36 @@
+# Losses that no broker can see
+
+A review of 7361b0ec listed three caveats as losses (K11, K12, K43), to be fixed or shown to have no fix. A broker acts on its disks and on the messages that reach it.
+So where two histories give it the same of both, and one of them obliges it to serve, no code can make it halt in the other. Each argument below names the two histories.
+
+## K11: whole machines are restored, and nobody who knows better is up
+
+Restored *disks* do show: the witnesses in memory are gone, so the brokers wait until most hosts have dialled and shown their receipts. Two cases are left.
+
+| Case | It is the same as | So a fix would |
+| --- | --- | --- |
+| All brokers' machines go back with their memory, and no host or client that has a later receipt reaches them | All brokers were paused at that moment, and nothing happened since | Shut customers out after every such pause, until most hosts dial. It still would not notice if those went back too. The first later receipt that anyone shows halts the brokers as it is. |
+| All stores *and credentials* go back by less than the second between two receipts | All brokers lost power that second earlier | Count a step as saved only once most hosts of all suppliers have fsynced a receipt for it. One supplier's outage would then stall every other's runs, which the brief forbids. |
+
+Either takes an operator who restores every broker at once. The rows of the second case are computed again, to the same bits, and a client that was granted a change has a receipt for it at once.
+
+## K12: a written-off majority that meets nobody who knows
+
+An override makes a minority into the cluster, on the operator's word that the others are off. If they run all the same, and hear from no survivor, no told host and no told client,
+they see just what a sound majority sees when a minority and some hosts are down. They must then serve.
+
+We tried on paper to make the hosts a second quorum: an override would wait until most hosts hold its notice, and brokers would serve only while they hear most hosts.
+The second half is needed, since a majority that was only cut off never restarts. But then no result can be read while most hosts are off and one broker is down, and no override works after a disaster that took the hosts too.
+What can be had cheaply is there already: a broker that starts or wakes hears most hosts first, and one notice from anybody stops it for good.
+
+A second *founding* is another matter, as the operator's own files can tell it from the first: see bug 760.
+
+## K43: an upgraded cluster knows no sites
+
+Release 0.5.0 had no sites, so nothing that it stored says which machines burn together. Its logs lie as they always did, and the upgrade makes that no worse.
+
+| Option | Verdict |
+| --- | --- |
+| Infer sites from round trips or addresses | Two data centres in one city can be closer than a busy broker's own delays, and one network can span both. A wrong guess would move every log, and make `broker list` claim a safety that is not there. |
+| Refuse to serve until told | Stops every cluster that is in one data centre, for no gain. |
+| **Claim nothing that is not known** | `broker list` says only how many machines may be lost until the cluster is told, and the changelog has the step. |
