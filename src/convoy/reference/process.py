@@ -4,6 +4,7 @@ So a model's crash or hang fails one scenario, what it prints goes to standard e
 to its process reaches the next scenario or the writers.
 """
 
+import os
 import signal
 import subprocess
 import sys
@@ -17,7 +18,7 @@ import msgspec
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, environment
+from convoy.fmi.sandbox import child_programs, environment, trouble
 from convoy.reference.child import (
     AGAIN_FILE,
     ERROR_FILE,
@@ -138,6 +139,8 @@ def _attempt(
             raise ConvoyError(f"{plan.name}: {error.read_text()}")
         if (stop := Path(scratch, STOP_FILE)).exists():
             raise _Stopped(msgspec.msgpack.decode(stop.read_bytes(), type=Stop))
+        if code := trouble.error_of(status):
+            raise ConvoyError(f"{plan.name}: this machine failed a call of a model: {os.strerror(code)}")
         if status or row_bytes:
             how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
             deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"

@@ -1,6 +1,7 @@
 /* The Python module, and its type Resident: a loop in this process. See _native.pyi. */
 #include "line.h"
 #include "own_names.h"
+#include "trouble.h"
 
 #include <sys/mman.h>
 
@@ -31,7 +32,7 @@ static PyObject *ask(Resident *self, PyObject *args) {
     self->busy = true;
     PyThreadState *thread = takes_long ? PyEval_SaveThread() : NULL;
     *(volatile char *)alloca(16 * shift + 1) = 0;
-    obey(&call);
+    trouble_excuse(false), obey(&call), trouble_excuse(true);
     if (thread) PyEval_RestoreThread(thread);
     self->busy = false;
     PyObject *reply = call.reply_bytes ? PyBytes_FromStringAndSize(call.reply, call.reply_bytes) : PyErr_NoMemory();
@@ -83,7 +84,16 @@ static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *watch_trouble(PyObject *module, PyObject *arguments) {
+    const char *library;
+    if (!PyArg_ParseTuple(arguments, "y", &library)) return NULL;
+    trouble_excuse(true);
+    if (!trouble_watch(getpid(), library)) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
 static PyMethodDef FUNCTIONS[] = {
+    METHOD("watch_trouble", watch_trouble, METH_VARARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("watch_addresses", watch_addresses, METH_NOARGS), METHOD("noted_addresses", noted_addresses, METH_NOARGS),

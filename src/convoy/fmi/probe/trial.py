@@ -23,7 +23,9 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError
-from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network
+from convoy.fmi.run.unit_process import end_with
+from convoy.fmi.runner.channel import Died
+from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network, trouble
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.semantics.initialisation import Care
@@ -93,8 +95,12 @@ def main() -> None:
     try:
         work_dir = folder if task.model.is_contained else _confine(folder, task.model)
         isolate.dedicate_process()
+        if not task.model.is_contained:
+            trouble.watch()
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
+        if isinstance(error, Died) and trouble.error_of(error.exit_code):
+            end_with(error.exit_code)
         outcome.problem = str(error)
         outcome.loadable = not (isinstance(error, ModelError) and error.kind == "library")
     except OSError as error:

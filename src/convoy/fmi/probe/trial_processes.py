@@ -19,7 +19,7 @@ from convoy.errors import Refused
 from convoy.fmi.package import symbols
 from convoy.fmi.probe.trial import OUTCOME, PASS, PROGRESS, Outcome, Pass, Task
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, environment
+from convoy.fmi.sandbox import child_programs, environment, trouble
 
 SLOW_S = 1.0  # in one call of the model
 _LOOK_S = 0.25
@@ -105,7 +105,7 @@ class _Child:
         (self.folder / "draft").rename(self.folder / PASS)
 
     def wait(self, timeout_s: float, on_slow: Callable[[int], None]) -> str:
-        """Says how it ended. `on_slow` gets its size in bytes. Raises Refused if the loader did."""
+        """Says how it ended. `on_slow` gets its size in bytes. Raises OSError and Refused."""
         # A wait with a timeout would poll, and add up to 50 ms.
         ended = threading.Event()
         watch = threading.Thread(target=self._watch, args=(ended, timeout_s, on_slow))
@@ -115,6 +115,7 @@ class _Child:
         finally:
             ended.set()
             watch.join()
+        trouble.raise_if_ended_by(status)
         if status == symbols.UNBOUND_STATUS:
             raise Refused(self._last_words())
         if self.hung:

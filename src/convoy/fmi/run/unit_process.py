@@ -24,7 +24,7 @@ from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError, Rows
 from convoy.fmi.runner.channel import Died
-from convoy.fmi.sandbox import confinement, isolate, network
+from convoy.fmi.sandbox import confinement, isolate, network, trouble
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
 
@@ -278,6 +278,7 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
                 with progress.noting_full_disk(fds[0]):
                     work_dir = confinement.confine(folder, model)
                 isolate.dedicate_process()
+                trouble.watch()
                 spec, care, index = arguments
                 group = Group(spec, [model], work_dir, fds[0], care, index)
                 result = group.pid

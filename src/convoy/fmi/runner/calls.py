@@ -21,7 +21,8 @@ _TABLE = """
 NUMBERS = {name: int(number) for name, number in (entry.split("=") for entry in _TABLE.split())}
 _NAMES = {number: name for name, number in NUMBERS.items()}
 
-OWN_CALL_MARK = 0x5C0A0000  # in a call's sixth argument; see native/process.h
+OWN_CALL_MARK = 0x5C0A0000  # in a call's sixth argument; see native/own_call.h
+THROUGH_LIBC = 0x5C0B0000  # likewise, in some of a model's calls; see native/libc_calls.c
 
 
 class Uncontained(ConvoyError):

@@ -16,8 +16,10 @@ from msgspec import Struct
 
 from convoy.errors import Refused
 from convoy.fmi._native import cpuid
+from convoy.fmi.package.checksums import MODIFIED_NS
 from convoy.fmi.runner import bpf, faults
 from convoy.fmi.runner.own_folder import Checksums
+from convoy.fmi.sandbox import trouble
 
 _WALL_CLOCKS = (0, 5)  # CLOCK_REALTIME, and its coarse form
 _CPU_CLOCKS = (2, 3)  # of the process, and of its one thread
@@ -32,6 +34,7 @@ _MAP_FIXED = 0x10
 _FIRST_LEAVES = 0, 1 << 30, 2 << 30  # of `cpuid`: basic, the hypervisor's and extended
 _MOST_LEAVES, _MOST_PARTS = 48, 6
 _MOST_FILES = 10_000
+_CHANGED = (-1,)  # in place of the state of a file that is no longer as the instance first found it
 _TIME = struct.Struct("qq")
 
 
@@ -66,6 +69,7 @@ def filter_for(readings: Readings) -> bytes:
         bpf.on(["clock_nanosleep"], bpf.when(bpf.has_bits(_LOW[1], _TIMER_ABSTIME), _NOTIFY)),
         bpf.on(["futex"], bpf.when(bpf.equals(_LOW[1], _FUTEX_WAIT_BITSET, _FUTEX_COMMAND), _NOTIFY)),
         bpf.on(["clock_gettime"], bpf.unless(wall, bpf.unless(coarse, _NOTIFY))),
+        bpf.on(["lseek"], bpf.when(bpf.at_least(_LOW[2], os.SEEK_DATA), _NOTIFY)),
         faults.FILTER,
         bpf.on(["mmap"], bpf.unless(bpf.has_bits(_LOW[3], alike), bpf.from_size(1, ALIGNED_BYTES))),
         b"" if alike & mmap.MAP_ANONYMOUS else bpf.on(["mremap"], bpf.from_size(2, ALIGNED_BYTES)),
@@ -94,13 +98,26 @@ def check(readings: Readings) -> None:
         raise Refused("the image is from another kind of CPU, and this one cannot trap `cpuid`")
 
 
+def _stamp(path: str) -> tuple[int, ...]:
+    """Its mode, and of a plain file what else a change would show in. Raises OSError for a host's trouble."""
+    try:
+        found = os.stat(path)
+    except OSError as error:
+        if error.errno in trouble.ERRORS:
+            raise
+        return ()
+    if stat.S_ISREG(found.st_mode) and not path.startswith(_EVER_CHANGING):
+        return found.st_mode, found.st_mtime_ns, found.st_ctime_ns, found.st_ino, found.st_size
+    return (found.st_mode,)
+
+
 class Continuity:
     """Follows what one runner asks of its host."""
 
     def __init__(self, pid: int, before: Readings | None) -> None:
         """`before` is from the image, if the runner is a restored one."""
         self._pid, self._before, self._checksums = pid, before, Checksums()
-        self._named: set[str] = set()  # the host's files, by this process
+        self._named: dict[str, tuple[int, ...]] = {}  # the host's files, as this process first found them
         self._offsets_ns = dict.fromkeys(_CPU_CLOCKS + _HOST_CLOCKS, 0)
         if before:
             self._offsets_ns = {at: before.clocks_ns[at] - self._now_ns(at) for at in self._offsets_ns}
@@ -110,13 +127,10 @@ class Continuity:
         return time.clock_gettime_ns(here) + self._offsets_ns[clock]
 
     def _state_of(self, path: str) -> tuple[int, ...]:
-        try:
-            found = os.stat(path)
-            if stat.S_ISREG(found.st_mode) and not path.startswith(_EVER_CHANGING):
-                return found.st_mode, found.st_mtime_ns, self._checksums.of(path)
-        except OSError:
-            return ()
-        return (found.st_mode,)
+        state = stamp = _stamp(path)
+        if len(stamp) > 1:
+            state = (*stamp[:2], self._checksums.of(path)) if os.access(path, os.R_OK) else stamp[:2]
+        return state if self._named.get(path, stamp) == _stamp(path) else _CHANGED
 
     def readings(self) -> Readings:
         """Legal between two commands."""
@@ -136,6 +150,13 @@ class Continuity:
         if self._before and size_bytes >= ALIGNED_BYTES and not flags & _lying_alike(self._before):
             raise Broken("makes a large mapping, which could lie elsewhere on this host")
 
+    def note_seek(self, fd: int, whence: int) -> None:
+        """Raises Broken. No image keeps the holes of a file that the instance has written."""
+        if not self._before or whence < os.SEEK_DATA:
+            return
+        if os.stat(f"/proc/{self._pid}/fd/{fd}").st_mtime_ns != MODIFIED_NS:
+            raise Broken("looks for a file's holes")
+
     def note_file(self, path: str) -> None:
         """Before the runner looks at one of the host's. Raises Broken."""
         if path in self._named:
@@ -147,7 +168,7 @@ class Continuity:
             ):
                 raise Broken(f"looks at {path}, which is not as it was")
         if len(self._named) < _MOST_FILES:
-            self._named.add(path)
+            self._named[path] = _stamp(path)
 
     def tell_time(self, name: str, first_argument: int) -> bytes | None:
         """The answer to a restored runner's `clock_gettime`, or None for other calls. Raises Broken."""

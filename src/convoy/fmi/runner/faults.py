@@ -25,7 +25,7 @@ _PR_SET_TSC, _TSC_WORKS, _TSC_FAULTS, _ARCH_SET_CPUID = 26, 1, 2, 0x1012
 
 CONTEXT_BYTES = 208
 _RBX, _RDX, _RAX, _RCX, _RIP, _TRAP = 16, 17, 18, 19, 21, 25  # words of a `ucontext_t`
-_GENERAL_PROTECTION = 13
+_GENERAL_PROTECTION, _EMULATED = 13, 256  # trap numbers; no CPU has the second
 _CPUID, _RDTSC, _RDTSCP = b"\x0f\xa2", b"\x0f\x31", b"\x0f\x01\xf9"
 
 
@@ -67,12 +67,14 @@ class Fault:
     def emulate(self, code: bytes) -> bool:
         """For ld.so, which notes what its start took and which core it was on. It changes `context`."""
         words = self.context
+        if words[_TRAP] == _EMULATED:  # its call of the guard was restarted
+            return True
         for instruction in filter(code.startswith, (_CPUID, _RDTSC, _RDTSCP)):
             if instruction == _CPUID:
                 words[_RAX], words[_RBX], words[_RCX], words[_RDX] = _native.cpuid(words[_RAX], words[_RCX])
             else:
                 words[_RAX], words[_RDX], words[_RCX] = 0, 0, words[_RCX] * (instruction == _RDTSC)
-            words[_RIP] += len(instruction)
+            words[_RIP], words[_TRAP] = words[_RIP] + len(instruction), _EMULATED
             return True
         return False
 

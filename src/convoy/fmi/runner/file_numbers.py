@@ -45,8 +45,8 @@ class FileNumbers:
         self.settle()
         return self._by_inode.get(inode, 0)
 
-    def entries(self, folder: str, position: int, room_bytes: int) -> tuple[bytes, int]:
-        """As many as fit from that position on, as Linux lays them out, and the position after them.
+    def entries(self, folder: str, position: int, room_bytes: int) -> bytes:
+        """As many as fit from that position on, as Linux lays them out.
 
         They are those of when the listing began, or files that come and go would shift the others.
         """
@@ -57,8 +57,7 @@ class FileNumbers:
             if len(entries) + len(entry) > room_bytes:
                 break
             entries += entry
-            position += 1
-        return bytes(entries), position
+        return bytes(entries)
 
     def _list(self, folder: str) -> Iterator[bytes]:
         for position, name in enumerate([".", "..", *os.listdir(folder)], 1):

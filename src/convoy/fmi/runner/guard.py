@@ -2,6 +2,9 @@
 
 Only what is known to do so is allowed. Any other call is not carried out, and raises Uncontained.
 This is for careless models, and is no sandbox for hostile ones.
+
+A pause restarts a call, even one that has just been answered, and nothing tells that from the next call.
+So every answer here must be safe to give twice.
 """
 
 import errno
@@ -20,12 +23,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.fmi.runner import bpf, faults, purity, script
+from convoy.fmi.runner.calls import THROUGH_LIBC, name_of
 from convoy.fmi.runner.calls import Uncontained as Uncontained
-from convoy.fmi.runner.calls import name_of
 from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
+from convoy.fmi.sandbox import trouble
 
-# These never leave the kernel. A descriptor was judged when it was made.
+# These never leave the kernel. A descriptor was judged when it was made, and native/trouble.c sees errors.
 _ALLOWED = """
     read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
     mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
@@ -53,7 +57,6 @@ _STAT = struct.Struct("3Q3I4x4q6q24x")
 _OUTPUT = _STAT.pack(1, 0, 1, stat.S_IFIFO | 0o600, 0, 0, 0, 0, script.PAGE_BYTES, *[0] * 7)
 _UNAME = struct.Struct("65s" * 6)
 _RECEIVE, _SEND, _STILL_WAITS, _SET_FLAGS = 0xC0502100, 0xC0182101, 0x40082102, 0x40082104
-_ADD_FD, _IN_ITS_PLACE, _ADDED_FD = 0x40182103, 1, struct.Struct("Q4I")
 _SWITCH_AT_ONCE = 1
 _X86_64 = 0xC000003E
 _WORKING_FOLDER = -100 % (1 << 32)  # AT_FDCWD
@@ -68,6 +71,7 @@ _FROM_A_FOLDER = [
     "faccessat2",
 ]
 _NO_FOLLOW = 0x100
+_BAD_ADDRESS = errno.EIO, errno.EINVAL  # as /proc/PID/mem says it
 _CHANGES = os.O_ACCMODE | os.O_CREAT | os.O_TRUNC
 
 
@@ -130,6 +134,8 @@ class Guard:
         self._pid = self._caller = pid
         self._memory_fd = self._memory_of = 0
         self._key = 0  # of the call that is being judged
+        self._is_through_libc = False  # likewise
+        self._last_fault_action = identity.fault_action  # it outlasts the traps, for a restarted call
         self._base = "cwd"  # in /proc, of the relative paths in the call that is being judged
         self._folder = f"{folder}/"
         with suppress(OSError):  # before Linux 6.6
@@ -144,14 +150,15 @@ class Guard:
     def answer(self) -> None:
         """Call it when the listener is readable. If it raises Uncontained, the caller waits for ever."""
         with suppress(FileNotFoundError):  # it has been killed, or stopped
-            fcntl.ioctl(self.listener, _RECEIVE, note := bytearray(_NOTE.size))
+            self._control(_RECEIVE, note := bytearray(_NOTE.size))
             self._key, self._caller, number, address, *arguments = _NOTE.unpack(note)
             name, result = name_of(number), None
+            self._is_through_libc = arguments[5] == THROUGH_LIBC
             self.numbers.settle()
             is_models = self._caller == self._pid and not self.shares_memory
             self.purity.note_call(name, arguments[0], address, is_models)
             if self._caller != self._pid and name == "tuxcall":  # Linux has no such call; see scout_folder.c
-                result = self._tell_numbers(*arguments[:2])
+                result = self._tell_numbers(*arguments[:3])
             elif self._caller == self._pid or name in (
                 "fstat",
                 "newfstatat",
@@ -163,9 +170,22 @@ class Guard:
                 except _Hidden:
                     result = -errno.ENOENT
                 except OSError as error:
-                    fcntl.ioctl(self.listener, _STILL_WAITS, bytes(note[:8]))
+                    self._require_waiting()
+                    if error.errno in trouble.ERRORS:
+                        raise
                     raise Uncontained(f"its call of {name} cannot be judged: {error}") from error
-            fcntl.ioctl(self.listener, _SEND, _RESPONSE.pack(self._key, result or 0, 0, result is None))
+            self._control(_SEND, bytearray(_RESPONSE.pack(self._key, result or 0, 0, result is None)))
+
+    def _control(self, request: int, data: bytearray) -> None:
+        """A pause of this process can interrupt it, and Python does not try an `ioctl` again."""
+        while True:
+            with suppress(InterruptedError):
+                fcntl.ioctl(self.listener, request, data)
+                return
+
+    def _require_waiting(self) -> None:
+        """Raises FileNotFoundError if the call has been interrupted, as its memory may have other uses."""
+        self._control(_STILL_WAITS, bytearray(struct.pack("Q", self._key)))
 
     def _judge(self, name: str, a: int, b: int, c: int, d: int, e: int) -> int | None:
         """The call's result if it is answered here, or None to have the kernel make it."""
@@ -173,6 +193,8 @@ class Guard:
         self._base = f"fd/{fd}" if name in _FROM_A_FOLDER and fd != _WORKING_FOLDER else "cwd"
         if name in ("mmap", "mremap") and not self.shares_memory:
             self._continuity.note_mapping(*((b, d) if name == "mmap" else (c, mmap.MAP_ANONYMOUS)))
+        if name == "lseek":
+            self._continuity.note_seek(fd, c % (1 << 32))
         if now := self._continuity.tell_time(name, a):
             return 0 if self._write(b, now) else -errno.EFAULT
         match name:
@@ -212,8 +234,8 @@ class Guard:
                 self._require_own(b)
             case "rt_sigaction":
                 return self._swap_fault_action(b, c)
-            case "tuxcall" if self._identity.fault_action:
-                return self._settle_fault(a, self._identity.fault_action)
+            case "tuxcall" if self._last_fault_action:
+                return self._settle_fault(a, self._last_fault_action)
             case "getrandom" if self._is_blank:  # for a key by which malloc knows what it has freed
                 return b if self._write(a, b"\x5a" * b) else None
             case "set_tid_address" if self._is_blank:
@@ -248,8 +270,11 @@ class Guard:
     def _swap_fault_action(self, new_address: int, old_address: int) -> int | None:
         if not (old := self._identity.fault_action):
             return None
+        if new_address and old_address:  # libc_calls.c makes two calls of that
+            raise Uncontained("it swaps its handler for crashes without libc")
         if new_address:
-            self._identity = replace(self._identity, fault_action=self._read(new_address, len(old)))
+            self._last_fault_action = self._read(new_address, len(old))
+            self._identity = replace(self._identity, fault_action=self._last_fault_action)
             self._write(faults.ANSWER_AT, bytes(8))
         return 0 if not old_address or self._write(old_address, old) else -errno.EFAULT
 
@@ -287,21 +312,25 @@ class Guard:
         os.close(self.listener)
 
     def _read(self, address: int, size: int) -> bytes:
-        return os.pread(self._memory(), size, address)
+        try:
+            return os.pread(self._memory(), size, address)
+        except OSError as error:
+            if error.errno in _BAD_ADDRESS:
+                raise Uncontained("it passes a bad address") from error
+            raise
 
     def _text(self, address: int) -> str:
-        try:
-            return os.fsdecode(self._read(address, script.PAGE_BYTES).partition(b"\0")[0])
-        except OSError as error:
-            if error.errno in (errno.EIO, errno.EINVAL):
-                raise Uncontained("it names a file by a bad address") from error
-            raise
+        return os.fsdecode(self._read(address, script.PAGE_BYTES).partition(b"\0")[0])
 
     def _write(self, address: int, data: bytes) -> bool:
         memory = self._memory()
-        with suppress(OSError):
+        self._require_waiting()
+        try:
             return os.pwrite(memory, data, address) == len(data)
-        return False
+        except OSError as error:
+            if error.errno in _BAD_ADDRESS:
+                return False
+            raise
 
     def _find(self, address: int) -> tuple[str, bool]:
         """A path by which this process reaches what the caller names, and whether that is its own.
@@ -371,6 +400,8 @@ class Guard:
         if flags & _CHANGES:
             self.purity.fall("it writes a file")
             path, is_own = self._find(address)
+            if is_own and not self._is_through_libc:  # nothing here would notice a full disk
+                raise Uncontained("it writes a file without libc")
             if is_own:
                 self._require_unmapped(path)
                 self.numbers.expect(path)
@@ -393,7 +424,9 @@ class Guard:
         """With no number that differs on another host. ld.so tells libraries apart by their inodes."""
         try:
             found = os.stat(path)
-        except OSError:
+        except OSError as error:
+            if error.errno in trouble.ERRORS:
+                raise
             return None
         name = os.readlink(path) if path.startswith(f"/proc/{self._caller}/") else os.path.realpath(path)
         if not self.purity.problem and path in (f"/proc/{self._pid}/fd/1", f"/proc/{self._pid}/fd/2"):
@@ -411,26 +444,20 @@ class Guard:
         return 0 if self._write(address, answer) else None
 
     def _list(self, fd: int, address: int, room_bytes: int) -> int | None:
-        """The kernel would give true inode numbers. The folder's position counts its entries."""
+        """The kernel would give true inode numbers. The position counts entries, and the caller moves it."""
         if not os.path.isdir(link := f"/proc/{self._pid}/fd/{fd}"):
             return None
         self._require_within(f"fd/{fd}")
-        _, position, _, flags, *_ = Path(f"/proc/{self._pid}/fdinfo/{fd}").read_text().split()
-        entries, end = self.numbers.entries(link, int(position), room_bytes)
-        if entries:
-            moved = os.open(link, os.O_RDONLY)
-            try:
-                os.lseek(moved, end, os.SEEK_SET)
-                change = _ADDED_FD.pack(self._key, _IN_ITS_PLACE, moved, fd, int(flags, 8) & os.O_CLOEXEC)
-                fcntl.ioctl(self.listener, _ADD_FD, change)
-            finally:
-                os.close(moved)
+        if not self._is_through_libc:
+            raise Uncontained("it lists a folder without libc")
+        _, position, *_ = Path(f"/proc/{self._pid}/fdinfo/{fd}").read_text().split()
+        entries = self.numbers.entries(link, int(position), room_bytes)
         return len(entries) if self._write(address, entries) else -errno.EFAULT
 
-    def _tell_numbers(self, address: int, count: int) -> int:
-        """Puts the numbers that the runner has been told in the place of true ones, and gives the last."""
+    def _tell_numbers(self, address: int, count: int, answer_at: int) -> int:
+        """Answers true numbers with those that the runner has been told, and gives the last."""
         inodes = memoryview(self._read(address, 8 * count)).cast("Q")
-        self._write(address, struct.pack(f"{len(inodes)}Q", *map(self.numbers.known, inodes)))
+        self._write(answer_at, struct.pack(f"{len(inodes)}Q", *map(self.numbers.known, inodes)))
         return self.numbers.last
 
     def _tell_working_folder(self, address: int, room_bytes: int) -> int:

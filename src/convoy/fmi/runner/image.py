@@ -33,7 +33,6 @@ _MOST_RUN_PAGES = 4096
 _READ_BYTES = 64 << 10  # so that they stay in the CPU's cache, and malloc maps no fresh pages
 _OF_THE_HOST = Checksums()  # one for all runners, as each has libc
 _DELETED = " (deleted)"
-_KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_NONBLOCK | os.O_SYNC | os.O_PATH
 # By the top byte of a page's entry in `pagemap`: it is present or swapped, and is not its file's own page.
 _IS_PRIVATE = bytes(bool(top & 0xC0) and not top & 0x20 for top in range(256))
 # Those of /proc/cpuinfo's flags by which programs pick their code.
@@ -313,7 +312,8 @@ def plan_kernel(plan: Script, kernel: bytes) -> None:
 
 def _plan_descriptor(plan: Script, descriptor: Descriptor) -> None:
     closes_at_exec = descriptor.flags & os.O_CLOEXEC
-    plan.call("open", descriptor.file, descriptor.flags & _KEPT_FLAGS | closes_at_exec)
+    name = descriptor.file + "/." * (descriptor.file == script.FOLDER)  # a link, and it may have O_NOFOLLOW
+    plan.call("open", name, descriptor.flags)  # the kernel has kept none that makes or empties a file
     if descriptor.position:
         plan.call("lseek", FIRST_FREE_FD, descriptor.position, os.SEEK_SET)
     if descriptor.number != FIRST_FREE_FD:

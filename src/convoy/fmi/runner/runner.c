@@ -18,6 +18,7 @@
 #include "../native/own_call.h"
 #include "../native/own_names.h"
 #include "../native/scout.h"
+#include "../native/trouble.h"
 #include "channel.h"
 
 enum { STACK_BYTES = 8 << 20, WIPED_BYTES = 4 << 20, KEPT_BUFFER_BYTES = 256 << 10, SIGNALS = 64, SIGNAL_SET_BYTES = 8 };
@@ -97,6 +98,7 @@ int main(int count, char **arguments) {
     setlocale(LC_CTYPE, ""); /* as Python has, where the same model runs without images */
     own_names_except(arguments[1], arguments[2]);
     loader_prepare();
+    if (!trouble_watch(0, NULL)) _exit(1);
     scouts_are_siblings = true;
     places_follow();
     models_stack = (char *)((uintptr_t)__builtin_frame_address(0) & -4096L) - 4096;

@@ -126,8 +126,9 @@ static bool note_mapped(Mapping mapping, void *unused) {
 
 /* The guard answers a call that Linux lacks. A mapping would show what the real unit writes later, so none may. */
 static bool note_numbers_and_mappings(void) {
-    EACH_FILE(file) view.numbers[file - view.files] = file->found.st_ino;
-    view.last_number = syscall(SYS_tuxcall, view.numbers, (long)view.file_count, 0L, 0L, 0L, 0L);
+    static ino_t inodes[MOST_FILES]; /* apart from the answer, as the call may be restarted */
+    EACH_FILE(file) inodes[file - view.files] = file->found.st_ino;
+    view.last_number = syscall(SYS_tuxcall, inodes, (long)view.file_count, view.numbers, 0L, 0L, 0L);
     bool ok = each_mapping(note_mapped, NULL);
     for (const Open *open = view.opens; open < view.opens + MOST_OPEN; open++)
         if (open->file && open->file->is_mapped && open->flags & O_ACCMODE) scout_end(FORBIDDEN_CALL, SYS_mmap);

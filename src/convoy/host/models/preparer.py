@@ -22,16 +22,13 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
 from convoy.fmi.probe.qualify import probe
-from convoy.fmi.sandbox import confinement, host_libraries
+from convoy.fmi.sandbox import confinement, host_libraries, trouble
 from convoy.host.models.model_folder import is_alike, stamp_of
 from convoy.host.models.unpacked import Answer, ModelStore, Order, Prepared
 from convoy.wire.messages import unoffered
 
 _NICENESS = 10
-_OF_THE_MACHINE = (
-    errno.EIO, errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN,
-    errno.EAGAIN, errno.ENOMEM, errno.EMFILE, errno.ENFILE,
-)  # fmt: skip
+_OF_THE_MACHINE = *trouble.ERRORS, errno.ETIMEDOUT, errno.ENOTCONN, errno.EAGAIN
 
 
 def prepare(order: Order) -> Answer:

@@ -1,6 +1,7 @@
 """The agent's end of its worker processes: starts, feeds, watches and ends them."""
 
 import asyncio
+import errno
 import logging
 import os
 import signal
@@ -16,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, environment
+from convoy.fmi.sandbox import child_programs, environment, trouble
 from convoy.host.base.io_interface import DISK_FULL, WorkerEvents
 from convoy.host.base.worker_messages import OUTPUT, FromWorker, Reader, ToWorker, frame
 from convoy.host.workers.orders import Ending, Order
@@ -125,12 +126,22 @@ class Process(asyncio.Protocol):
             self._transport.abort()
         asyncio.get_running_loop().call_later(_GOODBYE_S, self._supervisor.kill, self._number)
 
+    def _met_full_disk(self, exit_code: int | None) -> bool:
+        error = trouble.error_of(exit_code)
+        if exit_code == -signal.SIGBUS:  # as when a mapped file finds no room for a page
+            try:
+                trouble.require_room(self.folder)
+            except OSError as lack:
+                error = lack.errno
+        is_noted = self.progress_fd is not None and progress.met_full_disk(self.progress_fd)
+        return is_noted or error in (errno.ENOSPC, errno.EDQUOT)
+
     def ended(self, exit_code: int | None) -> None:
         self._has_folder |= exit_code is not None
         self._has_ended = True
         self._gone()
         self._read_last_answers()
-        if self.progress_fd is not None and progress.met_full_disk(self.progress_fd):
+        if self._met_full_disk(exit_code):
             exit_code = DISK_FULL
         if self._events:
             self._events.ended(exit_code)

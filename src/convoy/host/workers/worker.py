@@ -25,12 +25,24 @@ from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.unit_process import UnitProcesses
 from convoy.fmi.runner.channel import Died
 from convoy.fmi.runner.guard import Uncontained
-from convoy.fmi.sandbox import confinement, host_libraries
+from convoy.fmi.sandbox import confinement, host_libraries, trouble
 from convoy.host._native import relay
-from convoy.host.base.worker_messages import OUTPUT, TRANSIT, Create, Opened, Reader, ToWorker, encode, frame
+from convoy.host.base.worker_messages import (
+    OUTPUT,
+    TRANSIT,
+    Broke,
+    Create,
+    FromWorker,
+    Opened,
+    Reader,
+    ToWorker,
+    encode,
+    frame,
+)
 from convoy.host.workers.stepper import Stepper
 from convoy.scenario.semantics.initialisation import Care
 from convoy.text import printable
+from convoy.wire.messages.stepping import Outputs, Reading
 
 _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
@@ -59,7 +71,7 @@ def make_folder(folder: Path, progress_fd: int) -> int:
     progress.sign_as_worker(progress_fd)
     with progress.noting_full_disk(progress_fd):
         folder.mkdir(parents=True)
-        return os.open(folder / OUTPUT, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        return os.open(folder / OUTPUT, trouble.LOG_FLAGS | os.O_CREAT, 0o600)
 
 
 def run(
@@ -70,7 +82,7 @@ def run(
     processes: UnitProcesses,
     started: Callable[[], None],
 ) -> int:
-    """Gives an exit code. Trouble with its files is no fault of a model's, and counts as being killed."""
+    """Gives an exit code. Trouble with its files is no fault of a model's."""
     try:
         try:
             _serve(agent, progress_fd, folder, processes, started)
@@ -87,6 +99,8 @@ def run(
         with suppress(OSError):
             print(error, file=output, flush=True)
         time.sleep(_TROUBLE_PAUSE_S)
+        if isinstance(error, OSError) and error.errno and error.errno in trouble.ERRORS:
+            return trouble.exit_code_of(error.errno)
         return -signal.SIGKILL
     return 0
 
@@ -121,10 +135,13 @@ def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProce
     with progress.noting_full_disk(progress_fd):
         if len(models) > 1 and any(model.own_process for model in models):
             processes.settle(folder, models)
+            if not all(model.own_process or model.is_contained for model in models):
+                trouble.watch()
             return SplitGroup(message.spec, models, folder, progress_fd, care, processes)
         if models[0].is_contained:
             return processes.contained(message.spec, models, folder, progress_fd, care)
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
+    trouble.watch()
     processes.watch_calls(message.spec.units[0].name, models[0], os.getpid())
     group = Group(message.spec, models, work_dir, progress_fd, care)
     processes.under_wine += {group.pid} - {os.getpid()}
@@ -144,10 +161,17 @@ def _serve(
     stop_interrupting = cache(_stop_interrupting)
 
     def create(message: Create) -> Stepper:
+        may_write_unseen = any(model.own_process and not model.is_contained for model in message.models)
+
+        def answer(reply: FromWorker) -> None:
+            if may_write_unseen and isinstance(reply, Outputs | Reading | Broke):
+                trouble.require_room(folder)
+            outbox.extend(frame(reply))
+
         return Stepper(
             message,
             lambda: _group(message, folder, progress_fd, processes),
-            lambda reply: outbox.extend(frame(reply)),
+            answer,
             processes.cpu_s,
             lambda: _give_way(processes),
             processes.savers_cpu_s,

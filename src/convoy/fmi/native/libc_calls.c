@@ -1,0 +1,217 @@
+/* Takes the place of the functions by which libc asks the kernel for files, descriptors and memory, so that trouble.c
+ * sees their answers. Each begins with a jump here: stdio and malloc call them directly, and would pass by a mere symbol.
+ *
+ * It is in every runner and open worker, and is preloaded into the programs that an open model starts.
+ */
+#define _GNU_SOURCE
+#include "trouble.h"
+
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <gnu/lib-names.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/param.h>
+#include <sys/stat.h>
+
+#include "own_call.h"
+
+#ifdef __x86_64__
+
+enum { SIGNAL_SET_BYTES = 8, PAGE_BYTES = 4096 };
+
+static long with_errno(long result) { return result < 0 && result > -4096 ? (errno = -result, -1) : result; }
+
+#ifdef RUNNER
+/* A pause restarts a call that waits for the guard, even one that it has just answered; see seccomp_unotify(2).
+ * So the guard is asked only what it can safely answer twice. */
+
+enum { THROUGH_LIBC = 0x5c0b0000, HAS_RESTORER = 0x04000000 }; /* the first is in calls.py too */
+
+typedef struct {
+    void *handler;
+    long flags;
+    void (*restorer)(void);
+    unsigned long mask;
+} Action; /* as the kernel has it */
+
+static void (*libcs_restorer)(void);
+
+/* The guard only reads the position. */
+static long list_folder(long fd, long entries, long room) {
+    long size = trouble_call(SYS_getdents64, fd, entries, room, 0, 0, THROUGH_LIBC), position = 0;
+    for (struct dirent64 *each = (void *)entries; (long)each < entries + size; each = (void *)each + each->d_reclen) position = each->d_off;
+    if (size > 0 && kernel_call(SYS_lseek, fd, position, SEEK_SET, 0, 0, OWN_CALL_MARK) != position) abort();
+    return size;
+}
+
+static long call(long number, long a, long b, long c, long d, long e, long f) {
+    if (f != OWN_CALL_MARK) switch (number) {
+        case SYS_getdents64: return with_errno(list_folder(a, b, c));
+        case SYS_open: case SYS_openat: case SYS_creat: f = THROUGH_LIBC; break;
+        case SYS_rt_sigaction:
+            if ((int)a != SIGSEGV || !b || !c) break;
+            Action new = *(Action *)b;
+            return with_errno(trouble_call(number, a, 0, c, d, 0, 0) ?: trouble_call(number, a, (long)&new, 0, d, 0, 0));
+    }
+    return with_errno(trouble_call(number, a, b, c, d, e, f));
+}
+#define waiting_call call
+
+static int our_sigaction(int signal, const struct sigaction *new, struct sigaction *old) {
+    if (signal >= __SIGRTMIN && signal < SIGRTMIN) return errno = EINVAL, -1;
+    Action given = {0}, before = {0};
+    if (new) given = (Action){new->sa_handler, new->sa_flags | HAS_RESTORER, libcs_restorer, new->sa_mask.__val[0]};
+    if (call(SYS_rt_sigaction, signal, new ? (long)&given : 0, old ? (long)&before : 0, SIGNAL_SET_BYTES, 0, 0)) return -1;
+    if (old) *old = (struct sigaction){.sa_handler = before.handler, .sa_mask = {{before.mask}}, before.flags, before.restorer};
+    return 0;
+}
+
+static void prepare(pid_t instance, const char *library) {
+    Action set;
+    sigaction(SIGURG, &(struct sigaction){0}, NULL);
+    OWN_CALL(SYS_rt_sigaction, SIGURG, &(Action){0}, &set, SIGNAL_SET_BYTES);
+    libcs_restorer = set.restorer;
+}
+
+#else
+
+#define SETTING "CONVOY_INSTANCE"
+#define PRELOAD "LD_PRELOAD="
+static char setting[PATH_MAX + 64]; /* SETTING=PID LIBRARY */
+
+static long call(long number, long a, long b, long c, long d, long e, long f) { return with_errno(trouble_call(number, a, b, c, d, e, f)); }
+
+/* A thread can be cancelled in it; see pthreads(7). */
+static long waiting_call(long number, long a, long b, long c, long d, long e, long f) {
+    int before;
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &before);
+    long result = trouble_call(number, a, b, c, d, e, f);
+    pthread_setcanceltype(before, NULL);
+    return with_errno(result);
+}
+
+static int our_execve(const char *path, char *const arguments[], char *const given[]) {
+    const char *library = strchr(setting, ' ') + 1, *preload = PRELOAD;
+    size_t count = 0, kept = 0;
+    while (given && given[count]) count++;
+    const char *variables[count + 3];
+    for (size_t i = 0; i < count; i++) {
+        if (!strncmp(given[i], PRELOAD, strlen(PRELOAD))) preload = given[i];
+        else if (strncmp(given[i], SETTING "=", sizeof SETTING)) variables[kept++] = given[i];
+    }
+    char with_ours[strlen(preload) + strlen(library) + 2], *end = stpcpy(with_ours, preload);
+    if (!strstr(preload, library)) strcpy(stpcpy(end, ":"), library);
+    variables[kept++] = with_ours, variables[kept++] = setting, variables[kept] = NULL;
+    return call(SYS_execve, (long)path, (long)arguments, (long)variables, 0, 0, 0);
+}
+
+static int our_posix_fallocate(int fd, off_t offset, off_t size) {
+    struct stat file;
+    long result = trouble_call(SYS_fallocate, fd, 0, offset, size, 0, 0);
+    if (result != -EOPNOTSUPP || fstat(fd, &file)) return -result;
+    return file.st_size < offset + size ? -trouble_call(SYS_ftruncate, fd, offset + size, 0, 0, 0, 0) : 0;
+}
+
+static void prepare(pid_t instance, const char *library) { snprintf(setting, sizeof setting, SETTING "=%d %s", instance, library); }
+
+#endif
+
+/* Each has libc's name, how it is made, and the kernel's name and arguments. */
+#define PLAIN_CALLS(X)                                                                                                   \
+    X(read, waiting_call, read, a, b, c) X(__read_nocancel, call, read, a, b, c) X(readv, waiting_call, readv, a, b, (int)c) \
+    X(pread64, waiting_call, pread64, a, b, c, d) X(__pread64_nocancel, call, pread64, a, b, c, d)                      \
+    X(preadv, waiting_call, preadv, a, b, (int)c, d) X(preadv2, waiting_call, preadv2, a, b, (int)c, d, 0, e)           \
+    X(write, waiting_call, write, a, b, c) X(__write_nocancel, call, write, a, b, c)                                    \
+    X(writev, waiting_call, writev, a, b, (int)c) X(pwrite64, waiting_call, pwrite64, a, b, c, d)                       \
+    X(pwritev, waiting_call, pwritev, a, b, (int)c, d) X(pwritev2, waiting_call, pwritev2, a, b, (int)c, d, 0, e)       \
+    X(sendfile, call, sendfile, a, b, c, d) X(copy_file_range, call, copy_file_range, a, b, c, d, e, f)                 \
+    X(open, waiting_call, openat, AT_FDCWD, a, b, c) X(__open_nocancel, call, openat, AT_FDCWD, a, b, c)                \
+    X(openat, waiting_call, openat, a, b, c, d) X(creat, waiting_call, creat, a, b)                                     \
+    X(close, waiting_call, close, a) X(__close_nocancel, call, close, a)                                                \
+    X(fsync, waiting_call, fsync, a) X(fdatasync, waiting_call, fdatasync, a) X(msync, waiting_call, msync, a, b, c)    \
+    X(truncate, call, truncate, a, b) X(ftruncate, call, ftruncate, a, b) X(fallocate, call, fallocate, a, b, c, d)     \
+    X(stat, call, newfstatat, AT_FDCWD, a, b) X(lstat, call, newfstatat, AT_FDCWD, a, b, AT_SYMLINK_NOFOLLOW)           \
+    X(fstatat, call, newfstatat, a, b, c, d) X(access, call, access, a, b) X(readlink, call, readlink, a, b, c)         \
+    X(getdents64, call, getdents64, a, b, MIN((size_t)c, INT_MAX)) X(chdir, call, chdir, a)                             \
+    X(mkdir, call, mkdir, a, b) X(mkdirat, call, mkdirat, a, b, c) X(mknodat, call, mknodat, a, b, c, d)                \
+    X(rename, call, rename, a, b) X(renameat, call, renameat, a, b, c, d)                                               \
+    X(link, call, link, a, b) X(linkat, call, linkat, a, b, c, d, e)                                                    \
+    X(symlink, call, symlink, a, b) X(symlinkat, call, symlinkat, a, b, c)                                              \
+    X(unlink, call, unlink, a) X(unlinkat, call, unlinkat, a, b, c) X(rmdir, call, rmdir, a)                            \
+    X(chmod, call, chmod, a, b) X(fchmod, call, fchmod, a, b)                                                           \
+    X(mmap, call, mmap, a, b, (int)c, (int)d, (int)e, f) X(mremap, call, mremap, a, b, c, (int)d, (int)d & ~MREMAP_MAYMOVE ? e : 0)
+
+#ifdef RUNNER /* The guard answers these, so a signal can interrupt them. */
+#define MORE_CALLS(X) X(getpid, call, getpid, 0) X(getuid, call, getuid, 0) X(geteuid, call, geteuid, 0) X(uname, call, uname, a)
+#define OTHER_CALLS(X) X(sigaction) X(syscall)
+#else
+#define MORE_CALLS(X)                                                                                                    \
+    X(dup, call, dup, a) X(pipe, call, pipe2, a) X(pipe2, call, pipe2, a, b) X(eventfd, call, eventfd2, a, b)           \
+    X(memfd_create, call, memfd_create, a, b) X(epoll_create, call, epoll_create, a) X(epoll_create1, call, epoll_create1, a) \
+    X(socket, call, socket, a, b, c) X(socketpair, call, socketpair, a, b, c, d) X(shmget, call, shmget, a, b, c)       \
+    X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)                              \
+    X(connect, waiting_call, connect, a, b, c)                                                                          \
+    X(recv, waiting_call, recvfrom, a, b, c, d) X(recvfrom, waiting_call, recvfrom, a, b, c, d, e, f)                   \
+    X(send, waiting_call, sendto, a, b, c, d) X(sendto, waiting_call, sendto, a, b, c, d, e, f)                         \
+    X(recvmsg, waiting_call, recvmsg, a, b, c) X(sendmsg, waiting_call, sendmsg, a, b, c)                               \
+    X(epoll_wait, waiting_call, epoll_wait, a, b, c, d) X(semtimedop, call, semtimedop, a, b, c, d)                     \
+    X(epoll_pwait, waiting_call, epoll_pwait, a, b, c, d, e, SIGNAL_SET_BYTES)                                          \
+    X(sigtimedwait, waiting_call, rt_sigtimedwait, a, b, c, SIGNAL_SET_BYTES)
+#define OTHER_CALLS(X) X(execve) X(posix_fallocate) X(syscall)
+#endif
+
+#define SIX(a, b, c, d, e, f, ...) a, b, c, d, e, f
+#define DEFINE(name, make, number, ...) \
+    static long our_##name(long a, long b, long c, long d, long e, long f) { return make(SYS_##number, SIX(__VA_ARGS__, 0, 0, 0, 0, 0, 0)); }
+PLAIN_CALLS(DEFINE)
+MORE_CALLS(DEFINE)
+#define our_syscall call
+
+#define LIST(name, ...) {#name, our_##name},
+static const struct { const char *name; void *ours; } REPLACED[] = {PLAIN_CALLS(LIST) MORE_CALLS(LIST) OTHER_CALLS(LIST)};
+enum { COUNT = sizeof REPLACED / sizeof *REPLACED };
+
+/* `jmp *0(%rip)`. libc's functions lie at least 16 bytes apart. */
+typedef struct __attribute__((packed)) {
+    unsigned char code[6];
+    void *target;
+} Jump;
+
+static bool replace_in(const char *name) {
+    void *library = dlopen(name, RTLD_LAZY | RTLD_NOLOAD);
+    for (int i = 0; library && i < COUNT; i++) {
+        Jump *start = dlsym(library, REPLACED[i].name);
+        if (!start || start->target == REPLACED[i].ours) continue;
+        uintptr_t page = (uintptr_t)start & -PAGE_BYTES, size = (uintptr_t)(start + 1) - page;
+        if (with_errno(kernel_call(SYS_mprotect, page, size, PROT_READ | PROT_WRITE | PROT_EXEC, 0, 0, OWN_CALL_MARK))) return false;
+        *start = (Jump){{0xff, 0x25}, REPLACED[i].ours};
+        kernel_call(SYS_mprotect, page, size, PROT_READ | PROT_EXEC, 0, 0, OWN_CALL_MARK);
+    }
+    dlerror();
+    return true;
+}
+
+bool trouble_watch(pid_t instance, const char *library) {
+    prepare(instance, library);
+    trouble_begin(instance);
+    return replace_in(LIBC_SO) && (__GLIBC_PREREQ(2, 34) || replace_in(LIBPTHREAD_SO)); /* which had some of its own */
+}
+
+#ifdef PRELOADED
+__attribute__((constructor)) static void watch_this_program(void) {
+    const char *given = getenv(SETTING), *space = given ? strchr(given, ' ') : NULL;
+    if (space) trouble_watch(atoi(given), space + 1);
+}
+#endif
+
+#else
+bool trouble_watch(pid_t instance, const char *library) { return true; }
+#endif

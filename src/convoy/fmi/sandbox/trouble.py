@@ -1,0 +1,55 @@
+"""A host's trouble, such as a full disk, ends an instance before its model can take it for an answer.
+
+native/trouble.c sees what the kernel answers. See journal/hosts-trouble.md.
+"""
+
+import errno
+import os
+from importlib.machinery import EXTENSION_SUFFIXES
+from pathlib import Path
+
+from convoy.fmi import _native
+
+# These three are in trouble.c too.
+ERRORS = (
+    errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ESTALE, errno.EUCLEAN, errno.EFBIG,
+    errno.EMFILE, errno.ENFILE, errno.ENOMEM,
+)  # fmt: skip
+_FIRST_SIGNAL = 48
+LOG_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_NOATIME  # the last has no effect, and marks the file
+
+_LEAST_FREE_BYTES = 1 << 20  # on a full disk, small files still come and go
+_LIBRARY = str(Path(__file__).with_name("_preloaded" + EXTENSION_SUFFIXES[0]))
+
+
+def watch() -> None:
+    """Over the models that this process will load, and all that they start. Raises OSError."""
+    library = _LIBRARY
+    if set(library) & set(" :$"):  # LD_PRELOAD cannot name such a path
+        library = f"/proc/{os.getpid()}/fd/{os.open(library, os.O_PATH)}"
+    _native.watch_trouble(os.fsencode(library))
+
+
+def exit_code_of(error_number: int) -> int:
+    """That of a process which one of ERRORS has ended."""
+    return -(_FIRST_SIGNAL + ERRORS.index(error_number))
+
+
+def error_of(exit_code: int | None) -> int | None:
+    return next((each for each in ERRORS if exit_code_of(each) == exit_code), None)
+
+
+def raise_if_ended_by(exit_code: int) -> None:
+    if code := error_of(exit_code):
+        raise OSError(code, os.strerror(code))
+
+
+def require_room(file: int | Path) -> None:
+    """Raises OSError if its disk takes no more just now. This is for writes that do not pass through libc."""
+    disk = os.statvfs(file)
+    free_bytes = (disk.f_bavail if os.geteuid() else disk.f_bfree) * disk.f_frsize
+    is_full = (disk.f_blocks and free_bytes < _LEAST_FREE_BYTES) or (
+        disk.f_files and not disk.f_ffree
+    )
+    if code := errno.ENOSPC if is_full else errno.EROFS if disk.f_flag & os.ST_RDONLY else 0:
+        raise OSError(code, os.strerror(code))

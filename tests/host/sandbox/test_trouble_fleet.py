@@ -1,0 +1,108 @@
+"""A host's trouble reaches no open model as an answer, and its run ends with the right rows (bug 2011).
+
+Each model brings the trouble about itself, in one step of its first copy. Most end it in the same step,
+so nothing that looks at the host between two steps could notice.
+"""
+
+import subprocess
+
+import pytest
+from support.disks import small_disk
+from support.lab import GAIN, Y
+
+TOP = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <unistd.h>
+#define ONCE if (t == 5 && !unlink("TRIGGER"))
+#define fill() ({ ONCE system("FILLER DISK/filler"); })
+static void *store(void *unused) { FILE *f = fopen("DISK/x", "w"); fputs("1", f); fclose(f); }
+static int stored(void) {
+    FILE *f = fopen("DISK/x", "r"); int x = fgetc(f) == '1'; fclose(f);
+    unlink("DISK/x"), unlink("DISK/filler"); return x;
+}
+static struct rlimit before;
+#define limit(kind) getrlimit(kind, &before); ONCE setrlimit(kind, &(struct rlimit){1, before.rlim_max})
+"""
+# It has no libc, so nothing watches it.
+FILLER = """
+long raw(long n, long a, long b, long c) {
+    asm volatile("syscall" : "+a"(n) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory"); return n; }
+char zeros[1 << 20];
+void run(long *stack) {
+    for (long i = 0, fd = raw(85, stack[2], 0600, 0); i < 65; i++) raw(1, fd, zeros, sizeof zeros);
+    raw(60, 0, 0, 0); }
+asm(".globl _start; _start: mov %rsp,%rdi; call run");
+"""
+STEPS = {
+    "itself": "fill(), store(0); R[2] += stored();",
+    "thread": "pthread_t i; fill(), pthread_create(&i, 0, store, 0), pthread_join(i, 0); R[2] += stored();",
+    "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
+    "descriptors": 'limit(RLIMIT_NOFILE); R[2] += !close(open("/", 0)); setrlimit(RLIMIT_NOFILE, &before);',
+    "memory": "limit(RLIMIT_AS); void *volatile p = malloc(99 << 20); R[2] += !!p; free(p);"
+    "setrlimit(RLIMIT_AS, &before);",
+    "pause": "int me = getpid(), ms = 0, other = 0; ONCE if (ms = 300, !(other = fork()))"
+    "for (int i = 0;; i++) i < 50 ? kill(me, SIGSTOP), usleep(2000), kill(me, SIGCONT), usleep(2000)"
+    ": _exit(0);"
+    "int fd = epoll_create(1); R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);",
+}
+
+
+@pytest.fixture
+def filler(tmp_path):
+    command = ["cc", "-w", "-static", "-nostdlib", "-xc", "-", "-o", tmp_path / "filler"]
+    subprocess.run(command, input=FILLER, text=True, check=True)
+    return tmp_path / "filler"
+
+
+def rows_with_trouble(lab, name):
+    """Also whether the trouble came."""
+    trigger = lab.write("trigger", "")
+    return lab.run({"a": (name, "parameters = { gain = 2 }")}, step=1, stop=9)["a.y"], not trigger.exists()
+
+
+def build(lab, filler, name, step, disk):
+    def filled_in(code):
+        code = code.replace("TRIGGER", str(lab.folder / "trigger")).replace("FILLER", str(filler))
+        return code.replace("DISK", str(disk))
+
+    lab.fmu(
+        name,
+        [Y, GAIN],
+        top=filled_in(TOP),
+        step=filled_in(f'if (R[3] > 1) {{ {step} }}'),
+    )
+
+
+@pytest.mark.own_mounts
+@pytest.mark.parametrize("name", STEPS)
+def test_trouble_within_one_step_changes_no_row(lab, filler, name):
+    (disk := lab.folder / "disk").mkdir()
+    build(lab, filler, name, 'unlink("DISK/filler");' + STEPS[name], small_disk(disk))
+    lab.up(more="defaults.seats = 1")  # so one copy at a time uses that disk
+    assert rows_with_trouble(lab, name) == (list(range(10)), True)
+
+
+@pytest.mark.own_mounts
+def test_nor_does_a_disk_that_is_full_for_a_program_without_libc(lab, filler):
+    step = 'fill(); R[2] += !!access("filler", F_OK);'
+    build(lab, filler, "m", step, ".")
+    lab.up()
+    lab.fleet("kill", "s-1")
+    small_disk(lab.dir / "nodes/s-1/data")
+    lab.fleet("start", "s-1", "--wait")
+    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+@pytest.mark.own_mounts
+@pytest.mark.xfail(strict=True, reason="bug 2141: a call that passes libc by is not watched")
+def test_nor_does_one_that_is_full_only_during_a_call_without_libc(lab, filler):
+    step = """fill(); long call = 1, fd = creat("DISK/x", 0600);
+        asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
+        close(fd); R[2] += stored();"""
+    (disk := lab.folder / "disk").mkdir()
+    build(lab, filler, "m", step, small_disk(disk))
+    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
