@@ -73,7 +73,7 @@ def build(lab, filler, name, step, disk):
         name,
         [Y, GAIN],
         top=filled_in(TOP),
-        step=filled_in(f'if (R[3] > 1) {{ {step} }}'),
+        step=filled_in(f"if (R[3] > 1) {{ {step} }}"),
     )
 
 

@@ -16,7 +16,7 @@ LOGS = """
 """
 
 
-PURE = "R[2] += h * (1 - R[1]); for (volatile int i = 0; i < 60000; i++) {}"
+PURE = "R[2] += h * (1 - R[1]); for (volatile int i = 0; i < 900000; i++) {}"
 WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
 
 
@@ -27,6 +27,7 @@ def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure
     wires = [("a.y", "b.u"), ("b.y", "a.u")]
     run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger"}, wires, step=0.001, stop=8))
     host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 4000)["units"]["a"]["host"]
+    until(lambda: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))
     lab.fleet("kill", host)
     assert lab.columns(run) == lab.reference()
     status = lab.status(run)

@@ -48,8 +48,6 @@ def require_room(file: int | Path) -> None:
     """Raises OSError if its disk takes no more just now. This is for writes that do not pass through libc."""
     disk = os.statvfs(file)
     free_bytes = (disk.f_bavail if os.geteuid() else disk.f_bfree) * disk.f_frsize
-    is_full = (disk.f_blocks and free_bytes < _LEAST_FREE_BYTES) or (
-        disk.f_files and not disk.f_ffree
-    )
+    is_full = (disk.f_blocks and free_bytes < _LEAST_FREE_BYTES) or (disk.f_files and not disk.f_ffree)
     if code := errno.ENOSPC if is_full else errno.EROFS if disk.f_flag & os.ST_RDONLY else 0:
         raise OSError(code, os.strerror(code))
