@@ -70,15 +70,15 @@ def _is_of_brokers(file):
 
 
 class Cluster(front.Cluster):
-    def __init__(self, brokers, hosts):
+    def __init__(self, brokers, hosts, seed=0):
         self.counts = Counter()
-        super().__init__(brokers=brokers, hosts=hosts // len(front.SUPPLIERS), sites="abc" * (brokers // 3))
+        super().__init__(seed, brokers, hosts=hosts // len(front.SUPPLIERS), sites="abc" * (brokers // 3))
 
     def start_machine(self, name):
         self.machines[name] = Machine(self, name, self.witness)
         self[name].boot()
 
-    def count(self, seconds):
+    def count(self, seconds, with_lines=True):
         """Messages and bytes between brokers, commits, ended runs, and lines of the brokers' code run."""
 
         def trace_call(frame, event, argument):
@@ -90,7 +90,7 @@ class Cluster(front.Cluster):
 
         lines, earlier_trace = 0, sys.gettrace()
         self.counts = Counter(runs=-self._ended())
-        sys.settrace(trace_call)
+        sys.settrace(trace_call if with_lines else earlier_trace)
         try:
             self.run(seconds)
         finally:
@@ -102,17 +102,17 @@ class Cluster(front.Cluster):
         return sum(machine.broker.held.released for machine in self.machines.values())
 
 
-def cost_of_a_run(brokers, hosts, queue_runs=4, seconds=2):
+def cost_of_a_run(brokers, hosts, queue_runs=4, seconds=2, seed=0, with_lines=True):
     """The counts, heartbeats included, while each broker finishes about 2.5 times `queue_runs` a second."""
     with (
         patch.multiple(admitter, QUEUE_RUNS=queue_runs, _LEAST_QUEUE=1, _MOST_QUEUE=1),
         patch.multiple("convoy.broker.submit.submission", _LEAST_AT_ONCE=2, _MOST_AT_ONCE=2),
     ):
-        cluster, tiny = Cluster(brokers, hosts), toys.ring(front.SUPPLIERS, 3)
+        cluster, tiny = Cluster(brokers, hosts, seed), toys.ring(front.SUPPLIERS, 3)
         cluster.run(3)
         cluster.submit([replace(tiny, name=f"case {n}") for n in range(25 * brokers * queue_runs)])
         cluster.run(2)
-        counts = cluster.count(seconds)
+        counts = cluster.count(seconds, with_lines)
     return {what: count / counts["runs"] for what, count in counts.items() if what != "runs"}
 
 

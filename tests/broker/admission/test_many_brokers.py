@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from random import Random
+from statistics import mean
 from types import SimpleNamespace
 
 import pytest
@@ -20,8 +21,15 @@ def cost(brokers, hosts):
     return counted.cost_of_a_run(brokers, hosts, seconds=1.2)
 
 
+def mean_cost(brokers, hosts):
+    """Of three seeds, as one's messages are out by up to a tenth (bug 2101). Lines are slow to count."""
+    first = cost(brokers, hosts)
+    more = [counted.cost_of_a_run(brokers, hosts, seconds=1.2, seed=n, with_lines=False) for n in (1, 2)]
+    return first | {what: mean(each[what] for each in [first, *more]) for what in first.keys() - {"lines"}}
+
+
 def test_twice_the_brokers_do_about_the_same_for_a_run():
-    few, many = cost(12, 4), cost(24, 4)
+    few, many = mean_cost(12, 4), mean_cost(24, 4)
     assert {what: ratio for what in few if (ratio := many[what] / few[what]) > 1.15} == {}
 
 
