@@ -12,7 +12,9 @@ class _Handler(BaseHTTPRequestHandler):
     def _answer(self, text=""):
         self.server.headers.append(self.headers)
         time.sleep(self.server.delay_s)
-        self.send_response(200)
+        status, code = self.server.errors.pop(0) if self.server.errors else (200, "")
+        text = f'<?xml version="1.0"?>\n<Error><Code>{code}</Code></Error>' if code else text
+        self.send_response(status)
         self.send_header("Content-Length", str(len(text)))
         self.send_header("ETag", '"0"')
         self.end_headers()
@@ -36,7 +38,7 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         query = dict(parse_qsl(urlsplit(self.path).query))
         first = int(query.get("continuation-token", 0))
-        keys = sorted(key for key in self.server.objects if key.startswith(query["prefix"]))
+        keys = sorted(key for key in self.server.objects if key.startswith(query.get("prefix", "")))
         end = first + self.server.page_keys
         facts = "<Size>0</Size><LastModified>2020-01-01T00:00:00Z</LastModified>"
         page = "".join(f"<Contents><Key>{key}</Key>{facts}</Contents>" for key in keys[first:end])
@@ -52,6 +54,7 @@ class _Handler(BaseHTTPRequestHandler):
 def serving(page_keys=1000, delay_s=0.0):
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.objects, server.headers, server.page_keys, server.delay_s = {}, [], page_keys, delay_s
+        server.errors = []  # the status and S3's code of each of the next answers
         server.endpoint = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         try:

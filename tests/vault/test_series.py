@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from support.supplier import MemoryVault, run_on_fake_clock
 
 from convoy.vault import chunks, series
+from convoy.vault.access import VaultDown
 from convoy.vault.series import Series, sweep
 
 
@@ -105,6 +106,24 @@ def test_the_sweep_removes_only_series_that_nobody_writes_to(tmp_path):
         await asyncio.sleep(2000)
         await sweep(vault, "snapshots", idle_s=1000, every_s=5000)
         assert await vault.list("snapshots/alive"), "a sweep was made too recently for another"
+
+    run_on_fake_clock(main())
+
+
+def test_a_vault_that_takes_no_more_is_swept(tmp_path):
+    vault, file = MemoryVault(), tmp_path / "state"
+    file.write_bytes(state(1))
+
+    async def refuse(key, data):
+        raise VaultDown("Disk quota exceeded")
+
+    async def main():
+        await Series(vault, "snapshots", "orphan").write(1, file, vault)
+        await asyncio.sleep(1100)
+        await Series(vault, "snapshots", "alive").write(1, file, vault)
+        vault.put = refuse
+        await sweep(vault, "snapshots", idle_s=1000, every_s=100)
+        assert {key.split("/")[1] for key in vault.objects} == {"alive"}
 
     run_on_fake_clock(main())
 

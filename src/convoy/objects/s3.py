@@ -2,17 +2,22 @@
 
 import contextlib
 import os
+import re
 import threading
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from obstore import store
 from obstore.exceptions import BaseError
 
 from convoy.objects.store import MOST_OBJECT_BYTES, Entry
 
+T = TypeVar("T")
+
+_SLOW_DOWN_S = 0.25, 0.5, 1.0, 2.0, 4.0  # the rests between tries
 _ROLE_VARIABLES = ("AWS_CONTAINER_", "AWS_ROLE_", "AWS_WEB_IDENTITY_")  # how a platform hands out a role
 _environment_lock = threading.Lock()
 
@@ -39,12 +44,32 @@ def _hidden_variables(own_role: bool, no_proxy: bool) -> Iterator[None]:
                 os.putenv(name, value)
 
 
+def _code(error: Exception) -> str:
+    """S3's own word for it, which obstore gives only within its text."""
+    return found[1] if (found := re.search(r"<Code>(\w+)</Code>", str(error))) else ""
+
+
 @contextlib.contextmanager
 def _as_os_errors() -> Iterator[None]:
+    """FileNotFoundError is left only for a missing object, and BlockingIOError asks for fewer requests."""
     try:
         yield
-    except BaseError as error:
-        raise OSError(str(error).partition("\n")[0]) from error
+    except (BaseError, FileNotFoundError) as error:
+        code = _code(error)
+        if isinstance(error, FileNotFoundError) and code in ("", "NoSuchKey"):
+            raise
+        text = ": ".join(filter(None, [code, str(error).partition("\n")[0]]))
+        raise (BlockingIOError if code == "SlowDown" else OSError)(text) from error
+
+
+def _patiently(request: Callable[[], T]) -> T:
+    """obstore's own tries are few and quick, so that a server that is down is soon known to be."""
+    for rest_s in _SLOW_DOWN_S:
+        with contextlib.suppress(BlockingIOError), _as_os_errors():
+            return request()
+        time.sleep(rest_s)
+    with _as_os_errors():
+        return request()
 
 
 class S3Store:
@@ -62,7 +87,7 @@ class S3Store:
         ca_file: Path | None,
     ) -> None:
         """With `keys` None, it uses the machine's role. With `proxy` None, the environment's proxy."""
-        config: Any = {"region": region}
+        config: Any = {"region": region, "checksum_algorithm": "SHA256"}  # Object Lock requires one
         client: Any = {"connect_timeout": "3s", "timeout": "60s"}
         if keys:
             config.update(zip(("access_key_id", "secret_access_key", "session_token"), keys, strict=False))
@@ -83,14 +108,15 @@ class S3Store:
             )
 
     def put(self, key: str, data: bytes) -> None:
-        with _as_os_errors():
-            self._bucket.put(key, data, use_multipart=False)
+        _patiently(lambda: self._bucket.put(key, data, use_multipart=False))
 
     def get(self, key: str) -> bytes | None:
+        def read() -> bytes | None:
+            found = self._bucket.get(key)
+            return found.bytes().to_bytes() if found.meta["size"] <= MOST_OBJECT_BYTES else None
+
         try:
-            with _as_os_errors():
-                found = self._bucket.get(key)
-                return found.bytes().to_bytes() if found.meta["size"] <= MOST_OBJECT_BYTES else None
+            return _patiently(read)
         except FileNotFoundError:
             return None
 
@@ -98,8 +124,11 @@ class S3Store:
         with _as_os_errors():
             for some in self._bucket.list(folder):
                 for meta in some:
-                    yield Entry(meta["path"], meta["size"], meta["last_modified"].timestamp())
+                    if meta["path"] != folder:  # consoles make an empty object to stand for a folder
+                        yield Entry(meta["path"], meta["size"], meta["last_modified"].timestamp())
+
+    def folders(self) -> Sequence[str]:
+        return _patiently(lambda: self._bucket.list_with_delimiter()["common_prefixes"])
 
     def delete(self, keys: Sequence[str]) -> None:
-        with _as_os_errors():
-            self._bucket.delete(list(keys))
+        _patiently(lambda: self._bucket.delete(list(keys)))

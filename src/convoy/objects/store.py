@@ -38,6 +38,9 @@ class Store(Protocol):
     def list(self, folder: str) -> Iterator[Entry]:
         """Every object below the folder, in further folders too, as the storage names them."""
 
+    def folders(self) -> Sequence[str]:
+        """The names of those at the top."""
+
     def delete(self, keys: Sequence[str]) -> None:
         """Objects that are already gone are no error."""
 
@@ -112,14 +115,29 @@ class DirectoryStore:
                 elif len(names) < _MOST_DEPTH:
                     yield from self.list(key)
 
+    def folders(self) -> Sequence[str]:
+        with contextlib.suppress(FileNotFoundError), self._folder(()) as root, os.scandir(root) as files:
+            return [file.name for file in files if file.is_dir(follow_symlinks=False)]
+        return []
+
     def delete(self, keys: Sequence[str]) -> None:
-        places = [_names(key) for key in keys]
+        """A file that cannot be removed keeps no other."""
+        places, failure = [_names(key) for key in keys], None
         for *above, name in places:
-            with contextlib.suppress(FileNotFoundError), self._folder(above) as folder:
-                os.unlink(name, dir_fd=folder)
-        for *above, name in {place[:-1] for place in places} - {()}:
-            with contextlib.suppress(OSError), self._folder(above) as folder:  # it is not empty
-                os.rmdir(name, dir_fd=folder)
+            try:
+                with contextlib.suppress(FileNotFoundError), self._folder(above) as folder:
+                    os.unlink(name, dir_fd=folder)
+            except OSError as error:
+                failure = error
+        for parent in {place[:-1] for place in places}:
+            if self._durable:
+                with contextlib.suppress(FileNotFoundError), self._folder(parent) as folder:
+                    os.fsync(folder)
+            if parent:
+                with contextlib.suppress(OSError), self._folder(parent[:-1]) as folder:  # it is not empty
+                    os.rmdir(parent[-1], dir_fd=folder)
+        if failure:
+            raise failure
 
 
 def _names(key: str) -> tuple[str, ...]:

@@ -17,6 +17,7 @@ A zombie host and its successor may write and clean one series at once, with no 
 """
 
 import asyncio
+import contextlib
 import hashlib
 import os
 import re
@@ -30,7 +31,7 @@ import msgspec
 
 from convoy.objects.store import MOST_OBJECT_BYTES, Entry
 from convoy.vault import chunks, deltas
-from convoy.vault.access import Vault, discard, in_thread
+from convoy.vault.access import Vault, VaultDown, discard, in_thread
 from convoy.vault.proof import Signer
 from convoy.vault.share import Share
 
@@ -350,16 +351,20 @@ async def sweep(vault: Vault, kind: str, idle_s: float, every_s: float) -> None:
     It does nothing if another host has swept within `every_s`.
     """
     mark = f"{kind}-sweeps/{secrets.token_hex(8)}"
-    await vault.put(mark, b"")
+    with contextlib.suppress(VaultDown):  # a full vault needs the sweep most
+        await vault.put(mark, b"")
     marks = {entry.key: entry.modified_s for entry in await vault.list(f"{kind}-sweeps")}
     now_s = marks.pop(mark, None)
-    if now_s is None or any(0 < now_s - swept_s < every_s for swept_s in marks.values()):
-        await vault.delete([mark])
-        return
-    await vault.delete(list(marks))
+    if now_s is not None:
+        if any(0 < now_s - swept_s < every_s for swept_s in marks.values()):
+            await vault.delete([mark])
+            return
+        await vault.delete(list(marks))
     series: dict[str, list[Entry]] = {}
-    for entry in [*await vault.list(kind), *await vault.list(f"{kind}-chunks")]:
+    for entry in (listing := [*await vault.list(kind), *await vault.list(f"{kind}-chunks")]):
         series.setdefault(entry.key.split("/")[1], []).append(entry)
+    if now_s is None:  # the vault's clock has come at least this far
+        now_s = max([0.0, *marks.values(), *(entry.modified_s for entry in listing)])
     for entries in series.values():
         if all(now_s - entry.modified_s > idle_s for entry in entries):
             await vault.delete([entry.key for entry in entries])
