@@ -36,12 +36,13 @@ from convoy.broker.runs.seats import SeatRequests
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
-from convoy.broker.upkeep import archivist, effects, leaving_hosts, pins, sealing, slowness
+from convoy.broker.upkeep import archivist, effects, intake, leaving_hosts, ownership, pins, sealing, slowness
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
 from convoy.broker.upkeep.removal import BrokerRemoval
 from convoy.broker.upkeep.retention import EXPIRE_S, Retention
+from convoy.broker.upkeep.retrieval import Retriever
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused
 from convoy.log.logs import Logs
@@ -132,7 +133,7 @@ class Broker:
         self._clock.tick(now_s, unix_s)
         self.cluster = cluster = Cluster(
             name, replicas, tasks, logs, masters, peers, directory, directory_log, Catalogue(directory),
-            self._clock, Archive(tasks, directory),
+            self._clock, Archive(tasks, directory, peers),
         )  # fmt: skip
         self._startup_check = startup_check = StartupCheck(cluster, unix_s)
         self.receipts = ReceiptBook(
@@ -155,9 +156,15 @@ class Broker:
         )
         self._retention = Retention(cluster, dispatcher.customers.surveyor)
         sealer = sealing.Sealer(cluster, dispatcher.customers.surveyor, held.tables, self.verdicts)
-        self._archivist = archivist.Archivist(cluster, sealer, self._retention, Random(seed))
+        retriever = Retriever(cluster, dispatcher.customers.surveyor, sealer)
+        self.ownership = ownership.Ownership(cluster, Random(seed))
+        self._archivist = archivist.Archivist(
+            cluster, self.ownership, sealer, retriever, self._retention, Random(seed)
+        )
+        self._intake = intake.Intake(cluster, self.ownership, retriever)
         self.ask, self.redeem, self.operators = dispatcher.ask, dispatcher.redeem, dispatcher.operators
         self.operators.set_aside = self._salvage.directory_positions
+        self.operators.claim_archive = self.ownership.claim
         self.membership = dispatcher.operators.membership
         self._inputs = InputService(cluster, self.held)
         self._leaving = leaving_hosts.LeavingHosts(cluster, startup_check, self.membership.record)
@@ -185,6 +192,8 @@ class Broker:
         self._tasks.repeat(30.0, self._when_sure(self._sweeper.sweep))
         self._tasks.repeat(EXPIRE_S, self._when_sure(self._retention.review))
         self._tasks.repeat(archivist.PERIOD_S, self._when_sure(self._archivist.review))
+        self._tasks.repeat(ownership.PERIOD_S, self._when_sure(self.ownership.review))
+        self._tasks.repeat(intake.PERIOD_S, self._when_sure(self._intake.review))
         self._tasks.repeat(members.RECORD_S, self._when_sure(self.membership.record))
         self._tasks.repeat(adoption.PERIOD_S, self._when_sure(lambda: adoption.review(self.cluster)))
         self._tasks.repeat(leaving_hosts.PERIOD_S, self._when_sure(self._leaving.review))
@@ -296,12 +305,16 @@ class Broker:
             code_digest=override_code.digest(self.operators.code), code_folder=self.operators.code_folder,
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
-            archive_trouble=next(iter(self._archivist.troubles.values()), ""),
+            archive_trouble=self._archive_trouble(), home=self.ownership.home,
         )  # fmt: skip
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
         for peer in sorted(self._linked_peers | {self.name}):
             wants_hosts = peer == self.name or peer not in beats or beats[peer].wants_hosts
             self._peers.tell(peer, beat if wants_hosts else nameless)
+
+    def _archive_trouble(self) -> str:
+        of_a_batch = next(iter(self._archivist.troubles.values()), self._intake.trouble)
+        return self.ownership.access.trouble or of_a_batch
 
     async def _take_stock(self) -> None:
         self._log_count = await self.disk_budget.update()
@@ -428,6 +441,8 @@ class Broker:
                 return self._salvage.read(question)
             case peer_wire.ReadBack():
                 return await sealing.read_back(self.cluster, question)
+            case peer_wire.ReadArchived():
+                return await self.cluster.archive.lend(question)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():

@@ -33,6 +33,7 @@ from convoy.broker.storage import damage
 from convoy.broker.storage.disk_driver import DiskDriver
 from convoy.broker.storage.sqlite_store import Damaged
 from convoy.broker.storage.undone_store import UndoneStore
+from convoy.broker.upkeep import ownership
 from convoy.broker.upkeep.held_logs import all_logs_are_held
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.master.placement.host import SHORT_LAG_S
@@ -126,6 +127,8 @@ class Service:
         broker.slowness.cpu_s = time.thread_time
         stores = broker.cluster.archive.stores
         stores.all, stores.in_thread = open_all(config.archive), self._in_thread
+        broker.cluster.archive.cluster_id = self._credentials.cluster
+        broker.ownership.home = ownership.home(self._credentials.cluster, config.data)
         self._publish_code()
         self._monitor = Monitor(broker, self._credentials)
         self._judge = JudgeDriver(config.name, config.data, self._ask)

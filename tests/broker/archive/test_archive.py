@@ -4,6 +4,7 @@ import pytest
 from sim.archive.world import ArchivingCluster, FakeStore
 from sim.disk import Image
 from support import toys
+from support.archives import DAY_S, archived, await_archiving, batches, damage, trouble
 from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_of, ring
 from support.restores import back_up, cut, reboot
 
@@ -13,27 +14,6 @@ from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import Identity
-
-DAY_S = 86_400
-
-
-def await_archiving(cluster):
-    cluster.until(lambda: not any(cluster[name].runs() for name in cluster.live()))
-
-
-def archived(cluster, scenarios):
-    cluster.finish(runs := cluster.submit(scenarios))
-    await_archiving(cluster)
-    return runs
-
-
-def trouble(cluster, who=OPERATOR):
-    return "".join(each.archive_trouble or "" for each in cluster.demand(rq.GetBrokers(), who=who).brokers)
-
-
-def damage(store, part):
-    for key in [key for key in store.objects if f"/{part}-" in key]:
-        store.objects[key] = store.objects[key][:-1] + b"?"
 
 
 def test_every_answer_is_the_same_from_the_archive_for_runs_of_every_end(monkeypatch):
@@ -96,7 +76,7 @@ def test_a_damaged_copy_is_passed_over_and_mended():
     damage(cluster.stores[0], "rows")
     damage(cluster.stores[1], "index")
     assert cluster.rows(run) == toys.lockstep(ring(5))
-    cluster.until(lambda: cluster.stores[0].objects == cluster.stores[1].objects, 600)
+    cluster.until(lambda: cluster.stores[0].files() == cluster.stores[1].files(), 600)
 
 
 @pytest.mark.parametrize("part", ["index", "rows"])
@@ -177,10 +157,6 @@ def test_runs_that_seemed_deleted_come_back_as_files_are_copied_in_but_a_deleted
         cluster.run(10)
     assert [cluster.rows(run) for run in runs[::2]] == [toys.lockstep(ring(5))] * 2
     assert "was deleted" in cluster.refusal(rq.GetRows(runs[1]))
-
-
-def batches(cluster):
-    return {each.id: each for each in cluster.demand(rq.GetBatches()).batches}
 
 
 @pytest.mark.parametrize("kind", [Cluster, ArchivingCluster])

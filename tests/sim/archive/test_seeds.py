@@ -22,9 +22,9 @@ def always(value):
     ("names", "planted", "act", "words"),
     [
         ("sealing.read_back", "", "suffer", "dropped early"),
-        ("removal.find_again archivist.find_again", False, "forget_seals", "denied"),
-        ("archivist.find_again", False, "go_back_past_deletions", "the finished runs"),
-        ("archivist.Archivist._is_void", False, "delete_run", "not deleted, only"),
+        ("removal.find_again retrieval.Retriever.retrieve", False, "forget_seals", "denied"),
+        ("retrieval.Retriever.retrieve", False, "go_back_past_deletions", "the finished runs"),
+        ("tidying.Tidier._is_void", False, "delete_run", "not deleted, only"),
     ],
 )
 def test_a_planted_bug_is_caught(names, planted, act, words, monkeypatch):

@@ -1,11 +1,15 @@
 """A simulated cluster whose brokers share archives in memory."""
 
 import errno
+import math
 
-from support.front import Cluster, Machine
+from support.front import OPERATOR, Cluster, Machine
+from support.restores import reboot
 
 from convoy.broker.base.tasks import Future
 from convoy.objects.store import Entry
+from convoy.wire.messages import admin
+from convoy.wire.messages import requests as rq
 
 
 class _Hangs(Exception):
@@ -16,6 +20,8 @@ class FakeStore:
     def __init__(self):
         self.objects = {}
         self.fault = None  # "down", "hanging", "full", or "garbling" what it stores
+        self.room_bytes = math.inf  # for all its objects
+        self.unreadable = set()  # keys that give read errors until they are written anew
 
     def _reach(self):
         if self.fault == "hanging":
@@ -25,12 +31,27 @@ class FakeStore:
 
     def put(self, key, data):
         self._reach()
-        if self.fault == "full":
+        if self.fault == "full" or self.size_bytes + len(data) > self.room_bytes:
             raise OSError(errno.ENOSPC, "No space left on device")
         self.objects[key] = self.objects.get(key, data[:-1]) if self.fault == "garbling" else data
+        self.unreadable.discard(key)
+
+    @property
+    def size_bytes(self):
+        return sum(map(len, self.objects.values()))
+
+    def files(self):
+        """Those of batches."""
+        return {key: data for key, data in self.objects.items() if not key.startswith("owner/")}
+
+    def folders(self):
+        self._reach()
+        return sorted({key.partition("/")[0] for key in self.objects})
 
     def get(self, key):
         self._reach()
+        if key in self.unreadable:
+            raise OSError(errno.EIO, "Input/output error")
         return self.objects.get(key)
 
     def list(self, folder):
@@ -48,6 +69,8 @@ class _Machine(Machine):
         super().boot()
         stores = self.broker.cluster.archive.stores
         stores.all, stores.in_thread = self.cluster.archives, self._in_thread
+        self.broker.cluster.archive.cluster_id = self.cluster.id
+        self.broker.ownership.home = f"{self.cluster.place}_{self.name}"
 
     def _in_thread(self, work):
         """The work may be done after its broker has died, as a request on its way is."""
@@ -71,8 +94,31 @@ class ArchivingCluster(Cluster):
         self.archives = {f"archive-{number + 1}": FakeStore() for number in range(archives)}
         self.stores = list(self.archives.values())
         self.archive_delay_s = 0.01
+        self.id, self.place = "ours", "home"
         super().__init__(*arguments, **options)
 
     def start_machine(self, name):
         self.machines[name] = _Machine(self, name, self.witness)
         self[name].boot()
+
+    def use(self, archives):
+        """From each broker's next start."""
+        self.archives, self.stores = dict(archives), list(archives.values())
+
+    def restore(self, backups):
+        reboot(self, list(backups), {name: disk.copy() for name, disk in backups.items()})
+
+    def accept_loss(self):
+        """If the brokers halt, or stay in doubt."""
+        self.run(15)
+        while not isinstance(self.ask(admin.Override([], True), who=OPERATOR), rq.Failure):
+            self.run(8)
+
+    def on_trial(self, backups, place="elsewhere"):
+        """A second cluster, with a clock of its own, that starts on the backups and has the same archives."""
+        trial = ArchivingCluster(self.random.getrandbits(64), len(self.founders), archives=0)
+        trial.use(self.archives)
+        trial.place = place
+        trial.restore(backups)
+        trial.accept_loss()
+        return trial

@@ -64,7 +64,7 @@ class CustomerRequests:
     # Finding
 
     def _batches(self, customer: str | None) -> list[Batch]:
-        return [b for b in self._directory.batches.values() if b.packed and customer in (None, b.customer)]
+        return [b for b in self._directory.by_age() if b.packed and customer in (None, b.customer)]
 
     def _find(self, customer: str | None, target: str) -> list[str]:
         """The runs that an id names; none if they are deleted."""
@@ -214,7 +214,7 @@ class CustomerRequests:
                 is_archived=bool(seal), has_rows=not seal or seal.has_rows,
             )  # fmt: skip
 
-        own = (batch for batch in directory.batches.values() if customer in (None, batch.customer))
+        own = (batch for batch in directory.by_age() if customer in (None, batch.customer))
         return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
     async def models(self, customer: str | None, request: rq.GetModels) -> rq.Models:

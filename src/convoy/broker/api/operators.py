@@ -3,7 +3,7 @@
 import logging
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec import Struct, structs
 
@@ -51,6 +51,8 @@ class _Holding(Struct, array_like=True):
 
 class OperatorRequests:
     """Lists and changes the brokers and the cluster's settings."""
+
+    claim_archive: Callable[[], Awaitable[str]]  # the broker sets it
 
     def __init__(self, cluster: Cluster, tickets: Tickets, startup_check: StartupCheck) -> None:
         self._startup_check = startup_check
@@ -145,6 +147,8 @@ class OperatorRequests:
                 return broker_changes.set_sites(self._cluster, request.sites)
             case admin.SetRetention():
                 return self._set_retention(request.days, request.rows_days)
+            case admin.ClaimArchive():
+                return Proposal(None, await self.claim_archive())
             case admin.SetShare():
                 check_name(request.company, "company")
                 if not 1e-3 <= request.share <= 1e3:

@@ -33,6 +33,11 @@ class Piece(Struct, frozen=True):
     first: Key
     last: Key
 
+    @property
+    def numbers(self) -> range:
+        """Those that it may have members of."""
+        return range(self.first[0], self.last[0] + 1)
+
 
 class Index(Struct, kw_only=True):
     """Names all the other files of a batch. The directory names it."""
@@ -42,12 +47,20 @@ class Index(Struct, kw_only=True):
     batch: str
     customer: str
     ended_at: float
-    without: list[int] = []  # the numbers of deleted runs
+    without: list[int] = []  # the numbers of the runs that it lacks
     has_rows: bool = True
     pieces: dict[str, list[Piece]] = {}  # by part, in order
+    deleted: list[int] = []  # those of `without` that somebody is known to have deleted
+    rowless: list[int] = []  # runs that have only their figures, though the batch `has_rows`
+    unpurged: list[str] = []  # pieces that still hold deleted runs, as they could not be read
+    cluster: str = ""  # that wrote it
+    record: bytes = b""  # the directory's `Batch`, for brokers that have forgotten it
+
+    def all_pieces(self) -> list[Piece]:
+        return [piece for pieces in self.pieces.values() for piece in pieces]
 
     def files(self) -> set[str]:
-        return {piece.file for pieces in self.pieces.values() for piece in pieces}
+        return {piece.file for piece in self.all_pieces()}
 
 
 def kind_of(file: str) -> str | None:

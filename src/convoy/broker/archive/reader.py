@@ -2,18 +2,20 @@
 
 import logging
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Collection, Iterable
 from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Members, Part
-from convoy.broker.archive.stores import Missing, Stores
+from convoy.broker.archive.stores import NO_ARCHIVE, Missing, Stores
+from convoy.broker.base.peers import Peers
 from convoy.broker.base.tasks import Future, Tasks
 from convoy.broker.directory.state import Directory
 from convoy.errors import Refused, Unavailable
 from convoy.wire.formats.cache import Cache
+from convoy.wire.messages.peers import ReadArchived
 from convoy.wire.messages.requests import Rows
 
 log = logging.getLogger(__name__)
@@ -33,23 +35,65 @@ def rows_are_gone(run: str) -> Refused:
     return Refused(f"the retention has removed the rows of {run}; its status and its own report remain")
 
 
+def was_lost(name: str) -> Refused:
+    return Refused(f"{name} was lost with its brokers' data, as an operator accepted")
+
+
 class Archive:
     """Its errors are for customers, and so name no place."""
 
-    def __init__(self, tasks: Tasks, directory: Directory) -> None:
+    def __init__(self, tasks: Tasks, directory: Directory, peers: Peers) -> None:
         self.stores = Stores(tasks)
+        self.cluster_id = ""  # the shell sets it
+        self._peers = peers
         self._tasks = tasks
         self._directory = directory
         self._cache = Cache[tuple[str, str], Index | Members](_CACHED_BYTES)
         self._fetching: dict[tuple[str, str], Future[Index | Members | Unavailable]] = {}
 
-    async def load(self, batch: str, file: str) -> Any:
+    async def load(self, batch: str, file: str, names: Collection[str] | None = None) -> Any:
         """An Index, or Members, which the caller must not change. It raises what `Stores` does."""
         if (contents := self._cache.get((batch, file))) is None:
-            data = await self.stores.get(batch, file)
+            data = await (
+                self.stores.get(batch, file, names) if self.stores.all else self._borrow(batch, file)
+            )
             contents, size_bytes = await self.stores.offload(lambda: files.unpack(file, data))
             self._cache.put((batch, file), contents, size_bytes)
         return contents
+
+    async def _borrow(self, batch: str, file: str) -> bytes:
+        """Brokers get their archive one at a time, and batches move once most have it."""
+        for peer, software in sorted(self._peers.software.items()):
+            beat = self._peers.beats.get(peer)
+            is_able = beat and beat.has_archive and ReadArchived.capability in software.capabilities
+            if is_able and (data := await self._peers.ask(peer, ReadArchived(batch, file), bytes, _READ_S)):
+                return bytes(data)
+        raise Unavailable(NO_ARCHIVE)
+
+    async def lend(self, question: ReadArchived) -> bytes | None:
+        with suppress(Unavailable):
+            return await self.stores.get(question.batch, question.file)
+        return None
+
+    async def members(
+        self, index: Index, part: Part, number: int, names: Collection[str] | None = None
+    ) -> AsyncIterator[tuple[Key, bytes]]:
+        """Those of one run or table, by any index. It raises what `Stores` does."""
+        pieces = index.pieces.get(part, [])
+        at = bisect_left(pieces, (number, 0), key=lambda piece: piece.last)
+        while at < len(pieces) and number in pieces[at].numbers:
+            members: Members = await self.load(index.batch, pieces[at].file, names)
+            for key in members if part == "rows" else members.keys() & {(number, 0)}:
+                if key[0] == number:
+                    yield key, members[key]
+            at += 1
+
+    async def has_rows(self, run: str) -> bool:
+        """False for an archived run that has its figures in their place."""
+        batch, number = _split(run)
+        if (seal := self._directory.seals.get(batch)) is None:
+            return True
+        return seal.has_rows and (number, 0) not in (await self._piece(batch, "figures", (number, 0)))[0]
 
     async def _fetch(self, batch: str, file: str) -> Any:
         try:
@@ -88,12 +132,12 @@ class Archive:
         batch, number = _split(name)
         members, _ = await self._piece(batch, part, (number, 0))
         if (number, 0) not in members:
-            raise Refused(f"{name} was lost with its brokers' data, as an operator accepted")
+            raise was_lost(name)
         return members[number, 0]
 
     async def rows(self, run: str, first_step: int, limit_bytes: int) -> Rows:
         (batch, number), page = _split(run), Rows([], first_step, ended=False)
-        if (seal := self._directory.seals.get(batch)) and not seal.has_rows:
+        if not await self.has_rows(run):
             raise rows_are_gone(run)
         members, goes_on = await self._piece(batch, "rows", (number, first_step))
         for (owner, last_step), block in members.items():

@@ -14,6 +14,7 @@ from convoy.wire.messages.peers import (
     Beat,
     PeerMessage,
     Question,
+    ReadArchived,
     ReadInputs,
     ReadJob,
     ReadRows,
@@ -26,7 +27,7 @@ from convoy.wire.messages.peers import (
 # The log judges who is alive. A broker whose disk has failed passes for dead there, but still beats.
 # These count this broker's own ticks, so that a pause here is not held against others.
 _SILENT_TICKS, _FAILED_SILENT_TICKS = 10, 30
-_BULKY = (Store, ReadInputs, ReadJob, ReadRows, ReadTable, ReadUndone)
+_BULKY = (Store, ReadArchived, ReadInputs, ReadJob, ReadRows, ReadTable, ReadUndone)
 
 
 class Peers:

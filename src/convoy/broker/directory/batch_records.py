@@ -1,5 +1,6 @@
 """Which batches there are, and on which brokers their logs belong. It is part of the directory."""
 
+import heapq
 from collections.abc import Mapping
 from itertools import islice
 from typing import Literal
@@ -20,6 +21,7 @@ from convoy.broker.directory.entries import (
     LogsFound,
     Paused,
     SitesSet,
+    TakenIn,
 )
 from convoy.broker.directory.running_time import RunningTime
 from convoy.wire.messages.requests import Act
@@ -58,6 +60,7 @@ class BatchRecords:
         self.pauses: dict[str, Act] = {}  # by batch
         self._by_key: dict[tuple[str, str], str] = {}
         self._abandoned: set[str] = set()
+        self._taken_in: set[str] = set()
         self._deleted: dict[str, set[int]] = {}  # of batches that still have other runs
         self._inferred: dict[str, tuple[Batch, set[int]]] = {}  # with the runs that only seem deleted
 
@@ -69,6 +72,16 @@ class BatchRecords:
 
     def batch_of_key(self, customer: str, key: str) -> Batch | None:
         return self.batches.get(self._by_key.get((customer, key), ""))
+
+    def by_age(self) -> list[Batch]:
+        """Oldest first. A batch that was taken in from an archive may be older than those before it."""
+        own = (batch for batch in self.batches.values() if batch.id not in self._taken_in)
+        found = sorted((self.batches[each] for each in self._taken_in), key=lambda b: (b.submitted_at, b.id))
+        return list(heapq.merge(found, own, key=lambda batch: batch.submitted_at))
+
+    def undeleted(self, batch: str) -> Batch:
+        """With its details, even if all its runs seem deleted."""
+        return self._inferred[batch][0] if batch in self._inferred else self.batches[batch]
 
     def fate(self, run: str) -> Fate:
         batch_id, index = batches.split(run)
@@ -189,8 +202,21 @@ class BatchRecords:
             self.backlogs.pop(batch, None)
         if self.fate(batch) == "committed" and not self._spares(batch, entry.rows_days, self.rows_days):
             self.seals[batch] = entry
-            if batch in self.backlogs and not self.backlogs[batch].is_over:  # an override has undone its end
+            if entry.was_found:  # its runs may have come further than the directory has seen
+                self.backlogs.pop(batch, None)
+                self.pauses.pop(batch, None)
+            elif batch in self.backlogs and not self.backlogs[batch].is_over:  # an override undid its end
                 del self.backlogs[batch]
+
+    def _take_in(self, entry: TakenIn) -> None:
+        """Even a batch that was abandoned, as its files show that it had been committed."""
+        if (batch := entry.batch).id not in self.batches:
+            self.batches[batch.id] = structs.replace(batch, disk_use=None)
+            self.seals[batch.id] = entry.seal
+            self._by_key.setdefault((batch.customer, batch.key), batch.id)
+            self._taken_in.add(batch.id)
+            if entry.kept:
+                self.kept[batch.id] = entry.kept
 
     def _delete(self, entry: Deleted) -> None:
         batch = self.batches.get(entry.batch)

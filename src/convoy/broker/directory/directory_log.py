@@ -10,7 +10,16 @@ from convoy.broker.base import halt
 from convoy.broker.base.peers import Peers
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
-from convoy.broker.directory.entries import AnyEntry, Effect, GenerationBegun
+from convoy.broker.directory.entries import (
+    AnyEntry,
+    Archived,
+    Deleted,
+    Effect,
+    GenerationBegun,
+    Kept,
+    Retention,
+    Vouched,
+)
 from convoy.broker.directory.state import Directory
 from convoy.errors import Refused, Unavailable
 from convoy.log.logs import Logs
@@ -52,6 +61,8 @@ class DirectoryLog:
     ) -> None:
         self.epoch: int | None = None  # while this broker is the directory's master
         self.brokers_position = START  # of the entry that last changed the brokers
+        self.results_position = START  # of the last one that bears on what the archives must hold
+        self.vouched_position = START
         self._directory = directory
         self._logs = logs
         self._peers = peers
@@ -66,7 +77,7 @@ class DirectoryLog:
         if self._logs.overrides and self._is_rewritten():
             log.warning("an override has undone entries of the directory; reading it again")
             self._directory.clear()
-            self.brokers_position = START
+            self.brokers_position = self.results_position = self.vouched_position = START
         effects, before = [], self._directory.version
         while records := self._logs.read_from(DIRECTORY, self._directory.version + 1, _READ_BYTES):
             for record in records:
@@ -75,6 +86,10 @@ class DirectoryLog:
                 self._directory.epoch = record.epoch
                 if effect := self._directory.apply(record.index, _decode(record.data)):
                     effects.append(effect)
+                if isinstance(effect, Archived | Deleted | Kept | Retention):
+                    self.results_position = record.epoch, record.index
+                elif isinstance(effect, Vouched):
+                    self.vouched_position = record.epoch, record.index
                 if self._directory.brokers_version == record.index:
                     self.brokers_position = record.epoch, record.index
         if self._directory.version != before:

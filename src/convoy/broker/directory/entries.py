@@ -12,6 +12,7 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.directory.backlog import Moves
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
+from convoy.capabilities import ARCHIVE_RETRIEVAL
 from convoy.log.model import Generation
 from convoy.wire.messages.access_policy import GenerationId, Statement
 from convoy.wire.messages.requests import Act
@@ -128,7 +129,17 @@ class Archived(Entry, frozen=True):
     has_rows: bool
     replaces: str | None  # the index of its last seal; the entry is void after any other
     rows_days: float | None = None  # if that is why rows are gone: the entry is void under another setting
-    was_found: bool = False  # in the archive, after a restore. That is no reason to remove any file.
+    was_found: bool = False  # in the archive, after a restore. That is no reason to remove any rows.
+
+
+class TakenIn(Entry, frozen=True):
+    """An archived batch that the directory lacks, as it was restored from before the batch's submission."""
+
+    capability = ARCHIVE_RETRIEVAL
+
+    batch: Batch
+    seal: Archived
+    kept: Act | None = None
 
 
 class Cancelled(Entry, frozen=True):
@@ -295,6 +306,7 @@ Effect = (
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
+    | TakenIn
 )  # fmt: skip
 
 

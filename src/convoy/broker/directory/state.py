@@ -44,6 +44,7 @@ from convoy.broker.directory.entries import (
     SignedOut,
     SitesSet,
     Stated,
+    TakenIn,
     TokenMade,
     TokenRevoked,
     Vouched,
@@ -130,6 +131,8 @@ class Directory(BatchRecords):
                 self.kept.pop(entry.batch, None)
             case Archived():
                 self._seal(entry)
+            case TakenIn():
+                self._take_in(entry)
             case Seated():
                 entry.change.apply(self.seats)
             case Retention():

@@ -4,6 +4,7 @@ No platform names all that a model takes from its host, so only the rows can sho
 """
 
 import math
+from collections import Counter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,13 +45,17 @@ class Reruns:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._busy: set[str] = set()
+        self._busy: dict[str, bool] = {}  # by run: whether its original is archived
         self._resting: set[str] = set()  # their originals are out of reach, and must hold up no others
 
     async def review(self) -> None:
+        """Reruns of archived runs have places of their own, as a hanging archive fills them all."""
+        taken = Counter(self._busy.values())
         for job, last_step in self._cluster.masters.uncompared():
-            if len(self._busy) < _AT_ONCE and job.id not in self._busy and job.id not in self._resting:
-                self._busy.add(job.id)
+            is_archived = bool(job.original and self._cluster.directory.seal_of(job.original.run))
+            if taken[is_archived] < _AT_ONCE and job.id not in self._busy and job.id not in self._resting:
+                taken[is_archived] += 1
+                self._busy[job.id] = is_archived
                 self._cluster.tasks.spawn(self._settle(job, last_step))
 
     async def _settle(self, job: Job, last_step: int) -> None:
@@ -59,7 +64,7 @@ class Reruns:
         except Unavailable:
             pass
         finally:
-            self._busy.remove(job.id)
+            del self._busy[job.id]
             self._resting.add(job.id)
             self._cluster.tasks.sleep(_RETRY_S).when_done(lambda: self._resting.discard(job.id))
 

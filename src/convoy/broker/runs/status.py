@@ -141,7 +141,7 @@ class Surveyor:
                 await self._tasks.pause()
             if data := found.get(run):
                 status = _decode(data)
-                if status.state in ENDED:
+                if status.state in ENDED and not self._directory.seal_of(run):
                     self._remember(run, data)
             elif run in unopened and self._directory.fate(run) == "committed":
                 status = self._unopened(run, notes)
@@ -169,7 +169,9 @@ class Surveyor:
             return [run for run in asked if self._directory.log_fate(run) == "committed"]
 
         started_s, latest = self._tasks.now_s, _Round([], 0)
-        found.update((run, self._final[run]) for run in runs if run in self._final)
+        # After a restore, an archive may have a fuller end than the one that was seen.
+        known = (run for run in runs if run in self._final and not self._directory.seal_of(run))
+        found.update((run, self._final[run]) for run in known)
         runs = _cut_to_page(runs, found)
         while asked := lacking():
             latest = await self._survey(Survey(self._directory.version, asked, cancel, brief), found)

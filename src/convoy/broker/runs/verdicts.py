@@ -162,8 +162,11 @@ class Verdicts:
         _, slot = cluster.directory.slot(case.run)
         if brief and not (slot.has_rules or case.rules):
             return Judgement()
-        if (seal := cluster.directory.seal_of(case.run)) and not seal.has_rows:
-            return await self._kept_figures(case)
+        try:
+            if not await cluster.archive.has_rows(case.run):
+                return await self._kept_figures(case)
+        except ConvoyError as error:
+            return Judgement(error=str(error), refused=isinstance(error, Refused))
         for peer in dict.fromkeys(
             [*filter(cluster.peers.willing().__contains__, slot.members), cluster.name]
         ):
@@ -175,22 +178,12 @@ class Verdicts:
         return answer or Judgement(error="its judge does not answer")
 
     async def _kept_figures(self, case: Case) -> Judgement:
-        try:
-            if case.rules is not None:
-                raise rows_are_gone(case.run)
-            kept = msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
-            if (kept.checks or kept.figures) and await self._judge_of(case.run, kept) < JUDGE_VERSION:
-                return _withdrawn(kept)
-            return kept
-        except ConvoyError as error:
-            return Judgement(error=str(error), refused=isinstance(error, Refused))
-
-    async def _judge_of(self, run: str, kept: Judgement) -> int:
-        """The oldest version that an archived judgement may be from."""
-        if kept.judge:
-            return kept.judge
-        job = msgpack.decode(await self._cluster.archive.member("job", run), type=Job)
-        return int(job.plan.edition >= _FIRST_JUDGES_EDITION)
+        if case.rules is not None:
+            raise rows_are_gone(case.run)
+        kept = msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
+        for check in () if case.plots else kept.checks:
+            check.plot = None
+        return kept
 
     async def follow(self) -> None:
         """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""

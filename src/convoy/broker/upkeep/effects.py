@@ -42,6 +42,8 @@ def follow(
                 gone.add(entry.batch)
             elif isinstance(entry, entries.Deleted) and entry.index is not None:
                 held.discard([batches.run_id(entry.batch, entry.index)])
+        elif isinstance(entry, entries.TakenIn) and directory.log_fate(entry.batch.id) == "gone":
+            gone.add(entry.batch.id)
         elif isinstance(entry, entries.LossesSettled):
             cluster.logs.close_generation(entry.generation)
             held.ends_forgotten()

@@ -10,7 +10,7 @@ from convoy.broker.directory import batches
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.entries import BrokerLeaving, BrokerRemoved, Deleted, LogsFound, LossesSettled
 from convoy.broker.runs import replica_survey
-from convoy.broker.upkeep.archivist import find_again
+from convoy.broker.upkeep.retrieval import find_again
 from convoy.errors import Unavailable
 from convoy.text import listed
 

@@ -1,14 +1,17 @@
-"""Writes a batch's files, each of which most machines must read back from every archive."""
+"""Writes a batch's files, each of which most machines must read back from the archives."""
 
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Mapping, Sequence
 from contextlib import suppress
+from itertools import groupby
 from typing import Any
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Members, Part, Piece
+from convoy.broker.archive.reader import was_lost
+from convoy.broker.archive.stores import NO_ARCHIVE, Missing
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
@@ -17,12 +20,14 @@ from convoy.broker.runs.reading import ask_replicas
 from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
+from convoy.capabilities import ARCHIVE_RETRIEVAL
 from convoy.errors import Refused, Unavailable
 from convoy.text import listed
 from convoy.wire.formats import blocks
 from convoy.wire.messages.peers import ReadBack, ReadJob, ReadRows
 from convoy.wire.messages.requests import GetVerdicts, Rows
 from convoy.wire.messages.status import ENDED, RunStatus
+from convoy.wire.messages.verdicts import Judgement
 
 PIECE_BYTES = 1 << 20  # a reader fetches a whole one. They grow after every 10,000, to keep the index small.
 _MEMBER_BYTES = 1000  # what each counts besides its data, so that no piece takes long to open
@@ -31,20 +36,45 @@ _RUNS_AT_ONCE = 16
 _STATUSES_AT_ONCE = 512
 _PAGE_BYTES = 1 << 20
 _READ_BACK_S = 80.0
+_PARTS_OF_A_RUN: tuple[Part, ...] = "status", "job", "rows", "figures"
+
+
+def number_of(run: str) -> int:
+    return int(run.rpartition("-")[2])
+
+
+def deleted_numbers(cluster: Cluster, batch: str) -> set[int]:
+    """Without the runs that only seem deleted, perhaps because an archive was not mounted."""
+    directory = cluster.directory
+    record = directory.batches.get(batch)
+    gone = set(range(record.runs)) if record and not record.packed else directory.deleted_runs(batch)
+    return {index + 1 for index in gone - directory.seemingly_deleted(batch)}
+
+
+def new_index(cluster: Cluster, batch: Batch, ended_at: float) -> Index:
+    return Index(
+        batch=batch.id,
+        customer=batch.customer,
+        ended_at=ended_at,
+        without=sorted(index + 1 for index in cluster.directory.deleted_runs(batch.id)),
+        deleted=sorted(deleted_numbers(cluster, batch.id)),
+        cluster=cluster.archive.cluster_id,
+        record=msgpack.encode(batch),
+    )
 
 
 async def read_back(cluster: Cluster, question: ReadBack) -> str:
     stores = cluster.archive.stores
     try:
-        if lacking := await stores.lacking(question.batch, question.file):
-            return f"it finds a new file missing or damaged in {listed(lacking)}, which all must share"
+        for name in (each for each in stores.all if each not in question.skipped):
+            if not await stores.has_intact(name, question.batch, question.file):
+                return f"it finds a new file missing or damaged in {name}, which all must share"
     except Unavailable as error:
         return str(error)
-    return "" if stores.all else "its broker.toml names no archive"
+    return "" if stores.all.keys() - question.skipped else NO_ARCHIVE
 
 
-async def _store(cluster: Cluster, batch: str, file: str, data: bytes) -> None:
-    await cluster.archive.stores.put(batch, file, data)
+async def _have_read_back(cluster: Cluster, question: ReadBack) -> None:
     machines, problem = cluster.machines(), "too few machines are up"
     # One broker speaks for each machine: this one for its own, and a slow one only if there is no other.
     beats = cluster.peers.beats
@@ -52,7 +82,7 @@ async def _store(cluster: Cluster, batch: str, file: str, data: bytes) -> None:
     needed, confirmed = majority(set(machines.values())), set[str]()
     for name in order:
         if len(confirmed) < needed and machines[name] not in confirmed:
-            if (answer := await cluster.peers.ask(name, ReadBack(batch, file), str, _READ_BACK_S)) == "":
+            if (answer := await cluster.peers.ask(name, question, str, _READ_BACK_S)) == "":
                 confirmed.add(machines[name])
             else:
                 problem = f"{name}: {answer or 'no answer'}"
@@ -63,9 +93,12 @@ async def _store(cluster: Cluster, batch: str, file: str, data: bytes) -> None:
 class _Writer:
     """Gathers members into pieces, and adds those to an index. Each part's keys must come in order."""
 
-    def __init__(self, cluster: Cluster, index: Index) -> None:
+    def __init__(self, cluster: Cluster, index: Index, names: Sequence[str], frees_room: bool) -> None:
+        """`names` are the archives to write to."""
         self._cluster = cluster
         self._index = index
+        self._names = names
+        self._frees_room = frees_room
         self._open: dict[str, tuple[Members, int]] = {}  # by part, with their size
         self._writing = deque[tuple[str, Awaitable[Piece]]]()
 
@@ -80,8 +113,15 @@ class _Writer:
 
     async def write(self, part: str, members: Members) -> Piece:
         file, data = await self._cluster.archive.stores.offload(lambda: files.pack(part, members))
-        await _store(self._cluster, self._index.batch, file, data)
+        await self._store(file, data)
         return Piece(file, min(members), max(members))
+
+    async def _store(self, file: str, data: bytes) -> None:
+        stores, batch = self._cluster.archive.stores, self._index.batch
+        for name in self._names:
+            await stores.put(name, batch, file, data, may_use_reserve=self._frees_room)
+        skipped = tuple(name for name in stores.all if name not in self._names)
+        await _have_read_back(self._cluster, ReadBack(batch, file, skipped))
 
     async def _begin(self, part: str, members: Members) -> None:
         await self._settle(_PIECES_AT_ONCE - 1)
@@ -93,16 +133,18 @@ class _Writer:
             piece = await writing
             self._index.pieces.setdefault(part, []).append(piece)
 
-    async def finish(self) -> str:
-        """Gives the index's file."""
+    async def finish(self, old: Index | None = None) -> str:
+        """Gives the index's file. The pieces that it shares with the `old` one are not checked."""
         for part, (members, _) in self._open.items():
             await self._begin(part, members)
         await self._settle(0)
         stores, batch = self._cluster.archive.stores, self._index.batch
         file, data = await stores.offload(lambda: files.pack_index(self._index))
-        await _store(self._cluster, batch, file, data)
-        for vanished in sorted(self._index.files() - set.intersection(*await stores.listings(batch))):
-            await _store(self._cluster, batch, vanished, await stores.get(batch, vanished))
+        await self._store(file, data)
+        written = self._index.files() - (old.files() if old else set())
+        for name in self._names:
+            for vanished in sorted(written - await stores.listing(name, batch)):
+                await self._store(vanished, await stores.get(batch, vanished))
         return file
 
 
@@ -115,26 +157,50 @@ class Sealer:
         self._tables = tables
         self._verdicts = verdicts
 
-    async def from_logs(self, batch: Batch, index: Index) -> str:
-        writer, tasks = _Writer(self._cluster, index), self._cluster.tasks
+    async def gather(self, batch: Batch, index: Index, taken: Mapping[int, Index]) -> str:
+        """Into every archive. Each run comes from its log, unless it is `taken` from an earlier index."""
+        archive, tasks = self._cluster.archive, self._cluster.tasks
+        for name in archive.stores.all:
+            await archive.stores.keep_reserve(name)
+        writer = _Writer(self._cluster, index, list(archive.stores.all), frees_room=False)
+        sources = list({id(each): each for each in taken.values()}.values())
         for number in range(batch.tables):
             with suppress(Refused):  # its loss was accepted
-                numbers = msgpack.encode(await self._tables.numbers(batch.id, number))
-                await writer.add("table", (batch.runs + 1 + number, 0), numbers)
-        async for some in self._ends(batch):
-            for status, start in [(status, tasks.begin(self._start_of(status))) for status in some]:
-                await self._add_run(writer, status, *await start)
+                await writer.add(
+                    "table", (batch.runs + 1 + number, 0), await self._table(batch, number, sources)
+                )
+        numbers = sorted(set(range(1, batch.runs + 1)).difference(index.without))
+        for are_taken, group in groupby(numbers, taken.__contains__):
+            if are_taken:
+                for number in group:
+                    await self._copy_run(writer, index, taken[number], number)
+                continue
+            async for some in self._ends([f"{batch.id}-{number}" for number in group]):
+                for status, start in [(status, tasks.begin(self._start_of(status))) for status in some]:
+                    await self._add_run(writer, status, *await start)
+        if index.rowless == numbers:
+            index.has_rows, index.rowless = False, []
+        if index.rowless and ARCHIVE_RETRIEVAL not in self._cluster.directory.adopted:
+            raise Unavailable("only some of its runs have rows, for which every broker must be upgraded")
         return await writer.finish()
 
-    async def has_lost_runs(self, batch: Batch) -> bool:
-        async for some in self._ends(batch):
-            if any(status.saved_step is None for status in some):
-                return True
-        return False
+    async def _table(self, batch: Batch, number: int, sources: list[Index]) -> bytes:
+        for source in sources:
+            with suppress(Missing):
+                members = self._cluster.archive.members(source, "table", batch.runs + 1 + number)
+                if found := [data async for _, data in members]:
+                    return found[0]
+        return msgpack.encode(await self._tables.numbers(batch.id, number))
 
-    async def _ends(self, batch: Batch) -> AsyncIterator[list[RunStatus]]:
+    async def _copy_run(self, writer: _Writer, index: Index, source: Index, number: int) -> None:
+        for part in _PARTS_OF_A_RUN:
+            async for key, data in self._cluster.archive.members(source, part, number):
+                await writer.add(part, key, data)
+                if part == "figures":
+                    index.rowless.append(number)
+
+    async def _ends(self, runs: list[str]) -> AsyncIterator[list[RunStatus]]:
         """A few at a time."""
-        runs = self._cluster.directory.runs_of(batch)
         while runs:
             page, runs[:_STATUSES_AT_ONCE] = await self._surveyor.page(runs[:_STATUSES_AT_ONCE])
             if unknown := [status for status in page if status.state not in ENDED]:
@@ -163,7 +229,7 @@ class Sealer:
     async def _add_run(
         self, writer: _Writer, status: RunStatus, job: bytes | None, page: list[bytes]
     ) -> None:
-        number, step = int(status.id.rpartition("-")[2]), 0
+        number, step = number_of(status.id), 0
         end_step = 0 if status.served_step is None else status.served_step + 1
         await writer.add("status", (number, 0), msgpack.encode(status))
         if job is not None:
@@ -176,21 +242,61 @@ class Sealer:
         if step < end_step:
             raise Unavailable(f"the log of {status.id} gave {step:,} rows, and its status has {end_step:,}")
 
-    async def from_archive(self, batch: Batch, index: Index, old: Index) -> str:
+    async def reduce(self, index: Index, old: Index, names: Sequence[str]) -> str:
+        """Into all these archives or, failing that, into any one. The others keep the old files meanwhile."""
+        try:
+            return await self._reduce(structs.replace(index, pieces={}, unpurged=[]), old, names)
+        except Unavailable:
+            for name in names if len(names) > 1 else ():
+                with suppress(Unavailable):
+                    return await self.reduce(index, old, [name])
+            raise
+
+    async def _reduce(self, index: Index, old: Index, names: Sequence[str]) -> str:
         """Pieces that lose nothing stay as they are. A batch that loses its rows gets its figures."""
-        writer, deleted = _Writer(self._cluster, index), set(index.without).difference(old.without)
+        writer, without = _Writer(self._cluster, index, names, frees_room=True), set(index.without)
+        deleted, expires = without.difference(old.without), old.has_rows and not index.has_rows
+        index.rowless = [] if expires else sorted(set(old.rowless) - without)
         for part, pieces in old.pieces.items():
-            for piece in pieces if index.has_rows or part != "rows" else ():
-                if not deleted.isdisjoint(range(piece.first[0], piece.last[0] + 1)):
-                    members: Members = await self._cluster.archive.load(batch.id, piece.file)
-                    if not (left := {key: data for key, data in members.items() if key[0] not in deleted}):
-                        continue
-                    piece = await writer.write(part, left)
+            for piece in () if expires and part in ("rows", "figures") else pieces:
+                if without.issuperset(piece.numbers):
+                    continue
+                if piece.file in old.unpurged or not deleted.isdisjoint(piece.numbers):
+                    try:
+                        members: Members = await self._cluster.archive.load(old.batch, piece.file)
+                    except Unavailable:  # other runs need it, and a sound copy may yet turn up
+                        index.unpurged.append(piece.file)
+                    else:
+                        if not (
+                            left := {key: data for key, data in members.items() if key[0] not in without}
+                        ):
+                            continue
+                        piece = await writer.write(part, left)
                 index.pieces.setdefault(part, []).append(piece)
-        if old.has_rows and not index.has_rows:
-            async for some in self._ends(batch):
-                steps = {status.id: status.served_step for status in some if status.served_step is not None}
-                judged = await self._verdicts.answer(GetVerdicts(steps))
-                for run, judgement in zip(steps, judged.judgements, strict=True):
-                    await writer.add("figures", (int(run.rpartition("-")[2]), 0), msgpack.encode(judgement))
-        return await writer.finish()
+        if expires:
+            numbers = [n for piece in old.pieces.get("status", ()) for n in piece.numbers if n not in without]
+            for first in range(0, len(numbers), _RUNS_AT_ONCE):
+                some, tasks = numbers[first : first + _RUNS_AT_ONCE], self._cluster.tasks
+                for number, figures in [(n, tasks.begin(self._figures(old, n))) for n in some]:
+                    await writer.add("figures", (number, 0), msgpack.encode(await figures))
+        return await writer.finish(old)
+
+    async def _figures(self, old: Index, number: int) -> Judgement | None:
+        """A run whose files are damaged in every archive has none, and holds up no other."""
+        archive, run = self._cluster.archive, f"{old.batch}-{number}"
+        try:
+            status = msgpack.decode(await archive.member("status", run), type=RunStatus)
+            if status.served_step is None:
+                raise was_lost(run)
+            request = GetVerdicts({run: status.served_step}, plots=True)
+            return (await self._verdicts.answer(request)).judgements[0]
+        except Refused as refusal:
+            return Judgement(error=str(refusal), refused=True)
+        except Unavailable:
+            try:
+                for part in _PARTS_OF_A_RUN:
+                    async for _ in archive.members(old, part, number):
+                        pass
+            except Missing:
+                return Judgement(error=f"the files of {run} were damaged when its rows expired", refused=True)
+            raise

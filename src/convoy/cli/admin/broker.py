@@ -275,6 +275,12 @@ def retention(
 
 
 @app.command()
+def claim_archive(profile: Profile = None) -> None:
+    """Let these brokers, and no others, change the archive. Never do this to a restore that is on trial."""
+    _order(profile, admin.ClaimArchive())
+
+
+@app.command()
 def share(
     company: Annotated[str | None, typer.Argument(help="A customer.")] = None,
     weight: Annotated[float | None, typer.Argument(help="Against 1 for each of the others.")] = None,

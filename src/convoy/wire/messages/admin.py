@@ -54,6 +54,10 @@ class SetRetention(Change):
     rows_days: float | None = None  # an archived batch loses its rows sooner
 
 
+class ClaimArchive(Change):
+    """Make this cluster the one that may change its archives. Reply: Done."""
+
+
 class SetShare(Change):
     """Give a company a weight in admission, in place of 1. Reply: Done."""
 
@@ -145,7 +149,7 @@ class SetMetricsToken(Change):
 
 OperatorRequest = (
     AddBroker | RemoveBroker | Override | SetRetention | Invite | Withdraw | GetMembers | Revoke
-    | SetMetricsToken | SetSites | RetireSite | SetShare
+    | SetMetricsToken | SetSites | RetireSite | SetShare | ClaimArchive
 )  # fmt: skip
 AnyRequest = CustomerRequest | OperatorRequest
 AnyReply = CustomerReply | Members

@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
+from convoy.capabilities import ARCHIVE_RETRIEVAL
 from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.messages.seating import SeatNews
 from convoy.wire.messages.verdicts import Case
@@ -52,6 +53,7 @@ class Beat(Part):
     has_archive: bool = False
     archive_trouble: str = ""  # with one of the batches that fall to it
     trips_ms: dict[str, int] = {}  # its round trip to each supplier, if it has a site
+    home: str = ""  # stands for its machine and its data folder
 
 
 class BriefBeat(Part):
@@ -257,6 +259,16 @@ class ReadBack(Part):
 
     batch: str
     file: str
+    skipped: tuple[str, ...] = ()  # archives that need not have it
+
+
+class ReadArchived(Part):
+    """From a broker that has no archive. Answer: the file's contents, or None."""
+
+    capability = ARCHIVE_RETRIEVAL
+
+    batch: str
+    file: str
 
 
 class AskSeats(Part):
@@ -288,6 +300,7 @@ Question = (
     | GetHistory
     | GetDelays
     | ReadBack
+    | ReadArchived
 )
 
 

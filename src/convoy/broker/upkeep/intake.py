@@ -1,0 +1,123 @@
+"""Takes in the archived batches that the directory has never heard of, as they are newer than its backup."""
+
+import logging
+import math
+from contextlib import suppress
+
+from msgspec import Raw, msgpack
+
+from convoy.broker.archive.files import Index
+from convoy.broker.archive.folder import Folder, look_into
+from convoy.broker.archive.stores import Missing
+from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory import batches
+from convoy.broker.directory.batches import Batch, Details, Slot
+from convoy.broker.directory.entries import Archived, TakenIn
+from convoy.broker.upkeep.ownership import Access, Ownership, is_settled
+from convoy.broker.upkeep.retrieval import Retriever, Unended, fullest
+from convoy.errors import Unavailable
+from convoy.wire.messages.requests import Act
+from convoy.wire.messages.status import RunStatus
+
+log = logging.getLogger(__name__)
+
+PERIOD_S = 1.0
+_RETRY_S = 3.0
+_AGAIN_S = 60.0  # as files may be copied in at any time
+
+
+class Intake:
+    """Call `review` every PERIOD_S. It also retrieves the batches that the brokers think are under way."""
+
+    def __init__(self, cluster: Cluster, ownership: Ownership, retriever: Retriever) -> None:
+        self.trouble = ""
+        self._cluster = cluster
+        self._directory = cluster.directory
+        self._ownership = ownership
+        self._retriever = retriever
+        self._seen: tuple[int, str, Access] | None = None
+        self._due_s = -math.inf
+        self._foreign: set[str] = set()  # other clusters' batches
+
+    async def review(self) -> None:
+        cluster, ownership = self._cluster, self._ownership
+        if not (ownership.is_keeper and is_settled(cluster)):
+            self.trouble, self._seen = "", None
+            return
+        if (now := (cluster.logs.overrides, ownership.era, ownership.access)) != self._seen:
+            self._seen, self._due_s, self._foreign = now, -math.inf, set()
+        if cluster.tasks.now_s >= self._due_s:
+            is_done = await self._scan(ownership.access)
+            self._due_s = cluster.tasks.now_s + (_AGAIN_S if is_done else _RETRY_S)
+
+    async def _scan(self, access: Access) -> bool:
+        archive, directory = self._cluster.archive, self._directory
+        names, trouble, is_done = set[str](), "", True
+        for name in access.readable:
+            try:
+                names.update(await archive.stores.folders(name))
+            except Unavailable as error:
+                trouble = str(error)
+        await self._cluster.directory_log.catch_up()
+        for batch in sorted(names - directory.seals.keys() - self._foreign):
+            try:
+                if batches.split(batch) != (batch, None):
+                    continue
+                if batch not in directory.batches:
+                    await self._take_in(await look_into(archive, batch, access.readable), access)
+                elif directory.log_fate(batch) == "committed" and (self._may_be_restored() or access.trouble):
+                    await self._retriever.retrieve(await look_into(archive, batch, access.readable), access)
+            except Unended:
+                is_done = False
+            except Unavailable as error:
+                trouble = f"batch {batch}: {error}"
+        self.trouble = trouble
+        return is_done and not trouble
+
+    def _may_be_restored(self) -> bool:
+        ownership = self._ownership
+        return bool(self._cluster.logs.overrides or ownership.era or ownership.access.was_taken_over)
+
+    async def _take_in(self, folder: Folder, access: Access) -> None:
+        cluster = self._cluster
+        if not folder.indexes:
+            if folder.error:
+                raise folder.error
+            return
+        index = folder.indexes[file := await fullest(cluster, folder)]
+        is_own = index.cluster == cluster.archive.cluster_id
+        if not (is_own or access.was_taken_over or (not index.cluster and self._may_be_restored())):
+            self._foreign.add(folder.batch)
+            return
+        if index.batch != folder.batch:
+            raise Unavailable(f"its folder holds the files of {index.batch}")
+        if TakenIn.capability not in self._directory.adopted:
+            raise Unavailable("it can be taken in only once every broker is up and upgraded")
+        batch = (
+            msgpack.decode(index.record, type=Batch) if index.record else await self._rebuild(folder, index)
+        )
+        seal = Archived(batch.id, file, index.ended_at, index.has_rows, None, was_found=True)
+        kept = None if is_own else Act("a restore, as it may be another cluster's", cluster.unix_s())
+        await cluster.directory_log.propose(TakenIn(batch, seal, kept))
+        log.warning("a batch was taken in from the archive", extra={"batch": batch.id})
+        await self._retriever.retrieve(folder, access)
+
+    async def _rebuild(self, folder: Folder, index: Index) -> Batch:
+        """For an index that has no record. The batch's key and its submitter are not known."""
+        runs = max([*index.without, *(piece.last[0] for piece in index.pieces.get("status", ()))])
+        tables = max([runs, *(piece.last[0] for piece in index.pieces.get("table", ()))]) - runs
+        slots = [Slot("", 0, 0, (), Raw(msgpack.encode({})), has_rules=True)] * (runs + tables)
+        submitted_at, priority = index.ended_at, 0
+        archive = self._cluster.archive
+        for number in range(1, runs + 1):
+            with suppress(Missing):
+                async for _, data in archive.members(index, "status", number, folder.listings):
+                    status = msgpack.decode(data, type=RunStatus)
+                    submitted_at, priority = status.submitted_at or submitted_at, status.priority
+                    units = Raw(msgpack.encode({name: unit.model for name, unit in status.units.items()}))
+                    slots[number - 1] = Slot(status.name, status.steps, 0, (), units, has_rules=True)
+            await self._cluster.tasks.pause()
+        packed = batches.pack(Details(tuple(slots), []))
+        return Batch(
+            index.batch, index.customer, index.batch, b"", submitted_at, priority, runs, packed, tables=tables
+        )

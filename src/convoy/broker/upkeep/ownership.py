@@ -1,0 +1,190 @@
+"""Which archives this cluster may change. See journal/archive-and-restores.md.
+
+A copy of a cluster has all its keys and data. What tells it apart is that it lies elsewhere, lacks later
+entries of the directory, or has needed an override. The owner's mark names all three.
+"""
+
+import hashlib
+import logging
+import socket
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+from typing import Literal, NamedTuple
+
+from convoy.broker.archive import marks
+from convoy.broker.archive.marks import Mark
+from convoy.broker.cluster.context import Cluster
+from convoy.errors import Refused, Unavailable
+from convoy.log.model import DIRECTORY, START, Generation, Position
+from convoy.text import listed
+
+log = logging.getLogger(__name__)
+
+PERIOD_S = 2.0
+_BID_S = 7.0  # in which an owner that is still running refuses a bid
+
+_Right = Literal["owner", "unmarked", "heir", "stranger", "empty"]
+_CLAIM = "`convoy broker claim-archive`"
+_TROUBLES: dict[_Right, str] = {
+    "heir": "is only read until the brokers have taken it over, in a few seconds",
+    "stranger": "is only read, as these brokers were restored or moved, or are of another cluster than its "
+    f"owner. If they are now the real ones, and not on trial, run {_CLAIM}",
+    "empty": f"has none of the archived batches. Mount it or, if it is lost for good, run {_CLAIM}",
+}
+
+
+def _digest(*facts: object) -> str:
+    return hashlib.sha256(repr(facts).encode()).hexdigest()[:12]
+
+
+def home(cluster_id: str, data: Path) -> str:
+    """Two brokers that run at once have different ones, unless a whole machine was cloned."""
+    machine_id = Path("/etc/machine-id")
+    machine = machine_id.read_bytes() if machine_id.exists() else b""
+    return _digest(cluster_id, machine, socket.gethostname(), str(data.resolve()))
+
+
+def is_settled(cluster: Cluster) -> bool:
+    """Until an override is, runs may yet come back."""
+    return not cluster.logs.losses and cluster.directory.settled_overrides >= cluster.logs.overrides
+
+
+class Access(NamedTuple):
+    """How the archives stood just now."""
+
+    readable: dict[str, str]  # those that answered, each with the `archive_id` of its mark
+    owned: list[str]  # those of them that may be changed
+    trouble: str  # unless that is all
+    was_taken_over: bool = False
+
+
+class Ownership:
+    """Call `review` every PERIOD_S."""
+
+    def __init__(self, cluster: Cluster, random: Random) -> None:
+        self.home = ""  # the shell sets it
+        self.access = Access({}, [], "")  # by the last `survey`
+        self._cluster = cluster
+        self._stores = cluster.archive.stores
+        self._random = random
+        self._bids_s: dict[tuple[str, str], float] = {}  # by archive and era: when this broker made it
+
+    @property
+    def era(self) -> str:
+        generation, vouched = self._cluster.logs.lineage.current, self._cluster.directory_log.vouched_position
+        is_first = generation == Generation() and vouched == START
+        return "" if is_first else _digest(generation.number, generation.nonce, *vouched)
+
+    @property
+    def is_keeper(self) -> bool:
+        """Whether it falls to this broker to write the marks. Two that both do so do no harm."""
+        beats = self._cluster.peers.willing().items()
+        return self._cluster.name == min((name for name, b in beats if b.has_archive and b.home), default="")
+
+    async def survey(self) -> Access:
+        await self._look()
+        return self.access
+
+    async def review(self) -> None:
+        if self.is_keeper and is_settled(self._cluster):
+            for name, (right, listing) in (await self._look()).items():
+                with suppress(Unavailable):
+                    await self._keep(name, right, listing)
+
+    async def claim(self) -> str:
+        """On an operator's word. Gives the answer."""
+        if not any(beat.has_archive for beat in self._cluster.peers.beats.values()):
+            raise Refused("there is no archive to claim; set `archive` in broker.toml")
+        for name, (right, listing) in (await self._look()).items():
+            if right != "owner":
+                await self._mark(name, listing, takes_over=True)
+        if not (access := await self.survey()).owned:
+            raise Unavailable(access.trouble)
+        rest = f". Repeat this once the rest is back: {access.trouble}" if access.trouble else ""
+        return f"these brokers, and no others, may now change {listed(access.owned)}{rest}"
+
+    async def _look(self) -> dict[str, tuple[_Right, set[str]]]:
+        listings, troubles = await self._stores.roll_call()
+        await self._cluster.directory_log.catch_up()  # with every entry that those marks can name
+        if not is_settled(self._cluster):
+            raise Unavailable("the brokers have yet to settle an override")
+        rights = {name: self._right(listing) for name, listing in listings.items()}
+        unmarked = [name for name, right in rights.items() if right == "unmarked"]
+        if "stranger" in rights.values() and "owner" not in rights.values():
+            rights.update((name, "stranger") for name in unmarked)
+        elif len(unmarked) == len(rights) and not await self._have_batches(unmarked):
+            rights.update((name, "empty") for name in unmarked)
+        troubles += (f"{name} {_TROUBLES[right]}" for name, right in rights.items() if right in _TROUBLES)
+        tops = {name: found[-1] for name, listing in listings.items() if (found := marks.among(listing))}
+        self.access = Access(
+            {name: tops[name].archive_id if name in tops else "" for name in listings},
+            [name for name, right in rights.items() if right not in _TROUBLES],
+            "; ".join(troubles),
+            any(rights[name] == "owner" and top.term > 1 for name, top in tops.items()),
+        )
+        return {name: (rights[name], listing) for name, listing in listings.items()}
+
+    async def _have_batches(self, names: list[str]) -> bool:
+        """False for what looks like the empty folder under a missing mount."""
+        seals = self._cluster.directory.seals
+        for name in names if seals else ():
+            with suppress(Unavailable):
+                if not seals.keys().isdisjoint(await self._stores.folders(name)):
+                    return True
+        return not seals
+
+    def _right(self, listing: set[str]) -> _Right:
+        if not (found := marks.among(listing)):
+            return "unmarked"
+        top, era = found[-1], self.era
+        if not any(beat.home in top.homes for beat in self._cluster.peers.beats.values()):
+            return "stranger"
+        if top.era == era:
+            return "owner" if top.digest == self._entry_digest((top.epoch, top.entry)) else "stranger"
+        is_spent = any(each.era == era for each in found) or marks.refusal(marks.bid(era)) in listing
+        return "heir" if era and not is_spent else "stranger"
+
+    def _entry_digest(self, position: Position) -> str:
+        record = self._cluster.logs.saved_record(DIRECTORY, position)
+        return hashlib.sha256(record.data).hexdigest()[:12] if record else ""
+
+    async def _keep(self, name: str, right: _Right, listing: set[str]) -> None:
+        if right == "heir":
+            era, tasks = self.era, self._cluster.tasks
+            if marks.bid(era) not in listing:
+                await self._put(name, marks.bid(era))
+            elif tasks.now_s >= self._bids_s.setdefault((name, era), tasks.now_s) + _BID_S:
+                await self._mark(name, listing, takes_over=True)
+        elif right not in _TROUBLES:
+            await self._mark(name, listing)
+            for bid in sorted(file for file in listing if file.startswith(marks.bid(""))):
+                if bid != marks.bid(self.era) and marks.refusal(bid) not in listing:
+                    log.warning("a copy of this cluster has tried to take over %s", name)
+                    await self._put(name, marks.refusal(bid))
+
+    async def _mark(self, name: str, listing: set[str], takes_over: bool = False) -> None:
+        """The last mark of each earlier term stays, so that no era takes over twice."""
+        cluster, found = self._cluster, marks.among(listing)
+        position, beats = cluster.directory_log.results_position, cluster.peers.beats
+        digest = self._entry_digest(position)
+        if not is_settled(cluster) or (position != START and not digest):
+            raise Unavailable("the directory cannot be read now")
+        if not takes_over and self._right(listing) in _TROUBLES:  # an override has come since the look
+            return
+        old = found[-1] if found else Mark(1, 0, 0, "", "", f"{self._random.getrandbits(32):08x}", ())
+        members = cluster.logs.members(DIRECTORY)
+        homes = sorted({self.home, *(beats[each].home for each in members if each in beats)} - {""})
+        if not (takes_over or (members and beats.keys() >= set(members))):
+            homes += (each for each in old.homes if each not in homes)
+        kept = tuple(sorted(homes[: marks.MOST_HOMES]))
+        new = Mark(old.term + takes_over, *position, digest, self.era, old.archive_id, kept)
+        if new not in found:
+            await self._put(name, new.file)
+        outdated = [each.file for each in found if each.term == new.term and each != new]
+        await self._stores.delete(name, marks.FOLDER, outdated)
+        if takes_over:
+            log.warning("these brokers have taken over the archive %s", name)
+
+    async def _put(self, name: str, file: str) -> None:
+        await self._stores.put(name, marks.FOLDER, file, b"", may_use_reserve=True)
