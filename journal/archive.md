@@ -21,6 +21,8 @@ Those that we rejected were rejected on paper.
 
 ## Restores
 
+This is the first design, which lost data. [The present one](archive-and-restores.md) has its own file.
+
 These took most of the thought. A dropped log leaves the same mark as a deleted one, and after an override such a mark used to mean "delete the run again". With an archive, that would have wiped the only copy.
 
 | After a restore | What happens |
