@@ -85,9 +85,12 @@ def assign(
             )
         value = parameters.typed(list(whole.start), whole) if first.part.at else first.typed()
         parts = [each for each in winners if each.part.at]
-        value = list(value) if parts else value
+        value, by_index = list(value) if parts else value, {each.part.at: each for each in winners}
         for each in parts:
-            value[each.part.elements] = each.typed() if each.part.variable.shape else [each.typed()]
+            own = each.typed() if each.part.variable.shape else [each.typed()]
+            if own != value[each.part.elements] and each.rank == _VEHICLE:
+                _require_one_name(each, by_index)
+            value[each.part.elements] = own
         if whole.guarded:
             try:
                 parameters.require_unguarded(value, whole)
@@ -124,6 +127,16 @@ def _require_unit(unit: str, given: _Given) -> None:
             f"{unit_words.line_to_add(f'{unit}.{given.key}', variable.unit or '')} to [sweep], with the "
             'unit that its values are in, or units = "inputs" if each column is in its model\'s'
         )
+
+
+def _require_one_name(given: _Given, by_index: dict[Index, _Given]) -> None:
+    """Whoever sets a part under another name may not know that it is one, as an offline import does not."""
+    for other in filter(None, (by_index.get(given.part.at[:n]) for n in range(len(given.part.at)))):
+        if other.part.whole.name != given.part.whole.name:
+            raise Refused(
+                f"parameter {quoted(given.key)} is part of {quoted(other.key)}, and their values differ; "
+                f"remove it, or name it {quoted(elements.named(other.part.whole.name, given.part.at))}"
+            )
 
 
 def _winners(rivals: list[_Given]) -> Iterator[_Given]:

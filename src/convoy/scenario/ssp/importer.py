@@ -16,14 +16,13 @@ from convoy.scenario.model.interface import Interface, Value, Variable
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.connectors import IDENTITY, NO_UNITS
 from convoy.scenario.resolve.wiring import mixes_enumeration
-from convoy.scenario.ssp import counting, matching, values
+from convoy.scenario.ssp import counting, matching, precedence, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
-from convoy.scenario.ssp.matching import Match
+from convoy.scenario.ssp.matching import Found, Match
+from convoy.scenario.ssp.precedence import OVER_THE_SYSTEM, Offer, Place, Setting
 from convoy.scenario.ssp.structure import Element, End, Structure, Way, stated_steps_s
 from convoy.scenario.ssp.values import Bound, Hop
 from convoy.text import listed, printable, quoted
-
-_OVER_THE_SYSTEM = 1  # the level of the parameter files that a person adds
 
 
 class Imported(NamedTuple):
@@ -31,17 +30,6 @@ class Imported(NamedTuple):
 
     toml: str
     notes: list[str]  # what the scenario leaves out; the file repeats them as comments
-
-
-class _Offer(NamedTuple):
-    """A value on the way to a variable, or on the variable itself."""
-
-    holder: End
-    bound: Bound
-    hops: list[Hop]
-
-    def delivered(self) -> list[Value]:
-        return values.delivered(self.bound, self.hops)
 
 
 def import_ssp(
@@ -71,7 +59,7 @@ def import_ssp(
         for place, file in enumerate(parameter_files):
             contents = documents.read(on_disk(file), "ParameterSet")
             for name, bound in values.parameter_set(contents, structure.units).items():
-                structure.bind(structure.top, name, bound._replace(rank=(_OVER_THE_SYSTEM, place)))
+                structure.bind(structure.top, name, bound._replace(rank=(OVER_THE_SYSTEM, place)))
         with at(str(path)):
             if not structure.components:
                 raise Refused("has no components")
@@ -119,7 +107,8 @@ class _Draft:
             "values that fit no element are left out": [*structure.unused],
             "values that their mapping does not name are left out": [*structure.unmapped],
         }
-        self._settings: list[tuple[End, Index, _Offer, bool]] = []  # the arguments of `_set`
+        self._settings: list[Setting] = []
+        self._wired: set[Place] = set()  # what components feed
         self._unreached = dict(structure.valued)
         self._reads, self._matches, self._first_index = structure.reads, matches, first_index
         for model in dict.fromkeys(each.model for each in matches.values() if each.variables is None):
@@ -150,17 +139,23 @@ class _Draft:
             span = elements.span(str(end), shape, self._counted(index))
         return bound._replace(values=bound.values[span], shape=shape[len(index) :])
 
-    def _published(self, end: End) -> tuple[str | None, Variable | None]:
-        """The variable's kind and its description, as far as they are known."""
-        variables = self._matches[end.element].variables
-        if variables is not None:
-            return variables.get(end.connector, (None, None))
+    def _found(self, end: End, index: Index) -> Found:
+        return self._matches[end.element].find(elements.named(end.connector, self._counted(index)))
+
+    def _place(self, end: End, index: Index) -> Place:
+        found = self._found(end, index)
+        return (end.element, found.identity), found.at
+
+    def _published(self, end: End, index: Index) -> tuple[str | None, Variable | None]:
+        """The variable's kind and the description of that part, as far as they are known."""
+        if self._matches[end.element].variables is not None:
+            return self._found(end, index)[:2]
         kind = end.element.kinds.get(end.connector, "parameter")
         return "parameter" if kind == "structuralParameter" else kind, None
 
-    def _unit(self, end: End) -> Variable | None:
+    def _unit(self, end: End, index: Index) -> Variable | None:
         """The model's own unit, or else the one that the system description gives its connector."""
-        variable = self._published(end)[1]
+        variable = self._published(end, index)[1]
         if not variable or not (variable.unit or end.unit):
             return end.unit
         return connectors.in_unit(variable, end.unit) if end.unit else variable
@@ -169,49 +164,44 @@ class _Draft:
         index, chain = way
         hops = [hop for *_, hop in reversed(chain)]
         if hops:
-            hops[-1] = hops[-1]._replace(unit=self._unit(end))
+            hops[-1] = hops[-1]._replace(unit=self._unit(end, index))
         is_wired = bool(chain) and chain[-1][0].element.is_component
         if is_wired:
+            self._wired.add(self._place(end, index))
             self._connect(*chain[-1][:2], end, index, hops)
         offers = []  # A value on a system's connector reaches all that it feeds. The outermost comes first.
         for skipped, (source, part, _) in enumerate(reversed(chain)):
             if not source.element.is_component and (bound := source.element.bound.get(source.connector)):
                 self._unreached.pop(source, None)
                 first = bound.hop._replace(unit=source.unit)
-                offers.append(_Offer(source, self._part_of(bound, source, part), [first, *hops[skipped:]]))
+                offers.append(Offer(source, self._part_of(bound, source, part), [first, *hops[skipped:]]))
         if (own := end.element.bound.get(end.connector)) and (offers or not index):
             offers.append(
-                _Offer(end, self._part_of(own, end, index), [own.hop._replace(unit=self._unit(end))])
+                Offer(end, self._part_of(own, end, index), [own.hop._replace(unit=self._unit(end, index))])
             )
         if offers:
-            self._settings.append((end, index, self._chosen(offers, is_wired), is_wired))
+            self._settings.append(
+                Setting(end, index, self._place(end, index), self._chosen(offers, is_wired))
+            )
         elif own or is_wired:
             return
-        elif chain and self._published(end)[0] == "input" and chain[-1][0] not in self._reads:
+        elif chain and self._published(end, index)[0] == "input" and chain[-1][0] not in self._reads:
             problem = "inputs that nothing in the system feeds keep their start values"
             self.note(problem, self._name(end, index))
 
     def _set_strongest(self) -> None:
-        """In a scenario an element wins over its array, but in SSP the stronger binding does."""
-        parts = [(end.element, *elements.split(self._name(end, index))) for end, index, *_ in self._settings]
-        ranks = {part: each[2].bound.rank for part, each in zip(parts, self._settings, strict=True)}
-        for (element, array, place), (end, index, offer, is_wired) in zip(parts, self._settings, strict=True):
-            larger = (ranks.get((element, array, place[:length])) for length in range(len(place)))
-            is_offline = self._matches[element].variables is None
-            if is_offline and any(rank and rank > offer.bound.rank for rank in larger):
-                self.note("values that a binding of their whole array overrules are left out", str(end))
+        for (end, index, _, offer), counts, is_alone in precedence.judged(self._settings, self._wired):
+            if counts:
+                self._set(end, index, offer, is_start=not is_alone)
             else:
-                self._set(end, index, offer, is_wired)
+                self.note(
+                    "values that a binding of an alias or their whole array overrules are left out", str(end)
+                )
 
-    def _chosen(self, offers: list[_Offer], is_wired: bool) -> _Offer:
-        """SSP lets the higher binding win, but also lets a connection overrule the variable that it feeds."""
+    def _chosen(self, offers: list[Offer], is_wired: bool) -> Offer:
         outermost, strongest = offers[0], max(offers, key=lambda offer: offer.bound.rank)
-        is_settled = is_wired or strongest is outermost or strongest.bound.rank[0] == _OVER_THE_SYSTEM
-        if not is_settled and strongest.delivered() != outermost.delivered():
-            raise Refused(
-                f"{strongest.bound.hop.node}: sets {quoted(str(strongest.holder))}, but a connection gives "
-                f"it the value of {quoted(str(outermost.holder))} ({outermost.bound.hop.node}); remove one"
-            )
+        if not is_wired and strongest is not outermost:
+            precedence.require_agreement(strongest, outermost)
         for offer in offers:
             if offer.bound.rank == strongest.bound.rank and offer.delivered() != strongest.delivered():
                 self.note("values that a connection overrules are left out", str(offer.holder))
@@ -221,25 +211,31 @@ class _Draft:
         """Whether only the model, which is not on offer, could tell the variable's unit."""
         return self._matches[end.element].variables is None and not end.unit
 
-    def _is_unchecked(self, end: End) -> bool:
+    def _is_unchecked(self, end: End, index: Index) -> bool:
         """Whether the connector states a unit, and no model is known to have one."""
-        variable = self._published(end)[1]
+        variable = self._published(end, index)[1]
         return bool(end.unit and end.unit.unit not in NO_UNITS and not (variable and variable.unit))
 
-    def _set(self, end: End, index: Index, offer: _Offer, is_wired: bool) -> None:
-        """The value of a wired input is its first guess."""
+    def _set(self, end: End, index: Index, offer: Offer, is_start: bool) -> None:
+        """An input gets a constant, unless the value `is_start` because others reach its variable too."""
         _, bound, hops = offer
-        (kind, variable), name = self._published(end), self._name(end, index)
+        (kind, variable), name = self._published(end, index), self._name(end, index)
         given = values.delivered(bound, hops)
         is_measure = type(given[0]) in (int, float)
         if is_measure:
             values.require_one_reading((bound.unit, None), hops, end.unit)
         own_shape = variable.shape if variable and not variable.sized_by else None
-        _require_shape(bound, name, (own_shape or end.element.shapes.get(end.connector, ()))[len(index) :])
+        _require_shape(bound, name, own_shape or end.element.shapes.get(end.connector, ())[len(index) :])
+        first = (self._first_index,) * len(bound.shape)
+        if not kind and first and self._published(end, index + first)[0] in ("parameter", "input"):
+            raise Refused(
+                f"{bound.hop.node}: the model has each element of {quoted(str(end))} as a variable of its "
+                f"own; bind a value to each, such as {quoted(self._name(end, index + first))}"
+            )
         if variable and variable.type != "String" and (kind == "input" or not variable.items):
             numbers = dict(variable.items or bound.items)  # a constant or an integer knows no item's name
             given = [numbers.get(each, each) if isinstance(each, str) else each for each in given]
-        is_array = bool(variable and variable.shape[len(index) :]) or bool(bound.shape)
+        is_array = bool(variable and variable.shape) or bool(bound.shape)
         is_number = not is_array and isinstance(given[0], int | float)
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
         unit = None
@@ -248,7 +244,7 @@ class _Draft:
             if blind:
                 raise _needs_unit(end, blind)
             unit = last and last.unit
-        elif not variable and self._is_unchecked(end) and is_measure:
+        elif not variable and self._is_unchecked(end, index) and is_measure:
             unit = _connectors_unit(end, hops[-1])  # the model may have another one than its connector
         shifts = not variable and isinstance(bound.values[0], float) and values.shifts_zero(bound.unit, hops)
         if shifts:
@@ -256,7 +252,7 @@ class _Draft:
             if not (unit and values.only_converts(hops)):
                 raise _may_be_a_difference(end, hops)
         may_be_ratio = not (variable or unit) and is_measure and end.unit  # and its model's a percentage
-        if may_be_ratio and not (kind == "input" and is_number and not is_wired):
+        if may_be_ratio and not (kind == "input" and is_number and not is_start):
             unit = "-"
         if unit:
             given = [f"{element!r} {unit}" for element in given]
@@ -264,7 +260,7 @@ class _Draft:
         if not own_shape and sum(size > 1 for size in bound.shape) > 1:  # so that the submission checks it
             for size in reversed(bound.shape[1:]):
                 value = [value[first : first + size] for first in range(0, len(value), size)]
-        if kind == "parameter" or (kind == "input" and (is_wired or not is_number)):
+        if kind == "parameter" or (kind == "input" and (is_start or not is_number)):
             owner, _, parameter = name.partition(".")
             self.units[owner].setdefault("parameters", {})[parameter] = value
         elif kind == "input":
@@ -281,26 +277,27 @@ class _Draft:
             self.note("values that the model does not let a scenario set are left out", name)
 
     def _connect(self, source: End, read: Index, target: End, fed: Index, hops: list[Hop]) -> None:
-        variable = self._published(target)[1]
+        variable = self._published(target, fed)[1]
         is_parameter = target.element.kinds[target.connector] in ("parameter", "structuralParameter")
         if is_parameter and not (variable and variable.tunable):
             raise Refused(
                 f"{hops[-1].node}: sets the parameter {quoted(str(target))} from another model's variable, "
                 "but unless tunable, parameters are fixed before any model runs; bind a value instead"
             )
-        change = values.linear(self._unit(source), hops)
-        values.require_one_reading((self._unit(source), source.unit), hops, target.unit)
-        needed = _needed(self._published(source)[1], self._published(target)[1])
+        change = values.linear(self._unit(source, read), hops)
+        values.require_one_reading((self._unit(source, read), source.unit), hops, target.unit)
+        needed = _needed(self._published(source, read)[1], self._published(target, fed)[1])
         connection: dict[str, Any] = {"from": self._name(source, read), "to": self._name(target, fed)}
-        is_offline = not (variable and self._published(source)[1])
-        ends = {"from_unit": self._unit(source), "to_unit": self._unit(target)}
+        is_offline = not (variable and self._published(source, read)[1])
+        ends = {"from_unit": self._unit(source, read), "to_unit": self._unit(target, fed)}
         assumed = {key: each for key, each in ends.items() if is_offline and each and each.unit}
-        if is_offline and values.shifts_zero(self._unit(source), hops):
+        is_unchecked = self._is_unchecked(source, read) or self._is_unchecked(target, fed)
+        if is_offline and values.shifts_zero(self._unit(source, read), hops):
             if not values.only_converts(hops):
                 raise _may_be_a_difference(target, hops)
             connection["convert"] = True  # by the models' own units, once they are known
             assumed = {}
-        elif blind := self._unconvertible(source, target, hops, change):
+        elif blind := self._unconvertible(source, target, hops, change != IDENTITY or is_unchecked):
             if not values.only_converts(hops):
                 raise _needs_unit(*blind)
             connection["convert"] = True
@@ -318,11 +315,10 @@ class _Draft:
         self.connections.append(connection)
 
     def _unconvertible(
-        self, source: End, target: End, hops: list[Hop], change: tuple[float, float]
+        self, source: End, target: End, hops: list[Hop], may_convert: bool
     ) -> tuple[End, Hop] | None:
         """An end whose unknown unit matters. Later, `check` compares only the ends of a plain connection."""
-        is_stated = any(hop.unit for hop in hops[:-1]) or any(map(self._is_unchecked, (source, target)))
-        if change != IDENTITY or is_stated:
+        if may_convert or any(hop.unit for hop in hops[:-1]):
             for end, hop in (source, hops[0]), (target, hops[-1]):
                 if self._lacks_unit(end) and not hop.node.flag("suppressUnitConversion"):
                     return end, hop

@@ -6,7 +6,10 @@ from pathlib import PurePosixPath
 from typing import NamedTuple
 from urllib.parse import unquote
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
+from convoy.scenario.model import elements
 from convoy.scenario.model.definition import CONSTANTS
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.scenario.ssp.documents import Documents
@@ -16,12 +19,33 @@ from convoy.text import listed, quoted, suggestion
 _NAME_CHARACTERS = 48  # of up to 4 bytes each, which leaves room for a number
 
 
+class Found(NamedTuple):
+    """What a name means to a model. The first two are None unless it publishes that."""
+
+    kind: str | None
+    variable: Variable | None  # of the part that is named
+    identity: str | int  # of the whole
+    at: elements.Index
+
+
 class Match(NamedTuple):
     """The unit and the model for one component."""
 
     unit: str
     model: str
     variables: dict[str, tuple[str, Variable]] | None  # kind and variable, by name; None if not on offer
+
+    def find(self, name: str) -> Found:
+        """As a submission will: a variable of that name, or else a part of an array."""
+        variables = self.variables or {}
+        array, index = (name, ()) if name in variables else elements.split(name)
+        if array not in variables:
+            return Found(None, None, array, index)
+        kind, whole = variables[array]
+        part = replace(
+            whole, name=name, shape=whole.shape[len(index) :], sized_by=whole.sized_by[len(index) :]
+        )
+        return Found(kind, part, whole.identity, index)
 
 
 def match(

@@ -57,7 +57,9 @@ class End(NamedTuple):
 
     @property
     def unit(self) -> Variable | None:
-        return self.element.units.get(self.connector)
+        """An element is in its array's unit, unless it states one."""
+        units = self.element.units
+        return units.get(self.connector) or units.get(elements.split(self.connector)[0])
 
 
 class Link(NamedTuple):
