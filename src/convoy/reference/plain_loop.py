@@ -207,6 +207,7 @@ class _System:
                     plan.steps,
                     (0,) * (unit.name in treatments.told_stop),
                     (0,) * (unit.name in treatments.late),
+                    plan.starts_in_turn,
                 )
                 file = progress_folder and progress_folder / str(plan.units.index(unit.name))
                 fd = os.open(file, os.O_RDWR) if file and file.exists() else progress.create(file)
@@ -224,24 +225,29 @@ class _System:
         self.moment, units = "reading", self.units
         rounds = Rounds(self._plan, self._treatments)
         places, tables = next(wiring.prepare(0, 1))
+        turns = self._plan.turns()
+        in_turn = sorted(units, key=lambda unit: turns[unit.name])
         while True:
-            readings = [unit.group.read() for unit in units]
-            unread = set()
+            by_name = {unit.name: unit.group.read() for unit in in_turn}
+            readings = [by_name[unit.name] for unit in units]
+            unread, suspects = set[int](), list[str]()
             starts = accumulate((len(row) // CELL_BYTES for row, _ in readings), initial=0)
             for unit, start in zip(units, starts, strict=False):
                 cells, unsound = unit.group.doubts()
                 unread |= {start + cell for cell in cells}
-                self._treatments.unsound += [unit.name] * len(unsound)
+                suspects += [unit.name] * len(unsound)
+            self._treatments.note_unsound(self._plan, suspects)
             if not rounds.go_on(any(changed for _, changed in readings)):
                 break
             wiring.store(0, b"".join(row for row, _ in readings) + tables)
             inputs = wiring.inputs(0, places)
-            for group, own, name, _ in units:
+            for group, own, name, _ in in_turn:
                 wires = self._wires[own.start // CELL_BYTES : own.stop // CELL_BYTES]
                 lacking = tuple(at for at, wire in enumerate(wires) if wire.cell in unread)
                 group.set(inputs[own], Gaps((0,) * (name in rounds.asleep), lacking))
         self.moment = "leaving"
-        row = b"".join(unit.group.start() for unit in units)
+        rows = {unit.name: unit.group.start() for unit in in_turn}
+        row = b"".join(rows[unit.name] for unit in units)
         wiring.store(0, row + tables)
         return row
 

@@ -34,9 +34,10 @@ static bool read_outputs(Call *call) { return ready(call, INITIALISING) && loop_
 static bool set_inputs(Call *call) {
     const char *row;
     size_t size;
-    if (!ready(call, INITIALISING) || !take(call, "y", &row, &size)) return false;
+    int in_turn;
+    if (!ready(call, INITIALISING) || !take(call, "yi", &row, &size, &in_turn)) return false;
     if (size != call->loop->input_cells * sizeof(Cell)) return invalid(call, "the input row has the wrong width");
-    return loop_set(call->loop, row);
+    return loop_set(call->loop, row, in_turn);
 }
 
 static bool hold(Call *call) {
@@ -65,7 +66,9 @@ static bool preset(Call *call) {
 
 static bool start(Call *call) {
     Loop *loop = call->loop;
-    return ready(call, INITIALISING) && loop_start(loop) && give(call, "y", loop->reading, loop->output_cells * sizeof(Cell));
+    int in_turn;
+    if (!ready(call, INITIALISING) || !take(call, "i", &in_turn)) return false;
+    return loop_start(loop, in_turn) && give(call, "y", loop->reading, loop->output_cells * sizeof(Cell));
 }
 
 double time_after_step(Watch *watch) {

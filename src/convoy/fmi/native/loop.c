@@ -102,17 +102,36 @@ static bool for_each_unit(Loop *loop, bool (*action)(Loop *, Unit *)) {
 
 bool loop_initialise(Loop *loop) { return for_each_unit(loop, unit_initialise); }
 
-bool loop_read(Loop *loop) { return for_each_unit(loop, get_outputs); }
-
-bool loop_set(Loop *loop, const char *input_row) {
-    stage(loop, input_row, 0);
-    return for_each_unit(loop, set_inputs);
+bool loop_read(Loop *loop) {
+    bool is_read = loop->is_read;
+    loop->is_read = false;
+    return is_read || for_each_unit(loop, get_outputs);
 }
 
-bool loop_start(Loop *loop) {
+/* Reads each unit, as in that phase, before it acts on the next. */
+static bool act_and_read(Loop *loop, bool (*action)(Loop *, Unit *), Phase phase) {
+    for (size_t i = 0; i < loop->unit_count; i++) {
+        if (loop->units[i]->asleep) continue;
+        if (!as_unit(loop, loop->units[i], action)) return false;
+        loop->phase = phase;
+        bool ok = as_unit(loop, loop->units[i], get_outputs);
+        loop->phase = INITIALISING;
+        if (!ok) return false;
+    }
+    return true;
+}
+
+bool loop_set(Loop *loop, const char *input_row, bool in_turn) {
+    stage(loop, input_row, 0);
+    loop->is_read = in_turn;
+    return in_turn ? act_and_read(loop, set_inputs, INITIALISING) : for_each_unit(loop, set_inputs);
+}
+
+bool loop_start(Loop *loop, bool in_turn) {
     for (size_t i = 0; i < loop->unit_count; i++) loop->units[i]->asleep = false;
     for (size_t i = 0; i < loop->feed_count; i++) loop->feeds[i].held = false;
-    if (!for_each_unit(loop, unit_start)) return false;
+    loop->is_read = in_turn;
+    if (!(in_turn ? act_and_read(loop, unit_start, STEPPING) : for_each_unit(loop, unit_start))) return false;
     loop->phase = STEPPING;
     if (!loop_read(loop)) return false;
     remember(loop);

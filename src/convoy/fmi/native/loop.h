@@ -162,6 +162,7 @@ typedef struct {
 
 typedef struct {
     Phase phase;
+    bool is_read; /* loop_set has made the next reading already */
     int64_t step; /* the last finished one */
     double step_time; /* at which the step that a unit is taking begins */
     size_t input_cells, output_cells, reading_cells, staged_cells, history_cells;
@@ -228,8 +229,8 @@ double time_after_step(Watch *); /* in a runner, each look at the clock is a sys
 
 bool loop_initialise(Loop *);
 bool loop_read(Loop *);
-bool loop_set(Loop *, const char *input_row);
-bool loop_start(Loop *);
+bool loop_set(Loop *, const char *input_row, bool in_turn);
+bool loop_start(Loop *, bool in_turn);
 bool loop_step(Loop *, const char *input_row, char *output_row); /* that may be NULL */
 
 #endif

@@ -72,6 +72,7 @@ class Group:
         self._in_python = any(is_python_model(Path(model.folder, "resources")) for model in models)
         self._input_bytes = spec.input_cells * CELL_BYTES
         other_threads, care = None if self.has_images else thread_ids(home.pid), care or Care()
+        self._in_turn = care.in_turn
         try:
             with self._naming_failures():
                 self._loop, self._members = assemble(spec, models, home, progress_fd, care, first_index)
@@ -137,12 +138,12 @@ class Group:
         """Sets all connected inputs: outside ones from this row, inside ones from the last reading."""
         self._deferred.leave_out(gaps or Gaps())
         with self._naming_failures():
-            self._loop.set(inputs)
+            self._loop.set(inputs, self._in_turn)
 
     def start(self) -> bytes:
         """Leaves initialisation mode, and gives row 0."""
         with self._naming_failures():
-            return self._loop.start()
+            return self._loop.start(self._in_turn)
 
     def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
         """Takes up to `count` steps, one for each input row, and gives their number and their rows.

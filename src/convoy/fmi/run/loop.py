@@ -197,11 +197,11 @@ class Loop:
         """The output row, followed by the outputs that are not kept."""
         return self._bytes("read")
 
-    def set(self, inputs: Rows) -> None:
-        self.ask("set", inputs)
+    def set(self, inputs: Rows, in_turn: bool = False) -> None:
+        self.ask("set", inputs, in_turn)
 
-    def start(self) -> bytes:
-        return self._bytes("start")
+    def start(self, in_turn: bool = False) -> bytes:
+        return self._bytes("start", in_turn)
 
     def advance(self, inputs: Rows, count: int, budget_s: float) -> tuple[int, bytes]:
         """The number of steps that it took, and their rows."""

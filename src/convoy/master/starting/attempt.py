@@ -105,9 +105,11 @@ class Attempt:
         if self.has_stepped:
             return self._add_step()
         exact, readings = self._exact, [each.latest for each in self.dialogues.values() if each.latest]
+        unsound = []
         for marks, reading in zip(exact.groups, readings, strict=True):
             exact.take_first_row(marks, reading.row)
-            self._treatments.unsound += [u for at, u in enumerate(marks.units) if at in reading.unsound]
+            unsound += [unit for at, unit in enumerate(marks.units) if at in reading.unsound]
+        self._treatments.note_unsound(exact.plan, unsound)
         if self.dialogues[0].questions[-1:] == [LEAVE]:
             return takes_step and not ends_at_once(exact.plan, exact.sheet.whole(0, 1)) and self._add_step()
         more = self._rounds.go_on(any(reading.changed for reading in readings))

@@ -200,14 +200,16 @@ class Starter:
             raise Deadlocked
 
     def _advance(self) -> None:
-        """All answer a round, and the first group's failure counts, so that no verdict depends on timing."""
+        """All answer a round, and the first unit's failure counts, so that no verdict depends on timing."""
         dialogues = self._dialogues
         if all(each.has_answered for each in dialogues.values()):
-            failures = ((self._slots[at], each) for at, each in dialogues.items() if each.failure)
+            failed = {at: symptom.unit for at, each in dialogues.items() if (symptom := each.symptom)}
             if self._search.wants_control:
                 self._follow_control()
-            elif failed := next(failures, None):
-                self._note_failure(*failed)
+            elif failed:
+                turns = self._exact.plan.turns()
+                first = min(failed, key=lambda at: turns[failed[at] or self._slots[at].marks.units[0]])
+                self._note_failure(self._slots[first], dialogues[first])
             elif not self._attempt.go_on(self._search.takes_step):
                 self._follow(self._search.note_success(self._hosts.random))
         for at, dialogue in self._dialogues.items():

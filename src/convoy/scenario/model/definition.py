@@ -137,6 +137,8 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     original: Original | None = None
     read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. None is asked for again
     events: tuple[Event, ...] = ()
+    start_order: tuple[str, ...] = ()  # these two are a repeated plan's
+    starts_in_turn: bool = False
 
 
 @contextmanager

@@ -280,6 +280,13 @@ class Plan(Struct, frozen=True):
     endings: tuple[Ending, ...] = ()  # the first of those that one row meets gives the reason
     edition: int = 0
     needs: Needs = ()  # the capabilities that its brokers, and whoever reads it, must have
+    start_order: tuple[str, ...] = ()  # of its units, if that is not the groups'; see `turns`
+    starts_in_turn: bool = False  # see `initialisation.Care`. Earlier releases' plans and their reruns do not
+
+    def turns(self) -> dict[str, int]:
+        """Each unit's place in the order that decides a difficult start. It owes nothing to the grouping."""
+        order = self.start_order or (unit.name for group in self.groups for unit in group.spec.units)
+        return {name: turn for turn, name in enumerate(order)}
 
     @property
     def row_cells(self) -> int:

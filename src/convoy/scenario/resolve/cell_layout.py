@@ -72,7 +72,7 @@ class Layout:
         self._outputs: dict[str, tuple[str, ...]] = {}
         self._namesakes = _namesakes(members)
         self.ended_cells: dict[str, int] = {}  # in the saved row, by unit
-        partition = _partition(members, couplings, step_costs_s)
+        partition, self.start_order = _partition(members, couplings, step_costs_s)
         in_rows = None if kept is None else kept | {each.signal for each in couplings.values()}
         columns: dict[str, list[Column]] = {member.name: [] for member in members}
         widths: list[int] = []
@@ -218,8 +218,8 @@ def _namesakes(members: Sequence[Member]) -> dict[str, int]:
 
 def _partition(
     members: Sequence[Member], couplings: dict[str, Coupling], step_costs_s: Mapping[str, float]
-) -> list[tuple[int, list[Member]]]:
-    """Each group's stage and members. A delayed connection closes a loop like any other."""
+) -> tuple[list[tuple[int, list[Member]]], tuple[str, ...]]:
+    """Each group's stage and members, and the start's order. A delayed connection closes a loop too."""
     numbers = {member.name: number for number, member in enumerate(members)}
     producers: list[list[int]] = [[] for _ in members]
     same_step: dict[int, set[int]] = {}
@@ -233,4 +233,5 @@ def _partition(
     loners = {number for number, member in enumerate(members) if member.interface.own_process}
     scouted = {number for number, member in enumerate(members) if member.interface.scouts}
     groups = grouping.groups(producers, suppliers, costs_s, loners, scouted, same_step)
-    return [(stage, [members[number] for number in group]) for stage, group in groups]
+    order = tuple(members[number].name for number in grouping.start_order(producers, same_step))
+    return [(stage, [members[number] for number in group]) for stage, group in groups], order

@@ -41,6 +41,12 @@ def groups(
         yield from ((stage, group) for group in of_loop)
 
 
+def start_order(producers: Sequence[Sequence[int]], same_step: Mapping[int, Collection[int]]) -> list[int]:
+    """The units as if each loop were one group. Any grouping has each group's units in this order."""
+    alike = groups(producers, [""] * len(producers), [0.0] * len(producers), (), (), same_step)
+    return [unit for _, group in alike for unit in group]
+
+
 def _in_stepping_order(groups: list[list[int]], same_step: Mapping[int, Collection[int]]) -> list[list[int]]:
     """A group takes a step whole, so groups are split until none waits for another that waits for it."""
     singles = [[unit] for unit in sorted(unit for group in groups for unit in group)]

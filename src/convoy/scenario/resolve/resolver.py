@@ -156,7 +156,16 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     if scenario.stops or layout.ended_cells:
         ended_cells = {name: layout.ended_cells[name] for name in entries if name in layout.ended_cells}
         plan = replace(plan, endings=stop_conditions.resolve(plan, scenario.stops, ended_cells))
-    return _with_kept_tables(plan, scenario)
+    return _with_kept_tables(_with_start_order(plan, scenario, layout.start_order), scenario)
+
+
+def _with_start_order(plan: Plan, scenario: Scenario, own: tuple[str, ...]) -> Plan:
+    """A rerun keeps its original's. An earlier release's client states none, and means that of the groups."""
+    order = own if scenario.read_as is None else scenario.start_order
+    if order and sorted(order) != sorted(plan.units):  # code has changed its units
+        order = own
+    plan = replace(plan, starts_in_turn=scenario.read_as is None or scenario.starts_in_turn)
+    return plan if order == tuple(plan.turns()) else replace(plan, start_order=order)
 
 
 def _fitted(name: str, unit: Unit, entry: Entry) -> Entry:

@@ -3,6 +3,8 @@
 Such a unit is told the stop time, or is *late*: it sleeps, neither set nor read, until the others' values
 have settled. Each failure changes the treatment of one unit, and the run begins again. So a scenario that
 passes the plain way never sees any of this. `search` decides when a failure is believed.
+
+Where units tie, in failing or in waking, `Plan.turns` decides, and never the order of their groups.
 """
 
 from collections.abc import Iterable
@@ -28,6 +30,8 @@ class Care(Struct, frozen=True, omit_defaults=True):
     last_step: int = 0  # of the run; 0 if unknown
     told_stop: tuple[int, ...] = ()
     asleep: tuple[int, ...] = ()
+    # Each unit is read before the next is set or started, so that the same one fails first in any grouping.
+    in_turn: bool = False
 
 
 class Gaps(Struct, frozen=True, omit_defaults=True):
@@ -45,7 +49,12 @@ class Treatments(Struct):
     unsound: list[str] = []  # in this attempt, those that gave a NaN or an infinity, earliest first
 
     def care(self, plan: Plan, group: int) -> Care:
-        return Care(plan.steps, _places(plan, group, self.told_stop), _places(plan, group, self.late))
+        told_stop, asleep = _places(plan, group, self.told_stop), _places(plan, group, self.late)
+        return Care(plan.steps, told_stop, asleep, plan.starts_in_turn)
+
+    def note_unsound(self, plan: Plan, units: list[str]) -> None:
+        """Those of one reading."""
+        self.unsound += units and sorted(units, key=plan.turns().__getitem__)
 
     def note_failure(self, plan: Plan, unit: str, kind: str, moment: Moment) -> bool:
         """Whether there is something left to try. A value that is not finite points to the first cause."""
@@ -69,8 +78,8 @@ class Treatments(Struct):
 
     def waking_order(self, plan: Plan) -> list[str]:
         """Producers first, as far as loops allow."""
-        stages = _stages(plan)
-        return sorted((unit for unit in stages if unit in self.late), key=lambda u: (stages[u], self.late[u]))
+        stages, turns = _stages(plan), plan.turns()
+        return sorted(self.late, key=lambda unit: (stages[unit], self.late[unit], turns[unit]))
 
     def _delay(self, plan: Plan, unit: str) -> bool:
         if unit not in self.late:
