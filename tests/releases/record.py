@@ -4,7 +4,7 @@
 
 The archive holds a fleet that lost power in mid-run, and what a client got from it before. It has no private
 key and no compiled code: the keys are the numbers from 1 up, so a test can make them again, and the model
-is C source, so its hash does not depend on a compiler.
+is C source, so its hash does not depend on a compiler. An image has only checksums of code.
 """
 
 import asyncio
@@ -36,11 +36,15 @@ from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import token_sha256
 
 FLEET = """\
+[brokers]
+archive = "archive"
+
 [suppliers.ash]
 hosts = 1
 round_trip_ms = 2
 models = "models/ash"
 scouts = true
+policy.lag = { images = false, customers = ["korvath"] }
 exact_state = true
 link_mbit_s = 1            # a replay is then slow enough for a snapshot to be worth taking
 upload_share = 1
@@ -51,6 +55,8 @@ hosts = 1
 round_trip_ms = 2
 models = "models/birch"
 models_in_vault = false
+upload_share = 1
+recovery_target_s = 0.1
 policy.lag = { seats = 2, customers = ["korvath"] }
 """
 SCENARIO = """\
@@ -72,24 +78,27 @@ from convoy.wire.trust import authority
 build, lifetime_s = authority._builder, 30 * authority.LIFETIME_S
 authority._builder = lambda *given: build(*given[:3], (given[3][0], given[3][0] + lifetime_s), *given[4:])
 """
+OPEN = ("paused", "held", "unfinished", "queued")
 LEFT_OUT = ("*key.pem", "log.txt", "process.json", "ready", "*-shm", "prepared-*", "*.claim")
+FOLDERS_LEFT_OUT = "/unpacked-|/work/|/transit/|/broker-4/"
 
 
-def write_model(path: Path, quirk: str = "plain", ballast_bytes: int = 0) -> None:
+def write_model(path: Path, quirk: str = "plain", ballast_bytes: int = 0, spins: int = 0) -> None:
     content = fmus.content_of(fmus.build("sources_only", path.parent, file_name=path.stem))
     # Plain arithmetic gives the same bits with every maths library.
-    content["sources/model.c"] = content["sources/model.c"].replace(b"sin(time)", b"(int)time % 3")
+    wave = b"static int wave(int time) { for (volatile int i = 0; i < %d; i++); return time %% 3; }\n" % spins
+    content["sources/model.c"] = wave + content["sources/model.c"].replace(b"sin(time)", b"wave(time)")
     fmus.pack(path, content | {"resources/quirk": quirk, "resources/ballast": bytes(ballast_bytes)})
 
 
 def write_inputs(folder: Path) -> None:
     write_model(folder / "models/ash/lag.fmu", ballast_bytes=600_000)  # the vault cuts it into chunks
-    write_model(folder / "models/birch/lag.fmu")
+    write_model(folder / "models/birch/lag.fmu", spins=300_000)  # so that an image is worth taking
     write_model(folder / "models/birch/faulty.fmu", "error")
     (folder / "fleet.toml").write_text(FLEET)
     (folder / "cycle.csv").write_text("time [s],load\n0,0\n1,4\n30,-2\n")
-    for name in "finished", "deleted", "failed", "cancelled", "unfinished", "queued":
-        stop_s = {"cancelled": 10_000, "unfinished": 60}.get(name, 2)
+    for name in "finished", "deleted", "failed", "cancelled", "early", *OPEN:
+        stop_s = {"cancelled": 10_000, "unfinished": 60, "paused": 30}.get(name, 2)
         model = "faulty" if name == "failed" else "lag"
         (folder / f"{name}.toml").write_text(SCENARIO.format(stop_s=stop_s, model=model))
 
@@ -127,19 +136,25 @@ def make_runs(night: Night) -> list[dict[str, object]]:
     cancelled = client.submit(folder / "cancelled.toml")
     night.until(cancelled, lambda run: run.saved_step > 10)
     client.cancel(cancelled)
+    paused = client.submit(folder / f"{name}.toml" for name in ("early", "paused", "held"))
+    night.until("paused", lambda run: run.saved_step > 1500)
+    client.pause(paused.batch)
+    night.until(paused, lambda _: sum(each.is_archived for each in client.batches()) == 2)
     unfinished = client.submit(folder / "unfinished.toml", priority=1)
     night.until(unfinished, lambda run: run.saved_step > 10)
     client.submit(folder / "queued.toml")
-    night.until(unfinished, lambda run: run.saved_step > 4000 and any(find(folder, "snapshots/*/*.whole")))
+    night.until(unfinished, lambda run: run.saved_step > 4000)
     night.fleet.pause("birch")
-    return night.json("status")["runs"]
+    for supplier in "ash", "birch":
+        assert any(find(folder / "fleet/vaults" / supplier, "snapshots/*/*")), f"{supplier} has no snapshot"
+    return night.json("status", *(each.id for each in client.batches()))["runs"]
 
 
 def pack(folder: Path, archive: Path) -> None:
     with tarfile.open(archive, "w:xz") as tar:
         for path in sorted(find(folder)):
             name = path.relative_to(folder)
-            left_out = any(map(path.match, LEFT_OUT)) or re.search("/unpacked-|/work/|/broker-4/", str(name))
+            left_out = any(map(path.match, LEFT_OUT)) or re.search(FOLDERS_LEFT_OUT, str(name))
             if path.is_file() and not left_out:
                 data = path.read_bytes()
                 if path.suffix in (".toml", ".jsonl"):
@@ -164,7 +179,7 @@ def record(folder: Path) -> None:
     write_inputs(folder)
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
         facts = fill_directory(fleet) | {"runs": make_runs(Night(folder, [], fleet, client))}
-    for name in "unfinished", "queued":
+    for name in "early", *OPEN:
         output = folder / f"{name}.csv"
         convoy("reference", folder / f"{name}.toml", "--models", folder / "models", "-o", output)
         output.unlink()  # its manifest stays
@@ -173,6 +188,8 @@ def record(folder: Path) -> None:
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory() as site:
+        os.environ.clear()  # images hold it
+        os.environ["PATH"] = os.defpath
         make_credentials_last(Path(site))
         record(Path(scratch))
         pack(Path(scratch), Path(sys.argv[1]))

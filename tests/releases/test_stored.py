@@ -11,6 +11,7 @@ import re
 import shutil
 import ssl
 import tarfile
+from contextlib import closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -32,8 +33,11 @@ from convoy.fleet import configs, description, provision
 from convoy.fleet.fleet import Fleet
 from convoy.fleet.layout import read_layout
 from convoy.fmi.package.platform import platform_id
+from convoy.fmi.run import contained
+from convoy.fmi.runner import image
 from convoy.host.owner import access_log
 from convoy.host.owner import config as host_config
+from convoy.host.snapshots.store import Snapshots
 from convoy.wire.link import enrolment
 from convoy.wire.link.route import Route
 from convoy.wire.messages import admin
@@ -42,6 +46,7 @@ from convoy.wire.trust.identity import Certificate, Credentials, Identity
 from convoy.wire.trust.key_files import write_key
 
 pytestmark = pytest.mark.xdist_group("releases")
+PAUSED = ("paused", "held")  # runs of one batch, from 0.6.0 on
 
 
 @pytest.fixture(scope="module", params=sorted(Path(__file__).parent.glob("*.tar.xz")), ids=lambda p: p.name)
@@ -52,6 +57,12 @@ def archive(request) -> Path:
 @pytest.fixture(scope="module")
 def release(archive) -> tuple[int, ...]:
     return tuple(map(int, archive.name.split(".")[:3]))
+
+
+@pytest.fixture
+def since_0_6(release):
+    if release < (0, 6, 0):
+        pytest.skip("this release had no archive, pauses or images")
 
 
 @pytest.fixture(scope="module")
@@ -78,11 +89,19 @@ def with_keys(stored):
         for key in filter(lambda key: key.public_key() == public, keys):
             write_key(path.with_name(name), key)
             yield path.parent
+    chain = x509.load_pem_x509_certificates(
+        (stored / "fleet/profile-credentials/certificate.pem").read_bytes()
+    )
+    for intermediate in chain[1:]:
+        (key,) = filter(lambda key: key.public_key() == intermediate.public_key(), keys)
+        write_key(
+            stored / "fleet/authority/intermediate-key.pem", key, intermediate.public_bytes(Encoding.PEM)
+        )
 
 
 @pytest.fixture(scope="module")
-def night(stored, facts):
-    """The stored fleet, at new addresses, once its runs have ended.
+def upgraded(stored, facts):
+    """The stored fleet, at new addresses, once all but its paused runs have ended.
 
     The owners have replaced their models since. The version that the runs pin is left only in ash's vault
     and in the data of birch's host.
@@ -103,8 +122,25 @@ def night(stored, facts):
         with Fleet.up(path, folder) as fleet, Client(fleet.profile) as client:
             night = Night(stored, [], fleet, client)
             for run in facts["runs"]:
-                night.until(run["id"], lambda run: run.ended_at is not None)
+                if run["name"] not in PAUSED:
+                    night.until(run["id"], lambda run: run.ended_at is not None)
             yield night
+
+
+@pytest.fixture(scope="module")
+def paused(upgraded, facts):
+    """The statuses of the paused runs, from before they are resumed."""
+    return [upgraded.client.run(run["id"]) for run in facts["runs"] if run["name"] in PAUSED]
+
+
+@pytest.fixture(scope="module")
+def night(upgraded, paused):
+    """That fleet, once the paused runs have been resumed and have ended too."""
+    if paused:
+        upgraded.client.resume(paused[0].batch)
+    for run in paused:
+        upgraded.until(run.id, lambda run: run.ended_at is not None)
+    return upgraded
 
 
 def manifest(stored, name):
@@ -147,7 +183,58 @@ def test_units_go_on_from_a_stored_snapshot_only_if_it_is_signed(night, stored, 
     """Releases before 0.5.0 signed none."""
     assert any(stored.glob("fleet/**/snapshots/*/*"))
     from_steps = {each.unit: each.from_step for each in reversed(night.client.run("unfinished").recoveries)}
-    assert from_steps == {"first": 3742 if release == (0, 5, 0) else 0, "second": 0, "third": 0}
+    assert from_steps.pop("first") == {(0, 5, 0): 3742, (0, 6, 0): 3906}.get(release, 0)
+    images = snapshot_steps(stored, "birch") if release >= (0, 6, 0) else set()  # for a like host alone
+    assert from_steps.keys() == {"second", "third"} and {*from_steps.values()} <= {0, *images}
+
+
+def snapshot_steps(stored, supplier):
+    return {int(path.name[:12]) for path in stored.glob(f"fleet/vaults/{supplier}/*/snapshots/*/*")}
+
+
+def test_stored_images_are_proven_and_read_whole(since_0_6, stored, facts, tmp_path):
+    list(with_keys(stored))
+    config = host_config.load(stored / "fleet/nodes/birch-1/host.toml")
+    config = msgspec.structs.replace(config, vault=str(stored / "fleet/vaults/birch"))
+
+    async def fetch(run):
+        with closing(Snapshots(config)) as snapshots:
+            for group in range(3):
+                if fetched := await snapshots.fetch(run["id"], group, run["steps"], tmp_path / "image"):
+                    return fetched.step
+        return None
+
+    runs = [run for run in facts["runs"] if run["name"] in ("paused", "unfinished")]
+    for run in runs:
+        step = asyncio.run(fetch(run))
+        contents = image.contents_of(tmp_path / "image")
+        assert msgspec.msgpack.decode(contents.note, type=contained._Note).step == step > 0
+        assert any(region.pages for region in contents.regions)
+        assert b"unit-1/fmu/resources/quirk" in {entry.path for entry in contents.folder}
+
+
+def test_a_paused_batch_stays_so_and_then_finishes_with_that_releases_bits(
+    since_0_6, night, paused, stored, facts
+):
+    before = [run for run in facts["runs"] if run["name"] in PAUSED]
+    assert before[0]["saved_step"] > 0 > before[1]["saved_step"]
+    assert [(run.state, run.saved_step) for run in paused] == [
+        ("queued", run["saved_step"]) for run in before
+    ]
+    assert all("engineer has paused its batch" in run.notes[0] for run in paused)
+    for name in "early", *PAUSED:
+        assert night.client.result(name).manifest().digest == manifest(stored, name)["digest"]
+
+
+def test_the_ended_batches_that_the_other_tests_read_lie_in_that_releases_archive(
+    since_0_6, night, stored, archive
+):
+    with tarfile.open(archive) as tar:
+        files = [Path(name) for name in tar.getnames() if name.startswith("archive/")]
+    batches = {night.client.run(name).batch for name in ("finished", "failed", "cancelled")}
+    assert {file.parent.name for file in files} == batches
+    assert all((stored / file).exists() for file in files)
+    assert batches <= {each.id for each in night.client.batches() if each.is_archived and each.has_rows}
 
 
 def test_a_rerun_gives_the_same_bits(night, stored, facts):
@@ -180,7 +267,7 @@ def test_invitations_are_still_open_used_or_revoked(night, facts, tmp_path):
             join(state)
 
 
-def test_credentials_still_work_unless_they_were_revoked(night, stored):
+def test_credentials_still_work_unless_they_were_revoked(night, stored, release):
     if not (stored / "members").exists():
         pytest.skip("this release's keys were not kept")
     for name in "profile-credentials", "operator-credentials", "nodes/ash-1/credentials":
@@ -196,7 +283,8 @@ def test_credentials_still_work_unless_they_were_revoked(night, stored):
 
     assert batches("ann") == []
     old, new = (Credentials.load(stored / each).certificate for each in ("members/ann", "ann-credentials"))
-    assert new.number and new.key != old.key and new.holder == old.holder
+    assert new.number and new.holder == old.holder
+    assert (new.key != old.key) == (release < (0, 6, 0))  # those that the root itself signed are renewed
     # Unlike a glob, a walk passes over the work folders that hosts remove meanwhile.
     files = {name for *_, names in os.walk(night.fleet.folder / "nodes") for name in names}
     assert "ca.pem" in files and "ca-key.pem" not in files

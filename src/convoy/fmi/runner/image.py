@@ -231,8 +231,8 @@ def _descriptors(
         yield Descriptor(number, _name(runner, str(path)), int(flags, 8), int(position))
 
 
-def read(path: Path) -> Contents:
-    """Raises Refused if the image is damaged, or cannot run on this host."""
+def contents_of(path: Path) -> Contents:
+    """Raises Refused if the image is damaged."""
     with path.open("rb") as file:
         left, checksum = os.fstat(file.fileno()).st_size - 8, xxhash.xxh3_64()
         while left > 0 and (data := file.read(min(left, 1 << 20))):
@@ -242,7 +242,12 @@ def read(path: Path) -> Contents:
             raise Refused(f"{path}: the image is damaged")
         end = file.seek(-_TRAILER.size, os.SEEK_END)
         offset = file.seek(_TRAILER.unpack(file.read())[0])
-        contents = msgspec.msgpack.decode(file.read(end - offset), type=Contents)
+        return msgspec.msgpack.decode(file.read(end - offset), type=Contents)
+
+
+def read(path: Path) -> Contents:
+    """Raises Refused if the image is damaged, or cannot run on this host."""
+    contents = contents_of(path)
     if unlike := contents.instructions ^ _instructions():  # ld.so has sized its register saves by these too
         raise Refused(f"the image is from a CPU that differs in {', '.join(sorted(unlike))}")
     if contents.identity.readings:
