@@ -11,7 +11,7 @@ figures are from the time of the decision. The current ones are in [docs](../doc
 | Scouts | [Newton's method for the whole loop](whole-loop-newton.md), [integers, slower tasks and false echoes](stepped-signals.md), [models that foretell](models-that-foretell.md), [last bits foretold](last-bits-foretold.md), [last night's rows](last-nights-rows.md), [declared resolutions](resolutions.md), [rounded loops and giving way](rounded-loops.md), [what each loop is worth](tuning-a-loop.md), [which groups go in a round](who-goes-when.md), [fork or rewind](scout-mechanisms.md), [rounds and guesses](scout-rounds.md), [the window](scout-window.md), [starved scouts](starved-scouts.md) |
 | The log | [Our own or a borrowed one](log-own-or-borrowed.md), [elections](log-elections.md), [takeover](takeover.md), [sites](sites.md), [its store](log-store.md), [full disks and write-offs](full-disks-and-write-offs.md), [lost data](lost-data.md), [losses that no broker can see](losses-nobody-can-see.md), [generations of stores](generations.md), [late admission](late-admission.md), [retention by running time](running-time.md), [the archive](archive.md), [the archive and restores](archive-and-restores.md), [who vouches for restarted brokers](doubt.md), [upgrades](upgrades.md) |
 | Recovery | [The runner and its images](runner.md), [drivers](driver.md), [a host's trouble](hosts-trouble.md), [Windows models](windows-models.md), [a supplier's replay](replay-for-suppliers.md), [recovery from images](recovery-from-images.md), [which are audited](audited-images.md), [snapshots and the vault](snapshots-and-vault.md), [confirming snapshots](confirming-snapshots.md), [saving only confirmed rows](confirmed-rows.md), [computing every run twice](computing-twice.md), [pure groups once](pure.md), [checking reruns](checking-reruns.md), [an overloaded heir](heirs.md), [restoring real FMUs](restoring-real-fmus.md) |
-| Load | [Starts and shares on a host](starts-and-shares.md), [fair shares](fair-shares.md), [the cost of a campaign](cost-of-a-campaign.md), [a slow broker](a-slow-broker.md), [masters near their suppliers](near-masters.md), [hosts can leave](hosts-can-leave.md), [placement and moves](placement-and-moves.md), [sharing out cores](sharing-out-cores.md), [spreading masters](spreading.md), [too many runs](overload.md), [seats](seats.md), [quiet links](quiet-links.md), [many brokers](many-brokers.md), [the night](the-night.md), [nights with Newton](nights-with-newton.md) |
+| Load | [Starts and shares on a host](starts-and-shares.md), [fair shares](fair-shares.md), [pausing](pausing.md), [the cost of a campaign](cost-of-a-campaign.md), [a slow broker](a-slow-broker.md), [masters near their suppliers](near-masters.md), [hosts can leave](hosts-can-leave.md), [placement and moves](placement-and-moves.md), [sharing out cores](sharing-out-cores.md), [spreading masters](spreading.md), [too many runs](overload.md), [seats](seats.md), [quiet links](quiet-links.md), [many brokers](many-brokers.md), [the night](the-night.md), [nights with Newton](nights-with-newton.md) |
 | Trust | [Identity](identity.md), [the register](register.md), [keys can change](keys-can-change.md), [hosts can leave](hosts-can-leave.md), [boundaries](boundaries.md), [one policy for all hosts](policy-across-hosts.md), [closing is a record](closing-is-a-record.md), [the model library](model-library.md), [pins and proof](pins-and-proof.md), [an instance's files](own-files.md), [fixed paths and shared processes](confinement.md), [an instance's ports](fixed-ports.md), [namespaces in place of intercepted calls](own-namespaces.md), [the audit log](audit-log.md) |
 | Connections | [The transport](transport.md), [a client that installs anywhere](portable-client.md), [plain HTTP](plain-http.md), [upgrades](upgrades.md), [a client's failover](client-failover.md), [late requests](late-requests.md), [the fleet's relay](relay.md) |
 | Engineers' tools | [Submission](submission.md), [drawing cases](sampling.md), [shared tables](shared-tables.md), [status](status.md), [forecasts](forecast.md), [why a run is slow](why-it-is-slow.md), [result files](result-files.md), [CSV](csv-reading.md), [units in headings](units-in-headings.md), [stated inputs](stated-inputs.md), [what a signal means](meaning.md), [SSP](ssp-import.md), [the dashboard](dashboard.md), [judging a night](judging.md), [tolerances](tolerances.md), [counting warnings](warnings.md) |

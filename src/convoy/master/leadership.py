@@ -14,9 +14,9 @@ import msgspec
 from convoy.master import report
 from convoy.master.exact.sheet import Sheet
 from convoy.master.exact.stop_history import StopHistory
-from convoy.master.runlog import RunLog, confirmed_step
+from convoy.master.runlog import RunLog
+from convoy.master.saved_status import fill_from_log
 from convoy.master.surroundings import Surroundings
-from convoy.master.warning_count import saved_warnings
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages.status import RunStatus
 
@@ -42,7 +42,7 @@ class Leadership:
         self.scouts_off: str | None = None
         self.comparison = None if job.original else Comparison()  # None until its broker has made it
         self.cancelled = False
-        self.was_paused = False  # so the copies that its log names have been ended
+        self.is_pausing = False  # it has no `Run`, and waits only until all is saved
         self.has_end = False  # which may not be saved yet
         self.is_loading = False
         self._loaded: tuple[Sheet, StopHistory] | None = None
@@ -116,10 +116,7 @@ class Leadership:
         broker, rows = self._around.broker, self.last(Kind.ROWS)
         status = report.outline(self.job, broker)
         status.state, status.ended_at = "cancelled", self._around.clock.unix_s
-        status.saved_step = status.computed_step = rows[0] if rows else -1
-        status.note_warnings(saved_warnings(self._log).units)
-        if (step := confirmed_step(self._log)) is not None and step < status.saved_step:
-            status.confirmed_step = step
+        fill_from_log(status, self._log, rows[0] if rows else -1, status.ended_at)
         if not self.cancelled:
             status.state = "failed"
             status.error = (

@@ -222,21 +222,20 @@ class Masters:
             elif (epoch := self.epoch_if_placeless(run_id)) is not None:
                 self._around.send(host.name, Release(copy, epoch, False))
 
-    def lead(self, job: Job, epoch: int, log: RunLog, now_s: float, was_paused: bool = False) -> None:
+    def lead(self, job: Job, epoch: int, log: RunLog, now_s: float) -> None:
         earlier_epoch, numbers = self._numbers.get(job.id, (None, None))
         self.depose(job.id, now_s)
         for group in job.plan.groups:
             self.hosts.watch(group.supplier)
             self.hosts.customers[group.supplier].add(job.customer)
         self._leaderships[job.id] = leadership = Leadership(job, epoch, log, self._around)
-        leadership.was_paused = was_paused
         if numbers and earlier_epoch == epoch:
             leadership.numbers = numbers
         self._guard(job.id, partial(self._build, leadership))
         self.on_lead(job)
 
     def _build(self, leadership: Leadership) -> None:
-        if leadership.has_end or not leadership.is_saved:
+        if leadership.has_end or leadership.is_pausing or not leadership.is_saved:
             return
         if leadership.cancelled or leadership.is_hopeless:
             leadership.end()
@@ -260,6 +259,17 @@ class Masters:
         """Whether all that it has written is, and that is not its end."""
         leadership = self._leaderships.get(run_id)
         return bool(leadership and leadership.is_saved and not leadership.has_end)
+
+    def pause(self, run_id: str, now_s: float) -> None:
+        """It records that, and writes nothing more. Set it aside once it `has_paused`."""
+        self._clock.now_s = now_s
+        if (leadership := self._leaderships.get(run_id)) and not leadership.has_end:
+            leadership.is_pausing, leadership.is_loading = True, False
+            if run := self._runs.pop(run_id, None):
+                self._guard(run_id, run.pause)
+
+    def has_paused(self, run_id: str) -> bool:
+        return self.is_saved(run_id) and self._leaderships[run_id].is_pausing
 
     def set_aside(self, run_id: str, now_s: float) -> None:
         """Frees the memory of a run that `is_saved`. It may be led again in the same epoch."""
@@ -333,7 +343,9 @@ class Masters:
             except Exception as error:
                 self._drop(run_id, error)
         leadership = self._leaderships.get(run_id)
-        return leadership.status() if leadership and not leadership.is_loading else None
+        if not leadership or leadership.is_loading or leadership.is_pausing:
+            return None
+        return leadership.status()
 
     def validate(self) -> None:
         for run in self._runs.values():

@@ -78,14 +78,12 @@ class Opening:
         return self._starter.first_steps
 
     def lacking(self) -> list[Slot]:
-        """The groups that no host would take or can start. A run under way lacks any that it waits for."""
+        """The groups that no host would take or can start."""
         homeless = self._reserving.homeless()
         if not self.is_queued:
             homeless = [slot for slot in homeless if not (slot.working and slot.working.host.reachable)]
-        waited_for = self._reserving.pending if self._under_way else ()
-        return homeless or [
-            s for s in self._slots if s.history.trouble or losses.reason(s) or s in waited_for
-        ]
+        refused = self._reserving.refused
+        return homeless or [s for s in self._slots if s.history.trouble or losses.reason(s) or s in refused]
 
     def waits(self, stalled: bool) -> Iterator[str]:
         """What holds it back, in sentences."""

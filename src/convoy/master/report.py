@@ -120,6 +120,7 @@ class Report:
             result.confirmed_step = saver.confirmed_step
         result.waiting_for = sorted({slot.marks.group.supplier for slot in lacking})
         result.recoveries, result.started_at = record.recoveries, record.started_at
+        result.paused_s = record.paused_s(self._around.clock.unix_s)
         result.warnings = saver.saved_warnings
         result.steps_per_s = round(saver.steps_per_s, 2)
         if self._forecast and result.state == "running":

@@ -91,7 +91,7 @@ class Run:
             self._begin(read_exchange(log, exchange[1]))
         elif places:
             self.opening.adopt(msgspec.msgpack.decode(places[1], type=PlacesRecord))
-        if leadership.was_paused and places:
+        if self._record.paused_at is not None:
             self._give_up_places()
 
     def precedents(self) -> list[Precedent]:
@@ -107,7 +107,12 @@ class Run:
         if self.opening and self.opening.is_queued and self.exact.saved_step < 0:
             return True
         is_still = self._around.clock.now_s - self._saver.saved_s >= _IDLE_S
-        return is_still and bool((self.opening or self._supervisor).lacking())
+        return is_still and self._lacks_places
+
+    @property
+    def _lacks_places(self) -> bool:
+        is_queued_again = self.has_begun and self.opening is not None
+        return is_queued_again or bool((self.opening or self._supervisor).lacking())
 
     def review_seats(self) -> None:
         """Call it every second. A stalled run makes way once others have waited long for its seats."""
@@ -117,16 +122,31 @@ class Run:
             return
         if not (self.opening and self.opening.is_queued):
             seats.hold(self.job)
-        if not (seats.is_awaited(self.job.id) and (self.opening or self._supervisor).lacking()):
+        if not (seats.is_awaited(self.job.id) and self._lacks_places):
             self._in_nobodys_way_s = now_s
         elif now_s - max(self._in_nobodys_way_s, self._saver.saved_s) >= _SEATS_KEPT_S[self.has_begun]:
             self._give_up_places()
             seats.give_back(self.job.id, until_s=now_s + _SEATS_KEPT_S[self.has_begun])
 
+    def pause(self) -> None:
+        """Its last act. Its copies are ended only once this is saved, as strays."""
+        if self.has_begun or not self._log.is_saved or self._log.last(Kind.PLACES):  # or it has never had any
+            self._record_pause()
+        self.roster.detach_all()
+
+    def _record_pause(self) -> None:
+        if not self.opening:
+            self._write_places()
+        if (record := self._record).paused_at is None:
+            record.paused_at = self._around.clock.unix_s
+            record.notes = self._report.summary(self.opening, "cancelled").notes
+            self._saver.write_places(record)
+
     def _give_up_places(self) -> None:
         if self.opening:
             self.opening.start_over()
         else:
+            self._record_pause()
             self.roster.release_all()
             self.opening = Opening(self.job, self.exact, self.roster, self._around, under_way=True)
 
@@ -161,7 +181,8 @@ class Run:
         self._blame = Blame(
             exact, roster, self._supervisor, differences, repeats, partial(self.end, "failed"), self.job
         )
-        started_at = self._record.started_at or around.clock.unix_s
+        now_unix_s = around.clock.unix_s
+        started_at = (self._record.started_at or now_unix_s) + self._record.paused_s(now_unix_s)
         self._forecast = Forecast(exact, slots, self._dataflow.loops, around.clock, started_at)
         self._report.note_begun(self._supervisor, repeats, self._forecast)
 
@@ -219,6 +240,8 @@ class Run:
             self.tick()
         elif opening.outcome == "placed":
             self.opening = None
+            self._record.earlier_paused_s = self._record.paused_s(self._around.clock.unix_s)
+            self._record.paused_at = None
             self._supervisor.relaunch()
         elif record := opening.take_record():
             self._saver.write_places(record)

@@ -125,6 +125,16 @@ class PlacesRecord(Struct):
     pure: dict[int, tuple[int, str, int]] = {}  # by group that lacks only its sample: see `samples.Purity`
     # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
     unconfirmed: dict[int, int] = {}
+    # Unix time since which all those copies are given up: it is paused, or has made way for other runs.
+    paused_at: float | None = None
+    earlier_paused_s: float = 0.0
+    notes: list[str] = []  # those of its status that hold for good, as of its last pause
+
+    def paused_s(self, unix_s: float) -> float:
+        """In all, since the run's start."""
+        if self.paused_at is None or self.started_at is None:
+            return self.earlier_paused_s
+        return self.earlier_paused_s + max(unix_s - self.paused_at, 0.0)
 
     @property
     def confirmed_step(self) -> int | None:
@@ -137,9 +147,14 @@ class PlacesRecord(Struct):
         return [each.first_step - 1 for each in self.differences if each.is_dispute]
 
 
+def saved_places(log: RunLog) -> PlacesRecord:
+    """Raises Unreadable."""
+    places = log.last(Kind.PLACES)
+    return msgpack.decode(places[1], type=PlacesRecord) if places else PlacesRecord()
+
+
 def confirmed_step(log: RunLog) -> int | None:
     """The last row that may be served, if a later one may be wrong."""
     if end := log.last(Kind.END):
         return msgpack.decode(end[1], type=RunStatus).confirmed_step
-    places = log.last(Kind.PLACES)
-    return msgpack.decode(places[1], type=PlacesRecord).confirmed_step if places else None
+    return saved_places(log).confirmed_step

@@ -182,6 +182,7 @@ def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:
 
 
 def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -> Row:
+    took_s = run.took_s(now)
     return Row(
         run.id,
         run.name,
@@ -189,7 +190,7 @@ def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -
         run.saved_step,
         run.steps,
         steps_per_s=run.steps_per_s if run.state == "running" else None,
-        took_s=round((run.ended_at or now) - run.started_at, 2) if run.started_at else None,
+        took_s=took_s and round(took_s, 2),
         remaining_s=left_s and round(left_s, 1),
         gain=gain,
         waiting_for=run.waiting_for,

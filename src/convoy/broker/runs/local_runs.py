@@ -21,10 +21,12 @@ from convoy.broker.runs.salvage import Salvage
 from convoy.broker.runs.status import outline
 from convoy.broker.runs.table_store import Missing, TableStore
 from convoy.errors import Refused, Unavailable
+from convoy.master.runlog import Unreadable, saved_places
+from convoy.master.saved_status import fill_from_log
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.formats.shared_tables import without_shared
 from convoy.wire.messages.peers import Store
-from convoy.wire.messages.status import State
+from convoy.wire.messages.status import RunStatus, State
 
 log = logging.getLogger(__name__)
 
@@ -77,7 +79,7 @@ class LocalRuns:
         self._awaiting: dict[tuple[str, int], list[str]] = {}  # by run and epoch: who has its shared tables
         self._stranded_since_s: dict[str, float] = {}  # of the runs that need new platforms
         self._job_marks: dict[str, int] = {}  # of those that have got them in this epoch
-        self._were_paused: set[str] = set()  # and have not been led since
+        self._pause_indexes: dict[str, int] = {}  # of the records written in this epoch for unled runs
         self._queued_leads = self._slice_bytes = 0
         self._due: dict[str, None] = {}
         self._gathering: Future[None] | None = None  # of empty logs
@@ -94,7 +96,7 @@ class LocalRuns:
         self.epochs.pop(run, None)
         self._appended.discard(run)
         self._ending.discard(run)
-        self._were_paused.discard(run)
+        self._pause_indexes.pop(run, None)
         self._job_marks.pop(run, None)
         self.inherited_steps.pop(run, None)
         self.room.leave(run)
@@ -113,11 +115,11 @@ class LocalRuns:
         room.resume(self._directory.pauses.__contains__)
         self._masters.shares.clear()
         self._masters.shares.update(self._directory.shares)
-        for run in list(self.led) if self._directory.pauses else ():
-            if self._masters.is_saved(run) and self._is_paused(run):
-                self._pause(run)
-                self._masters.set_aside(run, now_s)
-                self._let_go(run)
+        if self._directory.pauses:
+            for run in list(filter(self._is_paused, self.led)):
+                self._pause_led(run)
+            unpaused = (run for run in room.waiting if room.rests.get(run) != _PAUSED)
+            self._look_at(list(filter(self._is_paused, unpaused)))
         ousted, granted = room.review(self._masters.is_idle, now_s)
         for run in ousted:
             if not self._is_new(run) and (status := self._masters.status(run, brief=True)):
@@ -155,7 +157,25 @@ class LocalRuns:
     def epoch_if_placeless(self, run: str) -> int | None:
         """Of a run that waits for room, and whose log names no copy that it would keep."""
         claim = self.room.waiting.get(run)
-        return self.epochs[run] if claim and (claim.is_new or run in self._were_paused) else None
+        return self.epochs[run] if claim and (claim.is_new or self.is_placeless(run)) else None
+
+    def is_placeless(self, run: str) -> bool:
+        """Whether its saved log shows that it has given up its places."""
+        try:
+            return saved_places(OneLog(self._logs, run)).paused_at is not None
+        except Unreadable:
+            return False
+
+    def saved_status(self, run: str) -> RunStatus | None:
+        """Of a run that is not led. None while its log is being repaired."""
+        status = outline(self._directory, run)
+        try:
+            fill_from_log(
+                status, OneLog(self._logs, run), self._logs.last_mark(run, Kind.ROWS), self._unix_s()
+            )
+        except Unreadable:
+            return None
+        return status
 
     def saved(self, run: str, index: int) -> None:
         if run in self.inherited_steps and self._logs.last_mark(run, Kind.ROWS) > self.inherited_steps[run]:
@@ -165,6 +185,7 @@ class LocalRuns:
             if self._logs.leads(run) or self._logs.ended(run):
                 self._receipts.note_run(run, self.suppliers[run])
                 self._masters.saved(run, index, self._tasks.now_s)
+                self._rest_once_paused(run)
         elif run in self.epochs or run in self._arriving:
             self._look_at([run])
         if self._logs.ended(run):
@@ -221,8 +242,8 @@ class LocalRuns:
             del self._due[run]
             try:
                 self._advance(run)
-            except Unavailable:
-                continue  # the job is being repaired, after which `saved` fires
+            except (Unavailable, Unreadable):
+                continue  # its log is being repaired, after which `saved` fires
             except Exception as error:
                 self._tasks.crashed(error)  # one run's trouble must not strand the others
         if self._due:
@@ -231,6 +252,8 @@ class LocalRuns:
 
     def _advance(self, run: str) -> None:
         if run in self.led or not self._logs.holds(run):
+            return
+        if self._logs.saved_index(run) < self._pause_indexes.get(run, 0):
             return
         fate, record = self._directory.log_fate(run), self._logs.last(run, Kind.JOB)
         self._slice_bytes += len(record.data) if record else 0
@@ -329,8 +352,10 @@ class LocalRuns:
         elif not self._has_room(run):
             if self._directory.cancellation(run):
                 self._end_unled(run, "cancelled", None)
-        elif self._is_paused(run):
-            self._pause(run)
+            elif self._is_paused(run):
+                self._pause_unled(run)
+        elif self._is_paused(run) and (self._is_new(run) or self.is_placeless(run)):
+            self._pause_unled(run)
         elif absent := self._in_vain(job := _decode_job(first_record)):
             self.room.rest(run, True, Rest(absent))
         elif job.shared:
@@ -345,11 +370,25 @@ class LocalRuns:
     def _is_paused(self, run: str) -> bool:
         return split(run)[0] in self._directory.pauses and not self._directory.cancellation(run)
 
-    def _pause(self, run: str) -> None:
+    def _pause_led(self, run: str) -> None:
+        self._masters.pause(run, self._tasks.now_s)
+        self._rest_once_paused(run)
+
+    def _rest_once_paused(self, run: str) -> None:
         """Its hosts then report its copies as strays, and are told to end them."""
+        if self._masters.has_paused(run):
+            self.room.rest(run, self._is_new(run), _PAUSED)
+            self.inherited_steps.pop(run, None)
+            self._masters.set_aside(run, self._tasks.now_s)
+            self._let_go(run)
+            self._look_at([run])  # it may have been cancelled meanwhile
+
+    def _pause_unled(self, run: str) -> None:
+        record = saved_places(OneLog(self._logs, run))
+        if record.paused_at is None and not self._is_new(run):
+            record.paused_at = self._unix_s()
+            self._pause_indexes[run] = self._logs.append(run, Kind.PLACES, 0, msgspec.msgpack.encode(record))
         self.room.rest(run, self._is_new(run), _PAUSED)
-        self._were_paused.add(run)
-        self.inherited_steps.pop(run, None)
 
     def _has_room(self, run: str) -> bool:
         batch, slot = self._directory.slot(run)
@@ -375,11 +414,11 @@ class LocalRuns:
         self.suppliers[run] = frozenset(group.supplier for group in job.plan.groups)
         batch = self._directory.batches[job.batch]
         job = msgspec.structs.replace(job, submitted_by=batch.submitted_by or "", batch_runs=batch.runs)
-        was_paused = run in self._were_paused
-        self._were_paused.discard(run)
-        self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s, was_paused)
+        self._masters.lead(job, self.epochs[run], OneLog(self._logs, run), self._tasks.now_s)
         if self._directory.cancellation(run):
             self._masters.cancel(run, self._tasks.now_s)
+        elif self._is_paused(run):
+            self._pause_led(run)
 
     async def _await_tables(self, job: Job, term: tuple[str, int]) -> None:
         """Lead the run once its tables are here. Until then it can only be cancelled."""
@@ -415,13 +454,9 @@ class LocalRuns:
         self._queued_leads -= 1
 
     def _end_unled(self, run: str, state: State, error: str | None) -> None:
-        if (served_step := self.reader.last_served_step(run)) is None:
-            return  # its log is being repaired
-        end = outline(self._directory, run)
-        end.state, end.error, end.ended_at = state, error, self._unix_s()
-        end.saved_step = self._logs.last_mark(run, Kind.ROWS)
-        end.confirmed_step = served_step if served_step < end.saved_step else None
-        self._end(run, msgspec.msgpack.encode(end))
+        if end := self.saved_status(run):
+            end.state, end.error, end.ended_at = state, error, self._unix_s()
+            self._end(run, msgspec.msgpack.encode(end))
 
     def _end(self, run: str, data: bytes) -> None:
         self._logs.append(run, Kind.END, 0, data)

@@ -5,11 +5,7 @@ import msgspec
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.directory_log import confirmed
 from convoy.broker.runs.local_runs import LocalRuns
-from convoy.broker.runs.run_log import OneLog
-from convoy.broker.runs.status import outline, pause_note
-from convoy.master.runlog import Unreadable
-from convoy.master.warning_count import saved_warnings
-from convoy.wire.formats.records import Kind
+from convoy.broker.runs.status import pause_note
 from convoy.wire.messages.peers import Findings, Survey
 from convoy.wire.messages.status import RunStatus
 
@@ -65,26 +61,22 @@ class Reporter:
     def _status(self, run: str, brief: bool) -> RunStatus | None:
         if not (claim := self._held.room.waiting.get(run)):
             return self._masters.status(run, brief)
-        status = outline(self._directory, run)
-        status.state, status.master = "queued" if claim.is_new else "stalled", self._name
-        status.saved_step = status.computed_step = self._logs.last_mark(run, Kind.ROWS)
-        if (served_step := self._held.reader.last_served_step(run)) is None:
-            return None  # its log is being repaired
-        status.confirmed_step = served_step if served_step < status.saved_step else None
-        try:
-            status.note_warnings(saved_warnings(OneLog(self._logs, run)).units)
-        except Unreadable:
+        if not (status := self._held.saved_status(run)):
             return None
-        rest = self._held.room.rests.get(run)
+        is_queued = claim.is_new or self._held.is_placeless(run)
+        status.state, status.master = "queued" if is_queued else "stalled", self._name
+        rest, waits = self._held.room.rests.get(run), []
         if rest and rest.is_paused:
             status.state = "queued"
             if act := self._directory.pauses.get(status.batch):
-                status.notes.append(pause_note(act, status.batch))
+                waits = [pause_note(act, status.batch)]
         elif rest:
-            status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
-            status.notes += [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]
+            if rest.suppliers:
+                status.state, status.waiting_for = "stalled", sorted(rest.suppliers)
+            waits = [*rest.notes, f"Meanwhile it leaves its memory on {self._name} to other runs."]
         else:
-            status.notes.append(f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}.")
+            waits = [f"It waits for {claim.size_bytes / 1e6:,.0f} MB of memory on {self._name}."]
+        status.notes = list(dict.fromkeys(waits + status.notes))
         if brief:
             status.units = {}
         return status

@@ -98,7 +98,7 @@ def show_runs(runs: Sequence[RunStatus], everything: bool = False, unlisted: Seq
 
 
 def _row(run: RunStatus, left_s: float | None) -> list[object]:
-    took_s = _took_s(run)
+    took_s = run.took_s()
     return [
         run.id,
         run.name,
@@ -110,10 +110,6 @@ def _row(run: RunStatus, left_s: float | None) -> list[object]:
         None if left_s is None else duration(left_s),
         remark(run),
     ]
-
-
-def _took_s(run: RunStatus) -> float | None:
-    return run.ended_at - run.started_at if run.ended_at and run.started_at else None
 
 
 def _submitted(run: RunStatus) -> str:
@@ -177,7 +173,7 @@ def _progress(run: RunStatus) -> str:
     if (left_s := times_left_s([run])[0]) is not None:
         caveat = " if its hosts stay as busy" if run.uncrowded_steps_per_s else ""
         return f"{text}, {run.steps_per_s:,.0f} steps a second, about {duration(left_s)} left{caveat}"
-    return text if (took_s := _took_s(run)) is None else f"{text} in {duration(took_s)}"
+    return text if (took_s := run.took_s()) is None else f"{text} in {duration(took_s)}"
 
 
 def _show_loop(loop: LoopStatus) -> None:

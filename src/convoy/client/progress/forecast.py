@@ -156,8 +156,8 @@ def _measured_step_s(run: RunStatus, left_s: float | None) -> float | None:
     saved = max(run.saved_step or 0, 0)
     if left_s and saved < run.steps:
         return (left_s - run.repeating_s) / (run.steps - saved)
-    if run.ended_at and run.started_at and saved:
-        return (run.ended_at - run.started_at) / saved
+    if (took_s := run.took_s()) is not None and saved:
+        return took_s / saved
     return 1 / run.steps_per_s if run.steps_per_s and not run.is_starting else None
 
 

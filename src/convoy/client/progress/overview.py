@@ -40,14 +40,8 @@ def _forerunners(runs: Sequence[RunStatus]) -> dict[str, _Forerunners]:
     """By batch, its finished runs. They stand in for a young run that started after the first of them."""
     found: dict[str, list[tuple[float, float, int]]] = defaultdict(list)
     for run in runs:
-        if (
-            run.state == "finished"
-            and run.steps
-            and run.started_at
-            and run.ended_at
-            and run.ended_at > run.started_at
-        ):
-            found[run.batch].append((run.ended_at, run.ended_at - run.started_at, run.steps))
+        if run.state == "finished" and run.steps and run.ended_at and (took_s := run.took_s()):
+            found[run.batch].append((run.ended_at, took_s, run.steps))
     return {
         batch: _Forerunners(min(ends), sum(steps) / sum(times_s))
         for batch, rows in found.items()
@@ -101,9 +95,9 @@ def queue_remaining_s(runs: Sequence[RunStatus], now_s: float) -> float | None:
     own = [run for run in runs if run.batch in queueing]
     lefts_s = [0.0 if run.state == "finished" else s for run, s in zip(own, times_left_s(own), strict=True)]
     timed = [
-        (run, (run.ended_at or now_s) + left_s - run.started_at)
+        (run, so_far_s + left_s)
         for run, left_s in zip(own, lefts_s, strict=True)
-        if run.started_at and left_s is not None
+        if (so_far_s := run.took_s(now_s)) is not None and left_s is not None
     ]
     if not (timed := [each for each in timed if not is_young(each[0])] or timed):
         return None

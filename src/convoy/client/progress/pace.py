@@ -34,11 +34,11 @@ class Conditions(Struct):
                 suppliers[host.supplier].append(host)
         loops = defaultdict(list)
         for run in earlier:
-            if run.state == "finished" and run.steps and run.started_at and run.ended_at:
+            if run.state == "finished" and run.steps and (took_s := run.took_s()):
                 for loop in run.loops:
                     if loop.scout_cpu_s and not loop.reused_steps:
                         key = tuple(sorted((name, run.units[name].model) for name in loop.units))
-                        loops[key].append((run.ended_at - run.started_at) / run.steps)
+                        loops[key].append(took_s / run.steps)
         return cls(
             {name: statistics.median(h.round_trip_s for h in own) for name, own in suppliers.items()},
             {name: sum(h.cores for h in own if not h.draining) for name, own in suppliers.items()},

@@ -37,6 +37,7 @@ class Reserving:
         self.wants_admission = False  # only its broker's room holds it back
         self.pending = set(roster.slots)
         self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
+        self.refused: set[Slot] = set()  # of a run under way, until a host takes their request
         self._retry_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
@@ -133,6 +134,7 @@ class Reserving:
         else:
             if self._under_way:  # its hosts are asked until they relent
                 self._declined[slot].clear()
+                self.refused.add(slot)
             self.start_over()
 
     def _draw(self, slot: Slot) -> list[Host]:
@@ -173,6 +175,8 @@ class Reserving:
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         slot = copy.slot
+        if isinstance(message, Reserved):
+            self.refused.discard(slot)
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)
@@ -189,4 +193,6 @@ class Reserving:
                 self._place(slot)
             case Lost():
                 slot.history.lost_on[copy.host] += 1
+                if self._under_way:
+                    self.refused.add(slot)
                 self.start_over()

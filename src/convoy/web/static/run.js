@@ -107,12 +107,12 @@ function unitsTab(signal, id, outline) {
 }
 
 function timing({ now, status, forecast }) {
-  const { started_at, ended_at } = status;
+  const { started_at, ended_at, paused_s } = status;
   if (isEnded(status))
     return figure(
       "Ended",
       ended_at ? moment(ended_at) : "–",
-      started_at && ended_at ? `after ${duration(ended_at - started_at)}` : "it never started",
+      started_at && ended_at ? `after ${duration(ended_at - started_at - paused_s)}` : "it never started",
     );
   const left_s = forecast?.remaining_s;
   if (left_s == null) return figure("Forecast finish", "Stalled", "no forecast while it waits");
@@ -136,13 +136,13 @@ const CAUSES = {
 
 function figures(run) {
   const { status, forecast } = run;
-  const { saved_step, started_at, ended_at } = status;
+  const { saved_step, started_at, ended_at, paused_s } = status;
   const saved =
     saved_step === null
       ? "not known without a majority of brokers"
       : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)}`;
   const pace = isEnded(status)
-    ? started_at && saved_step > 0 && saved_step / (ended_at - started_at)
+    ? started_at && saved_step > 0 && saved_step / (ended_at - started_at - paused_s)
     : status.state === "running" && status.steps_per_s;
   const gain = Math.min(...status.loops.map((loop) => loop.steps_per_round_trip));
   const steps = status.state !== "stalled" && (saved_step > 0 || !isEnded(status));

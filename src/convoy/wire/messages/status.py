@@ -119,6 +119,7 @@ class RunStatus(Struct):
     cancelled_at: float | None = None
     stopped_by: str | None = None  # of a finished run, the stop or the unit that ended it
     warnings: dict[str, Warnings] = {}  # of the units that have any
+    paused_s: float = 0.0  # since its start: paused, or queued again for places
 
     def __post_init__(self) -> None:
         if self.computed_step is None:  # as in the end records of earlier releases
@@ -129,6 +130,11 @@ class RunStatus(Struct):
         for name in warnings.keys() & self.units.keys():
             unit, own = self.units[name], warnings[name]
             unit.warnings, unit.first_warning_step = own.steps, own.first_step
+
+    def took_s(self, now_unix_s: float | None = None) -> float | None:
+        """From its start to its end, or else to now, without its pauses."""
+        until = self.ended_at or now_unix_s
+        return max(until - self.started_at - self.paused_s, 0.0) if self.started_at and until else None
 
     @property
     def is_repeating(self) -> bool:
