@@ -18,3 +18,9 @@ def find(folder, pattern="*"):
     """Like `rglob`, which raises an error if a host removes a folder meanwhile."""
     paths = (Path(root, name) for root, folders, files in os.walk(folder) for name in (*folders, *files))
     return (path for path in paths if path.match(pattern))
+
+
+def snapshots(lab):
+    """A file for each that is complete in its fleet's vaults."""
+    files = find(lab.dir / "vaults", "snapshots/*/*")
+    return [each for each in files if each.suffix in (".whole", ".done", ".delta")]

@@ -5,7 +5,7 @@ import json
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
 from support.lab import GAIN, U, Y
-from support.waiting import find, until
+from support.waiting import find, snapshots, until
 
 from convoy.fmi.runner import continuity
 
@@ -27,7 +27,7 @@ def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure
     wires = [("a.y", "b.u"), ("b.y", "a.u")]
     run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger"}, wires, step=0.001, stop=8))
     host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 4000)["units"]["a"]["host"]
-    until(lambda: any(find(lab.dir / "vaults", "snapshots/*/*.whole")))
+    until(lambda: snapshots(lab))
     lab.fleet("kill", host)
     assert lab.columns(run) == lab.reference()
     status = lab.status(run)
