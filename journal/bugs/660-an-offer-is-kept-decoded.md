@@ -52,3 +52,5 @@ The first fix had also weakened `test_an_oversized_model_is_left_out_of_an_offer
 With `test_placement_keeps_a_models_build_platform_and_abilities`, it catches a `kept` that blanks the hash or platform, or forces `own_process` or `repeatable` either way.
 
 The same tester found that the catalogue decoded interfaces far more often than this account says: [727](727-whole-interfaces-decoded-for-a-hash.md).
+
+Since [963](963-large-offers-hold-up-a-submission.md), an interface is held once for all hosts, and each supplier's offers have a limit.

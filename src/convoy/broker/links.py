@@ -21,7 +21,7 @@ from convoy.wire.link.abridging import Abridging
 from convoy.wire.link.channel import Link
 from convoy.wire.link.parcels import PIECE_BYTES, is_of_unknown_kind
 from convoy.wire.messages.admin import AnyRequest
-from convoy.wire.messages.hosting import Load, Message, Offer, OfferPart
+from convoy.wire.messages.hosting import Interfaces, Load, Message, Offer, OfferHeard, OfferPart
 from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.requests import MAX_OPEN_REQUESTS, Failure, Given, Reply, Rows, SharedTable, Shown
@@ -45,7 +45,7 @@ _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_R
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.
-_GROWING = frozenset({Offer, OfferPart, Receipts, Ledger, Strays, Reading, Failed})
+_GROWING = frozenset({Offer, OfferPart, Interfaces, Receipts, Ledger, Strays, Reading, Failed})
 _Arrival = tuple[Link, FromHost | bytes, int]  # with the bytes that it counts as
 _decode_from_host = msgpack.Decoder(FromHost).decode
 
@@ -182,6 +182,7 @@ class HostLinks:
         link.spare_keepalives()
         self._links[link.peer.name] = link
         self.inbox.shares = self.broker.cluster.masters.shares
+        link.send(OfferHeard())
         self.broker.host_connected(link.peer, time.monotonic(), link.software)
         link.on_arriving = partial(self.broker.cluster.masters.host_arriving, link.peer.name)
         log.info("host connected", extra={"host": link.peer.name, "supplier": link.peer.company})
@@ -198,6 +199,8 @@ class HostLinks:
         if isinstance(message, ForCopy):
             batch = self.broker.cluster.directory.batches.get(message.copy.partition("-")[0])
             owner = (batch.customer, batch.submitted_by) if batch else None
+        elif type(message) is Interfaces:  # its host awaits the answer, so others may overtake it
+            owner = link.peer.company, ""
         if self.takeover_priority.holding and self._can_wait(message):
             self.takeover_priority.hold((arrival, owner))
         else:
@@ -220,7 +223,14 @@ class HostLinks:
         try:
             if isinstance(message, bytes):
                 message = _decode_from_host(message)
-            self.broker.from_host(link.peer, message, now_s)
+            if isinstance(message, Interfaces):
+                self.broker.cluster.catalogue.offers.take_ahead(
+                    link.peer.company, link.peer.name, message.encoded
+                )
+            else:
+                self.broker.from_host(link.peer, message, now_s)
+            if type(message) is Offer or type(message) is Interfaces:
+                link.send(self.broker.cluster.catalogue.offers.answer(link.peer.company, link.peer.name))
         except Refused as error:
             link.close(str(error))
         except Damaged:  # no bug: the disk's driver has the broker begin again, and says why

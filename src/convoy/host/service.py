@@ -26,6 +26,7 @@ from convoy.host.distrusted_builds import DistrustedBuilds
 from convoy.host.links.allowed_addresses import Reach
 from convoy.host.links.brokers import BrokerBook, BrokerFile
 from convoy.host.links.input_fetcher import InputFetcher
+from convoy.host.links.offer_sender import NO_ROOM, OfferSender
 from convoy.host.links.receipts import ReceiptFile
 from convoy.host.models.library import Library
 from convoy.host.owner import status_file
@@ -41,8 +42,7 @@ from convoy.wire.link.background import Background
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
-from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, Pins
-from convoy.wire.messages.offers import in_parts, with_needs
+from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, OfferHeard, Pins
 from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.stepping import ForCopy, Guess, Inputs, ToHost
 from convoy.wire.trust.identity import Barred, Credentials
@@ -86,7 +86,7 @@ class Service:
         self._links: dict[str, Link] = {}
         self._inputs = InputFetcher(config.data, self._links)
         self._waiting: dict[Link, dict[str, None]] = {}  # the copies that wait for room on each
-        self._offers: dict[Link, Offer] = {}  # likewise
+        self._offers: dict[Link, OfferSender] = {}
         self._brokers = BrokerBook(config.brokers)
         self._broker_file = BrokerFile(self._brokers, self._credentials)
         self._closed = False
@@ -111,7 +111,8 @@ class Service:
             link.send(message)
             return
         if type(message) is Offer:
-            self._offer(link, message)
+            self._offers[link].offer(message)
+            self._send_offer(link)
             return
         link.send_bulk(message)  # all in one lane, so that only heartbeats overtake
         if link.is_full and isinstance(message, ForCopy) and (hosted := self._agent.copies.get(message.copy)):
@@ -119,20 +120,17 @@ class Service:
             self._waiting.setdefault(link, {})[message.copy] = None
             link.on_room = partial(self._resume, link)
 
-    def _offer(self, link: Link, offer: Offer) -> None:
+    def _send_offer(self, link: Link) -> None:
         """Of those that find the link full, only the newest goes."""
-        self._offers.pop(link, None)
         if link.is_full:
-            self._offers[link] = offer
             link.on_room = partial(self._resume, link)
-        else:
-            for part in in_parts(with_needs(offer)):
+        elif sender := self._offers.get(link):
+            for part in sender.due():
                 link.send_bulk(part)
 
     def _resume(self, link: Link) -> None:
         """The link has room, or has closed."""
-        if offer := self._offers.pop(link, None):
-            self._offer(link, offer)
+        self._send_offer(link)
         for copy in self._waiting.pop(link, ()):
             if hosted := self._agent.copies.get(copy):
                 hosted.wait_for_link(False)
@@ -188,12 +186,16 @@ class Service:
         self._agent.disconnected(link.peer.name)
         self._library.pinned.lose(link.peer.name)
         link.spare_keepalives()
-        self._links[link.peer.name] = link
+        self._links[link.peer.name], self._offers[link] = link, OfferSender()
         self._ungreeted.add(link.peer.name)
 
     def received(self, link: Link, message: ToHost) -> None:
         broker, kind = link.peer.name, type(message)
         if self._links.get(broker) is not link:
+            return
+        if type(message) is OfferHeard:
+            self._offers[link].hear(message)
+            self._send_offer(link)
             return
         if type(message) is Elsewhere:
             self._watcher.hear(broker, message, self._links)
@@ -214,6 +216,7 @@ class Service:
             self._follow_brokers()
 
     def disconnected(self, link: Link) -> None:
+        self._offers.pop(link, None)
         if self._links.get(link.peer.name) is link:
             del self._links[link.peer.name]
             self._library.pinned.lose(link.peer.name)
@@ -302,7 +305,8 @@ class Service:
             )
             if self._ready or not (self._watcher.is_settled or time.monotonic() > stated_by_s):
                 continue
-            if settled and self._agent.heard_from(self._dialers):
+            is_on_offer = all(each.is_settled for each in self._offers.values())
+            if settled and is_on_offer and self._agent.heard_from(self._dialers):
                 self._ready = True
                 self._tasks.start(_persist(self._declare_ready))
 
@@ -336,6 +340,9 @@ class Service:
             await asyncio.sleep(_CHORES_S)
             copies = self._agent.copies.values()
             self._library.keep({unit.sha256 for hosted in copies for unit in hosted.place.spec.units})
+            for link, sender in self._offers.items():
+                sender.ask_for_room()
+                self._send_offer(link)
             await self._library.refresh(0)
 
     def _write(self, now: status_file.Report, processes: list[Process]) -> None:
@@ -346,6 +353,7 @@ class Service:
 
     def _report(self) -> status_file.Report:
         agent = self._agent
+        lacking = {name: NO_ROOM for each in self._offers.values() for name, _ in each.lacking}
         return status_file.Report(
             pid=os.getpid(),
             units=agent.units,
@@ -358,7 +366,7 @@ class Service:
                 for name, dialer in self._dialers.items()
             },
             models=sorted(offered.interface.name for offered in self._library.offers() if offered.current),
-            problems=self._watcher.problems | self._library.problems,
+            problems=lacking | self._watcher.problems | self._library.problems,
             audit_problem=self._audit.problem,
             file_problem=self._watcher.problem,
             shared=self._watcher.shared,

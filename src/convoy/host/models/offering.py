@@ -1,16 +1,37 @@
 """What a host tells the brokers of one prepared model."""
 
+from collections.abc import Callable, Sequence
+
 from msgspec import structs
 
 from convoy.fmi.runner import purity
 from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
 from convoy.scenario.model.interface import PROBED_STEPS, Interface
-from convoy.wire.messages.access_policy import narrowed
+from convoy.wire.messages.access_policy import Terms, narrowed
 from convoy.wire.messages.hosting import Limits, Offered
 
 
-def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, current: bool) -> Offered:
+class Narrowing:
+    """`narrowed` for one build. It remembers the last answer, as each offer asks again of every build."""
+
+    def __init__(self) -> None:
+        self._last: tuple[tuple[Interface, Sequence[Terms]], Interface] | None = None
+
+    def __call__(self, interface: Interface, terms: Sequence[Terms]) -> Interface:
+        if not self._last or self._last[0] != (interface, terms):
+            self._last = (interface, terms), narrowed(interface, terms)
+        return self._last[1]
+
+
+def offer_of(
+    config: HostConfig,
+    name: str,
+    prepared: Prepared,
+    rules: Rules,
+    current: bool,
+    narrow: Callable[[Interface, Sequence[Terms]], Interface] = narrowed,
+) -> Offered:
     """Raises Refused if the rules' patterns are past a limit."""
     model = prepared.model
     is_vouched_for = chosen(config.exact_state, name) and prepared.restores
@@ -32,7 +53,7 @@ def offer_of(config: HostConfig, name: str, prepared: Prepared, rules: Rules, cu
         loadable=prepared.loadable,
         own_process=bool(model.own_process),
     )
-    interface = narrowed(interface, rules.terms)
+    interface = narrow(interface, rules.terms)
     published = {each.name for each in interface.outputs}
     repeats = published.isdisjoint(prepared.differing) if prepared.differing else prepared.repeatable
     platform, exact_state = prepared.from_host.platform(published), interface.exact_state and repeats

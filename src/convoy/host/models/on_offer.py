@@ -9,7 +9,7 @@ from msgspec import structs
 from convoy.errors import Refused
 from convoy.fmi.package.model import Access, Model
 from convoy.host.models.offer_limit import OfferLimit
-from convoy.host.models.offering import offer_of
+from convoy.host.models.offering import Narrowing, offer_of
 from convoy.host.models.pins import Key
 from convoy.host.models.unpacked import Prepared
 from convoy.host.models.version import Version
@@ -39,6 +39,7 @@ class OnOffer:
         self._wanted: dict[Key, bool] = {}  # all that should be on offer, and whether each is current
         self._offers: dict[Key, Offered] = {}  # those of them that an offer can hold
         self._limit = OfferLimit()
+        self._narrowings: dict[Key, Narrowing] = {}
 
     def offers(self) -> list[Offered]:
         """Current versions first."""
@@ -100,6 +101,7 @@ class OnOffer:
 
     def _make_offers(self) -> None:
         before = self._limit.left_out
+        self._narrowings = {key: self._narrowings.get(key) or Narrowing() for key in self._wanted}
         self._offers = self._limit.make(self._wanted, self._offer)
         for name, problem in before.items() - self._limit.left_out.items():
             if self.problems.get(name) == problem:
@@ -109,7 +111,8 @@ class OnOffer:
 
     def _offer(self, name: str, sha256: str, current: bool, customer: str | None = None) -> Offered:
         rules = self._rules(name, [sha256], customer)
-        return offer_of(self._config, name, self._known(name, sha256), rules, current)
+        narrow = self._narrowings.get((name, sha256)) or Narrowing()
+        return offer_of(self._config, name, self._known(name, sha256), rules, current, narrow)
 
     def refusal(
         self, customer: str, spec: GroupSpec, running: Counter[str], of_customer: Counter[str] | None = None,

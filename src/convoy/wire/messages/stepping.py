@@ -22,9 +22,11 @@ from convoy.wire.messages.hosting import (
     CompanyShare,
     Count,
     Elsewhere,
+    Interfaces,
     Load,
     Message,
     Offer,
+    OfferHeard,
     OfferPart,
     Pins,
     Pulse,
@@ -359,6 +361,7 @@ ToHost = (
     | Guess
     | Detach
     | Release
+    | OfferHeard
 )
 FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | OfferPart | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy
+FromHost = Offer | OfferPart | Interfaces | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy
