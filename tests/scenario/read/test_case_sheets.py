@@ -32,6 +32,9 @@ def swept(folder, csv, rest="", units=INPUTS):
 def test_a_cases_number_states_its_unit(tmp_path, csv):  # bugs 375 and 716
     assert 'add units."pack.T0" = "K" to [sweep]' in refusal(tmp_path, swept(tmp_path, csv, units=""))
     for units, kelvin in ('units = { "pack.T0" = "degC" }', 293.15), (INPUTS, 20):
+        if units == INPUTS and "°C" in csv:
+            assert 'says "°C"' in refusal(tmp_path, swept(tmp_path, csv))
+            continue
         [plan] = plans(tmp_path, swept(tmp_path, csv, units=units))
         assert unit(plan, "pack").parameters == {"T0": kelvin}
         assert resolve(pinned(plan), MODELS) == plan
@@ -234,8 +237,8 @@ def test_a_sheet_of_cases_gives_units_in_the_same_ways(tmp_path, top):
 
 @pytest.mark.parametrize(
     "top",
-    ["name;pack.T0_degF", "name;pack.T0[°F]", "name;pack.T0 degF", "name;pack.T0 (Ré)", "name;stop_min",
-     "name;stop(min)", "name;pack.T0 [K]\n;°C", ";[Ré]\nname;pack.T0"],
+    ["name;pack.T0_degF", "name;pack.T0[Ré]", "name;pack.T0 degF", "name;pack.T0 (Ré)", "name;stop_min",
+     "name;stop(laps)", "name;pack.T0 [K]\n;°C", ";[Ré]\nname;pack.T0"],
 )  # fmt: skip
 def test_a_sheet_of_cases_refuses_the_rest(tmp_path, top):
     (tmp_path / "cases.csv").write_text(top + "\ncold;20", encoding="utf-8")
@@ -287,3 +290,16 @@ def test_a_comment_never_becomes_a_case(tmp_path, header):  # bug 2018
     for comment in "# cold, then hot", "# 2 cases, cold first":
         assert "starts like a comment" in refusal(tmp_path, swept(tmp_path, csv.format(comment)))
         assert len(plans(tmp_path, swept(tmp_path, csv.format(f'"{comment}"')))) == 2
+
+
+@pytest.mark.parametrize(
+    "csv", ["Temperatures in °C\nname,pack.T0\nown,\na,20", "name,pack.T0,unit\na,20,°C"]
+)
+def test_inputs_is_not_believed_against_a_title(tmp_path, csv):  # bug 2160
+    assert 'in "K", but its sheet says "°C"' in refusal(tmp_path, swept(tmp_path, csv))
+
+
+@pytest.mark.parametrize("top", ["stop,pack.T0[degC]", "stop,pack.T0(degC)", "stop,pack.T0\ns,degC"])
+def test_a_sheet_of_cases_takes_a_tables_spellings(tmp_path, top):  # bug 2069
+    [plan] = plans(tmp_path, swept(tmp_path, top + "\n# cold\n1,-20", units=""))
+    assert unit(plan, "pack").parameters == {"T0": 273.15 - 20}

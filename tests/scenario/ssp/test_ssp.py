@@ -767,3 +767,21 @@ def test_a_component_takes_the_step_of_the_nearest_subsystem_that_states_one(tmp
 def test_a_subsystems_step_that_cannot_be_kept_is_refused(tmp_path, steps_s, message):
     with pytest.raises(Refused, match=f"line .*{message}"):
         imported(tmp_path, system(system(pack(), own=stepped(*steps_s), name="a")))
+
+
+def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path):  # bug 2071
+    def mapped(**pairs):
+        entries = "".join(f'<MapEntry source="{old}" target="{new}"/>' for old, new in pairs.items())
+        return f"<EnumerationMappingTransformation>{entries}</EnumerationMappingTransformation>"
+
+    mode = Variable("g", "Enumeration", items=MODES)
+    models = [interface("s/m", inputs=(mode, Variable("mask", "UInt64")), outputs=(replace(mode, name="y"),))]
+    mask = bound({"mask": f'<UInt64 value="{2**53 + 1}"/>'})
+    box = part("box", "m", connectors(g="input") + mask)
+    inner = system(box, connection("g", "box.g", mapped(E="sport", S="eco")), connectors(g="input"), "drive")
+    outer = connection("lever.y", "drive.g", mapped(eco="E", sport="S"))
+    text = system(part("lever", "m", connectors(y="output")) + inner, outer)
+    (tmp_path / "car.toml").write_text(imported(tmp_path, text, models).toml)
+    [plan] = resolve_all(load(tmp_path / "car.toml"), models)
+    assert feed(plan, "drive_box.g").map == ((10, 20), (20, 10))
+    assert unit(plan, "drive_box").parameters == {"mask": 2**53 + 1}

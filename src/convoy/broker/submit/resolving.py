@@ -294,8 +294,8 @@ def _digest(parcel: Parcel) -> bytes:
         scenario = parcel.bare_scenario(index)
         tables = {name: structs.asdict(table) for name, table in scenario.tables.items()}
         for table in tables.values():
-            del table["doubt"]  # it follows from the numbers, and its wording may change
-        scenario = structs.replace(scenario, origin="", tables=tables)
+            del table["doubt"], table["mentions"]  # they only lead to refusals, and their wording may change
+        scenario = structs.replace(scenario, origin="", tables=tables, mentions={})
         if scenario.original:  # which these follow from
             scenario = structs.replace(scenario, start_order=(), starts_in_turn=False)
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))

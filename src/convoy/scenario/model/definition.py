@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Value
@@ -107,6 +107,7 @@ class Series(Struct, frozen=True):
     empty_from_s: dict[str, float] = {}  # of the columns that end before their sheet does
     held: tuple[str, ...] = ()  # of a repeated plan; see `plan.Table`
     doubt: Doubt | None = None
+    mentions: tuple[str, ...] | UnsetType = UNSET  # the units in its sheet's texts, if it has `as_inputs`
 
 
 class Original(Struct, frozen=True):
@@ -139,6 +140,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     events: tuple[Event, ...] = ()
     start_order: tuple[str, ...] = ()  # these two are a repeated plan's
     starts_in_turn: bool = False
+    mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
 
 
 @contextmanager

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+from collections.abc import Iterable
 
 from convoy.scenario.model import measures
 from convoy.text import quoted
@@ -26,6 +27,8 @@ _UNCONVERTED = {  # by a usual unit of the same quantity
 }
 _ALIKE = {word.casefold(): usual for usual, words in _UNCONVERTED.items() for word in words.split()}
 _WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(_PREFIXES, _PREFIXED)}
+_IN_PROSE = re.compile(r"(\d ?)?(%|(?:°|[^\W\d_])[^\W_]*(?:/[^\W_]+)?)")
+_ALSO_A_WORD = re.compile(r"(?i)[a-z]|in|us|as|min|ps")
 _TORQUE = re.compile(r"(?i)([kmc]|da)?N[mc]?m|lbf?(ft|in)|(ft|in)lbf?|k(gf?|p)m|newtonmet(er|re)s?")
 
 
@@ -39,6 +42,12 @@ def is_unit(text: str) -> bool:
     """However loosely it is spelled. A dash or a 1 may be anything."""
     word = measures.bare(text)
     return word not in ("-", "1") and (measures.is_spelling(word) or quantity(word) is not None)
+
+
+def among(texts: Iterable[str]) -> tuple[str, ...]:
+    """The words of these texts that can hardly be anything but units, and belong to no number."""
+    words = dict.fromkeys(word for text in texts for number, word in _IN_PROSE.findall(text) if not number)
+    return tuple(word for word in words if not _ALSO_A_WORD.fullmatch(word) and is_unit(word))
 
 
 def line_to_add(column: str, unit: str) -> str:

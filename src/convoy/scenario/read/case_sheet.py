@@ -19,8 +19,10 @@ _LONE_NUMBER = re.compile(r"(?:^|[,;|:\s])[-+\u2212]?\.?\d")
 
 
 def split(heading: str) -> tuple[str, str | None]:
-    """Parameters' names hold brackets of their own, so here a unit must follow a space."""
-    return stated_units.split(heading) if re.search(r"\s", heading) else (heading, None)
+    """Parameters' names hold brackets of their own, so here a unit must be known or follow a space."""
+    name, unit = stated_units.split(heading)
+    is_known = unit and measures.usual(unit) and not name.endswith(".der")  # as in `body.der(h)`
+    return (name, unit) if is_known or re.search(r"\s", heading) else (heading, None)
 
 
 def refuse_other_headers(sheet: Sheet, places: Collection[int], is_key: Callable[[str], object]) -> None:

@@ -264,6 +264,7 @@ class _Vehicle:
             resolutions={**common.resolutions},
             labels=case.labels | common.labels,
             seeming_labels=case.seeming_labels,
+            mentions=case.mentions,
         )
 
     def _without_parameters(self, case: Case) -> Scenario:

@@ -72,6 +72,7 @@ class Case(NamedTuple):
     settings: tuple[Setting, ...]
     labels: dict[str, str] = {}  # noqa: RUF012
     seeming_labels: tuple[str, ...] = ()
+    mentions: dict[str, tuple[str, ...]] = {}  # noqa: RUF012
 
 
 _Settings = dict[int, tuple[Key, str | None]]  # by column, each with its unit
@@ -280,7 +281,7 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
         mark = entry.decimal or _decimal_mark(
             sheet, [p for p in columns if columns[p][0].kind not in _TEXT_KINDS]
         )
-        found = []
+        found, mentions = [], dict[str, tuple[str, ...]]()
         lines: dict[str, int] = {}
         written = [clear(row.cells[name_place]) for row in sheet.rows] if name_place is not None else []
         names = case_names.distinct(written)
@@ -306,13 +307,13 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
             said = {heading: str(cells[place]) for place, heading in label_places.items() if cells[place]}
             if name_place is not None:
                 said = {"case": str(cells[name_place])} | said
-            found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming))
+            found.append(Case(f"{name}-{label}", f"{path}: line {line}", settings, said, seeming, mentions))
         if not any(case.settings for case in found):
             raise Refused(
                 f"line {sheet.header.line}: no case sets anything, so all would be alike; give each setting "
                 f'a column of its own, with values under a heading such as {quoted(keys.example)} or "stop"'
             )
-        over = stated_units.over(sheet)
+        over, words = stated_units.over(sheet), stated_units.mentioned(whole, columns)
         for place, (key, unit) in columns.items():
             values = [_cell(cells[place], key, unit, mark) for _, cells in sheet.rows if cells[place]]
             if any(map(_is_plain, values)):
@@ -322,6 +323,8 @@ def _rows(path: Path, entry: SweepEntry, keys: Keys, name: str) -> list[Case]:
                 if entry.units == "inputs" and not unit:
                     text = stated_units.unread(over, place)
                     stated_units.refuse_inputs(sheet.header.cells[place], _spelled(key), text)
+                    if words and key.kind in ("parameter", "constant"):
+                        mentions[_spelled(key)] = words
     return found
 
 
@@ -330,7 +333,7 @@ def _with_units(
 ) -> _Settings:
     """With those of the scenario and of rows of units. Such a row under the header leaves the sheet."""
     rows = [stated_units.in_row(row.cells, range(len(sheet.header.cells))) for row in sheet.above]
-    if name_place is not None and len(sheet.rows) > 1 and _is_units(sheet.rows[0], name_place, columns):
+    if len(sheet.rows) > 1 and _is_units(sheet.rows[0], sheet.rows[1], name_place, columns):
         rows.append(dict(enumerate(map(measures.bare, sheet.rows.pop(0).cells))))
     with at("sweep.units"):
         declared = {keys.get(text): unit for text, unit in by_name(units).items()}
@@ -359,10 +362,18 @@ def _allow_plain(sheet: spreadsheet.Sheet, key: Key, columns: _Settings, units: 
         raise Refused(f'{named} may be its unit; state that, as with units.{key.kind} = "s" in [sweep]')
 
 
-def _is_units(row: spreadsheet.Row, name_place: int, places: Collection[int]) -> bool:
-    """Whether a row states units. Unlike a case it has no name, for `A` or `K` could be a value."""
+def _is_units(
+    row: spreadsheet.Row, following: spreadsheet.Row, name_place: int | None, places: Collection[int]
+) -> bool:
+    """Whether a row states units. `A` or `K` could be a value, but a case has a name.
+
+    Where cases have none, each unit must stand over a number.
+    """
     cells = [row.cells[place] for place in places if row.cells[place]]
-    nameless = not measures.bare(row.cells[name_place]).strip("-")
+    if name_place is None:
+        nameless = all(numerals.starts_number(following.cells[p]) for p in places if row.cells[p])
+    else:
+        nameless = not measures.bare(row.cells[name_place]).strip("-")
     has_value = spreadsheet.holds_number(row._replace(cells=cells))
     return nameless and not has_value and any(map(measures.usual, cells))
 

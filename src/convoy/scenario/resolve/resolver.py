@@ -17,6 +17,7 @@ from convoy.scenario.resolve import (
     events,
     first_guesses,
     labels,
+    mentions,
     renumbering,
     resolutions,
     stop_conditions,
@@ -118,6 +119,7 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
     limits.require(size_bytes, limits.PARAMETER_BYTES, "bytes of parameters")
     labels.check(scenario, [each.interface for each in members])
     couplings = wiring.couple(scenario, entries)
+    mentions.check(scenario, entries, couplings.values())
     wiring.check_parts(couplings, {name: {v.identity: v.name for v in given[name]} for name in given})
     with at("resolutions"):
         couplings = resolutions.applied(scenario.resolutions, couplings)

@@ -237,6 +237,7 @@ class _Draft:
             given = [numbers.get(each, each) if isinstance(each, str) else each for each in given]
         is_array = bool(variable and variable.shape) or bool(bound.shape)
         is_number = not is_array and isinstance(given[0], int | float)
+        is_number = is_number and (isinstance(given[0], float) or abs(given[0]) < 1 << 53)  # as a constant is
         # With neither the model nor a connector to say which unit it needs, `check` must convert it later.
         unit = None
         if self._lacks_unit(end) and is_measure:
@@ -311,7 +312,8 @@ class _Draft:
             connection["convert"] = True
         connection |= {key: msgspec.to_builtins(connectors.written(each)) for key, each in assumed.items()}
         if pairs := values.mapped(hops):
-            connection["map"] = [list(pair) for pair in pairs.items()]
+            output = self._published(source, read)[1]
+            connection["map"] = [list(pair) for pair in values.reachable(pairs, hops, output).items()]
         self.connections.append(connection)
 
     def _unconvertible(

@@ -233,6 +233,15 @@ def mapped(hops: Sequence[Hop]) -> dict[Value, Value]:
     return whole
 
 
+def reachable(pairs: dict[Value, Value], hops: Sequence[Hop], output: Variable | None) -> dict[Value, Value]:
+    """Without those pairs of later mappings that start from no item of the output."""
+    if not (output and output.items):
+        return pairs
+    first = next(filter(None, (mapped([hop]) for hop in hops)))
+    known = {*first, *(each for item in output.items for each in item)}
+    return {old: new for old, new in pairs.items() if old in known}
+
+
 def last_unit(bound: Bound, hops: Sequence[Hop]) -> tuple[Variable | None, Hop | None]:
     """The unit that the value ends up in, and the first hop that transforms it without naming one."""
     unit, blind = bound.unit, None

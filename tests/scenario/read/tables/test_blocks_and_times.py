@@ -358,3 +358,14 @@ def test_a_run_reaches_an_empty_cell_in_its_last_row(tmp_path):  # bug 802
     assert "is empty from 1 s" in refusal(
         tmp_path, driven(tmp_path, "time,speed\n0,2\n1,", 'interpolation = "hold"')
     )
+
+
+def test_the_sums_of_a_ramp_are_noticed_though_they_lie_on_its_line(tmp_path):  # bug 2245
+    with pytest.raises(Refused, match="holds the sum"):
+        read(tmp_path, "time,v\n" + "".join(f"{10 * k},{20 * k}\n" for k in range(11)) + "550,1100")
+
+
+@pytest.mark.parametrize("heading", ["Phase/s", "Cycle/s", "Phase/min", "Point/ms", "ts_speed"])
+def test_a_word_over_a_unit_of_time_is_no_rate(tmp_path, heading):  # bug 2246
+    with pytest.raises(Refused, match="may hold the times"):
+        read(tmp_path, f"time [s],w,{heading},v\n0,5,0,1\n9,0,2,3")

@@ -93,7 +93,7 @@ def test_statements_that_disagree_or_stray_are_refused(tmp_path, top, options, m
 
 def test_inputs_or_a_factor_states_it_but_inputs_converts_nothing(tmp_path):
     def fed(options, how=""):
-        text = table(tmp_path, "time,v_kmh", options) + wire("c.v_kmh", "a.u", how)
+        text = table(tmp_path, "time,v", options) + wire("c.v", "a.u", how)
         return planned(tmp_path, "m/s", text).connections[0].conversion
 
     assert (fed(INPUTS), fed("", "factor = 2")) == (None, (2, 0))
@@ -293,3 +293,24 @@ def test_the_lines_for_several_columns_can_be_pasted_one_after_another(tmp_path)
             planned(tmp_path, "m/s", text)
         text += re.search(r"add (.*) to \[", str(refused.value))[1] + "\n"
     assert planned(tmp_path, "m/s", text).stated.column_units == {"c.v": "m/s", "c.v max": "m/s"}
+
+
+@pytest.mark.parametrize(
+    ("top", "name", "right", "wrong"),
+    [("time,v_kmh", "v_kmh", "km/h", "m/s"), ("Speeds in km/h\ntime,v", "v", "km/h", "m/s"),
+     ("time,T1\n# all in °C", "T1", "degC", "K"), ("Power (hp) at the wheel\ntime,P", "P", "hp", "W")],
+)  # fmt: skip
+def test_inputs_is_not_believed_against_a_name_or_a_title(tmp_path, top, name, right, wrong):  # bug 2160
+    def text(line=""):
+        return table(tmp_path, top, line or INPUTS) + wire(f"c.{name}", "a.u")
+
+    assert planned(tmp_path, right, text())
+    assert planned(tmp_path, "kg", text())
+    with pytest.raises(Refused, match="but its sheet says"):
+        planned(tmp_path, wrong, text())
+    assert planned(tmp_path, wrong, text(f'units.{name} = "{wrong}"'))
+
+
+@pytest.mark.parametrize("top", ["time,v [--]", "time,v\ns,---", "time,v [\u2013]"])
+def test_any_run_of_dashes_is_a_fractions_unit(tmp_path, top):  # bug 2069
+    assert planned(tmp_path, "1", table(tmp_path, top) + wire("c.v", "a.u")).connections[0].conversion is None

@@ -196,3 +196,31 @@ for name in "c.csv", "c.mf4", "c.mat":
     assert ("scipy" in sys.modules) == (name == "c.mat"), name
 """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
+
+
+def test_a_long_gap_is_bridged_only_with_max_gap(tmp_path):  # bug 2161
+    path = record(tmp_path, channel([1, *[255] * 11, 3], {255: b"SNA"}))
+    with pytest.raises(Refused, match="give the table max_gap = 12"):
+        read(path, named_gaps=("SNA",))
+    assert read(path, named_gaps=("SNA",), max_gap=12) == {0: 1, 12: 3}
+
+
+def test_a_vector_that_is_named_after_a_used_one_may_be_its_times(tmp_path):  # bug 2246
+    savemat(tmp_path / "c.mat", {"time": [0, 9, 20], "speed_x": [0, 2, 5], "speed": [1, 3, 2]})
+    with pytest.raises(Refused, match="may hold the times"):
+        table_file.read(TableEntry(tmp_path / "c.mat"), ("speed",))
+
+
+def test_a_workspace_may_hold_an_object(tmp_path):  # bug 2069
+    def element(kind, *parts):
+        data = b"".join(parts)
+        return struct.pack("<II", kind, len(data)) + data + bytes(-len(data) % 8)
+
+    def flags(kind):
+        return element(6, struct.pack("<II", kind, 0))
+
+    reference = element(14, flags(13), element(5, struct.pack("<ii", 1, 1)), element(1), element(6, bytes(4)))
+    names = (element(1, each) for each in (b"note", b"MCOS", b"string"))
+    savemat(path := tmp_path / "c.mat", {"t": [0, 2], "v": [1, 3]})
+    path.write_bytes(path.read_bytes() + element(14, flags(17), *names, reference))
+    assert read(path) == {0: 1, 2: 3}

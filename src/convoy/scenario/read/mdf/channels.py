@@ -39,7 +39,8 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
             raise Refused(f"cannot be read as MDF: {printable(str(error))}") from None
         if strange := sorted(by_name(entry.units).keys() - known):
             raise Refused(f"units: has no channel {quoted(strange[0])}{suggestion(strange[0], known)}")
-        return samples.series(entry, channels, ends_count=entry.max_gap is not None)
+        ends_count = entry.max_gap is not None or any(map(samples.has_long_gap, channels.values()))
+        return samples.series(entry, channels, ends_count=ends_count)
 
 
 def _is_stray(mdf: Any, columns: tuple[str, ...], code: float) -> bool:
@@ -75,7 +76,7 @@ def _channel(mdf: Any, buses: mdf_buses.Buses, name: str, entry: TableEntry) -> 
                 f"fits {len(found)} channels or signals in bus frames, which differ; name one of those "
                 f"signals in full, as in {quoted(decoded[0].full_name)}, or save a file with only one"
             )
-        if found and entry.max_gap:
+        if found and (entry.max_gap or samples.has_long_gap(found[0])):
             times_s = found[0].times_s
             samples.require_short_gaps(found[0], entry.max_gap, lambda n: f"has no value at {times_s[n]:g} s")
     if not found:

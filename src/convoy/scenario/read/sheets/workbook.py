@@ -70,6 +70,7 @@ class Workbook:
         import openpyxl
 
         self._path = path
+        self.hidden_lines: set[int] = set()  # of the sheet whose `rows` were read
         data = toml_file.read_bytes(path, limits.CSV_BYTES)
         with self._reading():
             with zipfile.ZipFile(io.BytesIO(data)) as package:
@@ -91,9 +92,13 @@ class Workbook:
 
     def rows(self, name: str, header_line: int) -> Iterator[tuple[int, list[str]]]:
         """The same, with a merged cell's value in all the cells that it stands for."""
-        is_stale, blocks = self._is_stale, []
+        is_stale, blocks, line = self._is_stale, [], 0
         with self._reading(), self._values[name]._get_source() as source:
-            for tag, attributes in _elements(source, "mergeCell", "sheetCalcPr"):
+            for tag, attributes in _elements(source, "mergeCell", "sheetCalcPr", "row"):
+                if tag == "row":
+                    line = int(attributes.get("r", line + 1))
+                    if attributes.get("hidden") in _TRUE:
+                        self.hidden_lines.add(line)
                 if tag == "mergeCell":
                     blocks.append(_block(attributes["ref"]))
                 is_stale |= attributes.get("fullCalcOnLoad") in _TRUE

@@ -20,11 +20,11 @@ _Floats = NDArray[np.float64]
 
 
 def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples]) -> Doubt | None:
-    """There is none if the row only holds each value or continues its straight line."""
+    """There is none if the row only holds each value, or continues its straight line and is no sum."""
     if len(sheet.rows) < 2 or not sheet.header.line or cell_range.has_last_line(entry.range):
         return None  # a MAT-file's vectors have no lines
     times_s = columns[0].times_s
-    changed = [each.values for each in columns if _turns(times_s, each.values)]
+    changed = [each.values for each in columns if _tells(times_s, each.values)]
     if not changed:
         return None
     if times_s[-1] == times_s[-2]:
@@ -43,9 +43,11 @@ def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples])
     )
 
 
-def _turns(times_s: _Floats, values: _Floats) -> bool:
+def _tells(times_s: _Floats, values: _Floats) -> bool:
     if np.isnan(values[-1]) or values[-1] == values[-2]:
         return False
+    if len(values) > 4 and math.isclose(values[-1], np.nansum(values[:-1]), rel_tol=_NEAR):
+        return True  # the sums of a ramp from zero lie on its line
     spans_s, rises = np.diff(times_s[-3:]).tolist(), np.diff(values[-3:]).tolist()
     return not (all(spans_s) and math.isclose(rises[0] / spans_s[0], rises[-1] / spans_s[-1]))
 

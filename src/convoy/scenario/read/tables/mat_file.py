@@ -2,7 +2,9 @@
 
 import io
 import math
+import struct
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -15,6 +17,8 @@ from convoy.scenario.read.sheets.spreadsheet import Row, Sheet
 from convoy.scenario.read.tables import other_columns, time_columns
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.text import listed, printable, quoted
+
+_HEADER_BYTES = 128
 
 
 def read(entry: TableEntry, columns: tuple[str, ...]) -> Sheet:
@@ -54,7 +58,10 @@ def _refuse_second_times(names: list[str], arrays: dict[str, Any]) -> None:
     time = arrays[names[0]]
     for name, each in arrays.items():
         is_like = name not in names and each.dtype.kind in "iuf" and each.shape == time.shape
-        is_like = is_like and not other_columns.is_no_time(name.rpartition(".")[2], None)
+        own = name.rpartition(".")[2]
+        for used in names[1:]:  # `speed_x` may be the times of `speed`
+            own = own.replace(used.rpartition(".")[2], "") if len(used) > 2 else own
+        is_like = is_like and not other_columns.is_no_time(own, None)
         if is_like and time_columns.are_other_times(each.tolist(), time.tolist()):
             raise Refused(
                 f"both {quoted(names[0])} and {quoted(name)} may hold the times; add "
@@ -77,7 +84,7 @@ def _times(entry: TableEntry, columns: tuple[str, ...], names: Collection[str]) 
 
 def _arrays(data: bytes) -> dict[str, Any]:
     try:
-        sizes = (math.prod(shape) for _, shape, _ in scipy.io.whosmat(io.BytesIO(data)))
+        sizes = (math.prod(shape) for shape in _shapes(data))
         limits.require(sum(sizes), limits.CSV_CELLS, "numbers", "save only the vectors that are used")
         return dict(_fields("", scipy.io.loadmat(io.BytesIO(data), simplify_cells=True)))
     except Refused:
@@ -88,8 +95,22 @@ def _arrays(data: bytes) -> dict[str, Any]:
         raise Refused(f"cannot be read as a MAT-file: {printable(str(error))}") from None
 
 
-def _fields(prefix: str, struct: dict[str, Any]) -> Iterator[tuple[str, Any]]:
-    for name, value in struct.items():
+def _shapes(data: bytes) -> Iterator[tuple[int, ...]]:
+    """Of the variables, unread. Each is listed alone, as the library fails at an object, such as a string."""
+    if scipy.io.matlab.matfile_version(io.BytesIO(data))[0] != 1:
+        yield from (shape for _, shape, _ in scipy.io.whosmat(io.BytesIO(data)))
+        return
+    header, start = data[:_HEADER_BYTES], _HEADER_BYTES
+    while start < len(data):
+        (size_bytes,) = struct.unpack_from("<4xI" if header.endswith(b"IM") else ">4xI", data, start)
+        end = start + 8 + size_bytes
+        with suppress(TypeError):
+            yield scipy.io.whosmat(io.BytesIO(header + data[start:end]))[0][1]
+        start = end
+
+
+def _fields(prefix: str, members: dict[str, Any]) -> Iterator[tuple[str, Any]]:
+    for name, value in members.items():
         if isinstance(value, dict):
             yield from _fields(f"{prefix}{name}.", value)
         elif not name.startswith("__"):  # the library's own entries

@@ -9,8 +9,8 @@ from convoy.scenario.model import measures
 from convoy.scenario.quantities import unit_words
 
 _WORD = re.compile(r"[A-Z]+(?![a-z])|[^\W\d_][^\W\d_A-Z]*|#")
-_RATE = re.compile(r"(?<=\w)/\w+(?=[])]?( |$))")  # the second half of l/h or g/km
-_TIME = re.compile(r"(?i).*(time|zeit|elapsed|stamp|clock|tick|dauer|duration).*|sec.?|sek(unde.?)?|t")
+_RATE = re.compile(r"([^\W_]{1,20})/\w+(?=[])]?( |$))")  # as l/h or g/km are, and Phase/s is not
+_TIME = re.compile(r"(?i).*(time|zeit|elapsed|stamp|clock|tick|dauer|duration).*|sec.?|sek(unde.?)?|ts?")
 _OTHER = re.compile(
     r"(?i)#|row|line|index|idx|id|no|nr|number|count(er)?|step|sample|record|point|unnamed|zeile"
     r"|phase|segment|cycle|lap|gear|gang|dist(ance)?|odo(meter)?|mileage|strecke|weg|pos(ition)?"
@@ -26,7 +26,14 @@ def is_no_time(heading: str, unit: str | None) -> bool:
     """By its unit, or else by its name: that of a quantity or a row's number, or one that ends in a unit."""
     if unit and (measures.usual(unit) or measures.of_time(unit) or ":" in unit):
         return not (measures.of_time(unit) or ":" in unit)
-    own = _RATE.sub("", f"{heading} {unit or ''}")
+    own = _RATE.sub(
+        lambda rate: (
+            rate[1]
+            if rate[0] in (unit or "") or unit_words.is_unit(rate[0]) or unit_words.is_unit(rate[1])
+            else rate[0]
+        ),
+        f"{heading} {unit or ''}",
+    )
     words, ending = _WORD.findall(own), re.split("[_.]", heading)[-1]
     if any(_TIME.fullmatch(word) or measures.of_time(word) for word in words):
         return False

@@ -11,6 +11,7 @@ from convoy.scenario.model import limits
 from convoy.scenario.model.definition import Series
 from convoy.scenario.read.tables.entry import TableEntry
 
+_DROPOUT_SAMPLES = 10
 _ROUNDING = 1e-5  # a gap from 0.1 s to 0.4 s is no longer than 0.3 s, nor one than its length in a message
 
 
@@ -21,6 +22,12 @@ class Samples(NamedTuple):
     values: NDArray[np.float64]
     unit: str | None
     items: tuple[tuple[str, int], ...] = ()  # the names of recorded states
+
+
+def has_long_gap(column: Samples) -> bool:
+    """Whether more samples in succession are missing than a logger drops now and then, after the first."""
+    present = np.flatnonzero(~np.isnan(column.values))
+    return bool((np.diff(present, append=len(column.values)) > _DROPOUT_SAMPLES + 1).any())
 
 
 def require_short_gaps(column: Samples, max_gap_s: float | None, place: Callable[[int], str]) -> None:

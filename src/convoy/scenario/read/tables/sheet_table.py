@@ -58,7 +58,8 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     }
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     doubt = last_row.doubt(sheet, block, entry, list(columns.values()))
-    return replace(samples.series(entry, columns, ends_count=True), doubt=doubt)
+    series = replace(samples.series(entry, columns, ends_count=True), doubt=doubt)
+    return replace(series, mentions=stated_units.mentioned(whole, places)) if series.as_inputs else series
 
 
 def _column(

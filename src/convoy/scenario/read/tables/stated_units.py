@@ -1,16 +1,18 @@
 """How a sheet states a column's unit: in its heading, in a row of units, or after its values."""
 
+import itertools
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.quantities import unit_words
-from convoy.scenario.read.sheets.spreadsheet import Row, Sheet, holds_number
+from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet, holds_number
 from convoy.scenario.read.sheets.workbook import Stored
 from convoy.text import quoted
 
 _WITH_UNIT = re.compile(r"(.+?)(?: ?\[([^\[\]]*)\]| ?\(([^()]*)\)| / (\S+)| in (\S+)|, ([^\s,\[\]()]+))")
+_DASHES = "-\u2013\u2014\u2212"
 _LABEL = re.compile(r"(?i)^[# ]*(?:(?:units?|einheit(?:en)?) ?(?:[:=] ?|$))?")
 
 
@@ -28,7 +30,7 @@ def split(heading: str) -> tuple[str, str | None]:
 
 def one(heading: str, *units: str | None) -> str | None:
     """A column's unit, where several places may state it."""
-    stated = [unit for unit in units if unit and unit != "-"] or [unit for unit in units if unit]
+    stated = [unit for unit in units if unit and unit.strip(_DASHES)] or ["-" for unit in units if unit]
     for other in stated[1:]:
         if not measures.same(other, stated[0]):
             both = f"{quoted(stated[0])} and {quoted(other)}"
@@ -75,6 +77,19 @@ def refuse_inputs(heading: str, name: str, text: str | None) -> None:
             f'column {quoted(heading)}: {text} may be its unit; replace units = "inputs" by a line for each '
             f"column, as in {unit_words.line_to_add(name, 'UNIT')}"
         )
+
+
+def mentioned(sheet: Sheet, used: Container[int]) -> tuple[str, ...]:
+    """The units in a sheet's titles, notes and comments, and in a column that is headed `unit`."""
+    places = [p for p, cell in enumerate(sheet.header.cells) if p not in used and not _LABEL.sub("", cell)]
+    comments = (row for row in sheet.rows if COMMENT.match(row.cells[0]))
+    return unit_words.among(
+        itertools.chain(
+            (cell for row in itertools.chain(sheet.above, comments) for cell in row.cells),
+            (row.cells[place] for place in places for row in sheet.rows),
+            (text for _, text in sheet.notes),
+        )
+    )
 
 
 def after_values(cells: Iterable[str], heading: str, stated: str | None) -> tuple[str | None, list[str]]:
