@@ -6,8 +6,9 @@ import pytest
 from msgspec.structs import replace
 from support.fmi import pack, take
 
+from convoy.errors import Refused
 from convoy.fmi.probe.qualify import probe
-from convoy.fmi.runner import owner, ready
+from convoy.fmi.runner import image, owner, ready
 from convoy.fmi.runner.guard import Uncontained
 
 TOP = "#include <sys/random.h>\nstruct stat s; struct timeval at; int fd, table; void *big;"
@@ -145,6 +146,19 @@ def test_so_it_does_on_another_cpu_where_an_image_is_pure_no_more(watched, tmp_p
     assert group.memory_sum() != before
     group.restore(tmp_path / "image")
     assert group.purity_problem
+
+
+def test_a_pure_image_that_does_not_bring_back_the_same_memory_is_refused(watched, tmp_path, monkeypatch):
+    def lose_a_page(plan, regions, path, plan_memory=image.plan_memory):  # bug 884
+        next(each for each in regions if each.start == 1 << 30).pages.clear()
+        plan_memory(plan, regions, path)
+
+    group = watched("", start="*(char *)mmap((void *)(1L << 30), 1, 3, 0x32, -1, 0) = 7;")
+    group.save(tmp_path / "image"), group.restore(tmp_path / "image")
+    assert not group.purity_problem
+    monkeypatch.setattr(image, "plan_memory", lose_a_page)
+    with pytest.raises(Refused, match="restored memory"):
+        group.restore(tmp_path / "image")
 
 
 def test_it_falls_on_a_host_that_cannot_trap_cpuid(watched, tmp_path, monkeypatch):

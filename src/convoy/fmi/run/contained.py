@@ -40,6 +40,7 @@ class _Note(msgspec.Struct, array_like=True):
     step: int
     input_sum: int
     memory_note: int | None
+    memory_sum: int | None = None  # of a pure group
 
 
 class ContainedGroup(Group):
@@ -79,6 +80,7 @@ class ContainedGroup(Group):
     def save(self, path: Path) -> int:
         try:
             note = _Note(state.identity(self._spec), self.step, self.input_sum, self.memory_note)
+            note.memory_sum = None if self.purity_problem else self._home.memory_sum()
             self._home.write_image(msgspec.msgpack.encode(note), path)
         except NoImage as error:
             raise state.Unsaved(f"no image was taken at step {self.step}: {error}") from None
@@ -91,6 +93,8 @@ class ContainedGroup(Group):
             raise Refused(f"{path}: this is not an image of this group")
         self._scouts.drop()
         self._home.restore(path, contents)
+        if not self.purity_problem and (note.memory_sum is None or note.memory_sum != self.memory_sum()):
+            raise Refused(f"{path}: the restored memory is not that of which the image was taken")
         self._loop.step, self.input_sum, self.memory_note = note.step, note.input_sum, note.memory_note
         self._loop.share_progress(self._progress_fd)
 

@@ -12,6 +12,7 @@ enum { CONTROL_FD = 900, SCRIPT_FD, FOLDER_FD, PROGRAM_FD };
 #define ROW_AT (5L << 36)
 
 /* stack.c */
+extern char *outer_stack; /* to which `call_on_stack` returns */
 extern char *models_stack;
 _Bool call_on_stack(void *argument, _Bool (*function)(void *), char *top); /* with all other registers cleared */
 

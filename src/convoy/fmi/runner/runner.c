@@ -63,6 +63,7 @@ static void resume(void);
 
 static bool serve(void *unused) {
     size_t command_room = 0, reply_room = 0, row_room = 0;
+    outer_stack = NULL; /* it never returns there, and a restored memory must equal its image's */
     send_reply(&(void (*)(void)){resume}, sizeof(void *));
     for (;;) {
         Call call = {&loop, (char *)COMMAND_AT, .fds = {-1, -1, -1}, .reply = (char *)REPLY_AT, .make_room = make_room};

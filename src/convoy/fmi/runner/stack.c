@@ -12,7 +12,7 @@
 #include "../native/own_call.h"
 #include "layout.h"
 
-char *models_stack;
+char *models_stack, *outer_stack;
 
 __asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
         "call_on_stack: .cfi_startproc; .cfi_undefined rip\n" /* a backtrace ends here */
@@ -23,8 +23,7 @@ __asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
         "  call *%rsi\n"
         "  mov outer_stack(%rip),%rsp; movq $0,outer_stack(%rip)\n"
         "  .irp r,r15,r14,r13,r12,rbx,rbp; pop %\\r; .endr\n"
-        "  ret; .cfi_endproc\n"
-        ".lcomm outer_stack,8");
+        "  ret; .cfi_endproc\n");
 
 bool __real_loop_step(Loop *, const char *input_row, char *output_row);
 
