@@ -9,10 +9,11 @@ from pathlib import Path
 import pytest
 from support.fleets import convoy
 from support.supplier import free_ports
+from support.waiting import until
 
 from convoy.broker.cluster import config as broker_config
 from convoy.client.api import Client
-from convoy.errors import Refused
+from convoy.errors import Refused, Unavailable
 from convoy.examples.write import write as write_example
 from convoy.fleet import deploy, processes
 from convoy.fmi.package.model import Access
@@ -167,6 +168,33 @@ def test_systemd_accepts_the_units(tmp_path):
     units = list(tmp_path.rglob("*.service"))
     done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     assert len(units) == 7 and done.returncode == 0 and "convoy-" not in done.stderr, done.stderr
+
+
+def test_founders_that_are_rebuilt_in_their_one_site_found_no_second_cluster(tmp_path):  # bug 760
+    def machine(name, port, site):
+        address = f'"127.0.0.1:{port}"'
+        return f"[brokers.{name}]\naddress = {address}\nlisten = {address}\n" + f'site = "{site}"\n' * bool(
+            site
+        )
+
+    head, ports = f'witness = "{tmp_path}/witness"\ncustomers = ["korvath"]\n', free_ports(5)
+    write(tmp_path, head + "".join(map(machine, "abc", ports, [""] * 3)))
+    write(tmp_path, head + "".join(map(machine, "abcde", ports, "xxxyz")))
+    homes = [tmp_path / f"out/machines/{name}/{name}-1" for name in "abc"]
+
+    def answer():
+        try:
+            return f"served {client.batches()}"
+        except Unavailable as error:
+            return "halted" * ("have halted" in str(error))
+
+    try:
+        for home in homes:
+            processes.start(home, "convoy", "broker", "--config", str(home / "broker.toml"))
+        with Client(tmp_path / "out/customers/korvath.toml") as client:
+            assert until(answer) == "halted"
+    finally:
+        processes.send(homes, signal.SIGKILL)
 
 
 def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):

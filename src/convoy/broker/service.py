@@ -112,7 +112,13 @@ class Service:
         self.resolve = self._resolvers.resolve
         self.to_peer, self.to_host = self._peers.send, self._hosts.send
         self._disk = DiskDriver(
-            config.name, config.data, config.witness, self._peers.send, self, config.credentials
+            config.name,
+            config.data,
+            config.witness,
+            self._peers.send,
+            self,
+            config.credentials,
+            config.has_run,
         )
         held.callback(self._disk.close)
         self.broker = broker = Broker(

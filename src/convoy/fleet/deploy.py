@@ -99,6 +99,8 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
     machines: dict[str, list[str]] = {}
     sites_to_set: dict[str, list[str]] = {}
     site_names = sorted({peer.site for peer in peers.values() if peer.site})
+    # Such founders, rebuilt and cut off, would take it for their first start, and found a second cluster.
+    has_spread = len({peers[name].site for name in founding.brokers if name in peers}) == 1 < len(site_names)
 
     for machine, section in described.brokers.items():
         folder = out / "machines" / machine
@@ -115,6 +117,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
                 "authority": f"../{_AUTHORITY}",
                 "witness": str(witness),
                 "replicas": described.replicas,
+                "has_run": (has_spread and name in founding.brokers) or None,
                 "archive_is_redundant": described.archive_is_redundant or None,
                 "archive": msgspec.to_builtins(described.archive),
                 "tls": msgspec.to_builtins(section.tls),

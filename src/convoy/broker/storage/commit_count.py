@@ -14,16 +14,17 @@ class CommitCount:
     it unless the store has lost commits. The highest generation heard of is kept likewise.
     """
 
-    def __init__(self, credentials: Path, name: str = "commits") -> None:
-        self._path = credentials / name
+    def __init__(self, credentials: Path, name: str = "commits", least: int = 0) -> None:
+        self._path, self._least = credentials / name, least
         self._failing = False
 
     def read(self) -> int:
         try:
             digits = self._path.read_bytes()
         except FileNotFoundError:
-            return 0
-        return int(digits) if digits.isdigit() else 0  # a power cut can leave it empty, or zeroed
+            return self._least
+        # A power cut can leave it empty, or zeroed.
+        return max(int(digits) if digits.isdigit() else 0, self._least)
 
     def write(self, commits: int) -> None:
         """A failure stops nothing, as the hosts show a restore too."""

@@ -39,9 +39,10 @@ class DiskDriver:
         send: Callable[[str, Envelope], None],
         events: Events,
         credentials: Path | None = None,
+        has_run: bool = False,
     ) -> None:
         """What must outlive a restore of `data` is kept in the folder `credentials`."""
-        count = CommitCount(credentials) if credentials else None
+        count = CommitCount(credentials, least=int(has_run)) if credentials else None
         self._generation_file = CommitCount(credentials, "generation") if credentials else None
         self._highest_generation = self._generation_file.read() if self._generation_file else 0
         self._name = name
