@@ -117,3 +117,17 @@ def test_a_large_batch_lists_some_runs_and_counts_each_once(monkeypatch):
     assert (sheet.counts, sheet.unjudged, len(shown.runs)) == ({"passed": 600, "broke a limit": 100}, 0, 40)
     del client.runs["b-6"]
     assert look()[0].counts == {"passed": 600, "broke a limit": 99}
+
+
+def test_a_large_batchs_forecast_leaves_out_its_pause(monkeypatch):
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
+
+    def remaining_s(paused_s):
+        monkeypatch.setattr(night.time, "time", lambda: 1000.0 + paused_s)
+        client, nights = Campaign(700), Nights()
+        client.go_to(70)
+        client.runs["b-3"].paused_s = paused_s
+        nights.to_judge(client, "b")
+        return nights.night(client, "b").overview.remaining_s
+
+    assert remaining_s(5000) == remaining_s(0) > 0

@@ -23,6 +23,7 @@ class Tally:
         self.verdicts: Counter[Verdict] = Counter()
         self.unchecked = self.recoveries = 0
         self.ended_at = 0.0
+        self.paused_s = 0.0  # the longest of any run
         self._kept: dict[bool, list[str]] = {True: [], False: []}  # by whether all is well with them
         self._looked = 0  # at so many of the first runs...
         self._open: list[str] = []  # ...of which these had not ended
@@ -55,6 +56,7 @@ class Tally:
             self.unchecked += bool(report and report.is_unchecked)
             self.recoveries += len(run.recoveries)
             self.ended_at = max(self.ended_at, run.ended_at or 0.0)
+            self.paused_s = max(self.paused_s, run.paused_s)
             kept = self._kept[bool(report and report.passed and not run.warnings)]
             if len(kept) < _KEPT_RUNS and run.started_at:
                 kept.append(run.id)

@@ -77,6 +77,7 @@ class Night(Struct):
     rebuilds: list[Rebuild]
     runs: list[Row]
     left_out: int = 0  # the runs of a large batch that only `overview` counts
+    waits: str = ""  # why its first queued run does, if none is under way
 
 
 class _Seen(NamedTuple):
@@ -105,7 +106,11 @@ class Nights:
             len(r.recoveries) for r in summary.runs if r.state not in ENDED
         )
         if whole.states.keys() & {"queued", "running", "stalled"} == {"queued", "running"} and whole.done:
-            whole.remaining_s = night.started_at and (night.now - night.started_at) * (1 / whole.done - 1)
+            paused_s = max(tally.paused_s, *(run.paused_s for run in summary.runs))
+            age_s = night.started_at and night.now - night.started_at - paused_s
+            whole.remaining_s = age_s and age_s * (1 / whole.done - 1)
+        if summary.unlisted and not whole.states.keys() & {"running", "stalled"}:
+            night.waits = night.waits or summary.unlisted[0].waits_for
         night.ended_at = tally.ended_at if tally.verdicts.total() == len(ids) else None
         night.others_remaining_s, night.left_out = None, len(ids) - len(night.runs)
         return night
@@ -129,6 +134,7 @@ class Nights:
             overview([run for run in runs if run.state != "stalled"]).remaining_s,
             _rebuilds(runs),
             [_row(e.status, e.gain, left_s, now) for e, left_s in zip(seen, times_left_s(runs), strict=True)],
+            waits=_waits(runs),
         )
 
     def statuses(self, client: Client, batch: str) -> list[RunStatus]:
@@ -178,7 +184,14 @@ def _listed(ids: list[str], live: list[RunStatus], tally: Tally) -> list[str]:
 def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:
     units = {each.unit: run.units[each.unit] for each in (*run.recoveries, *run.moves)}
     gain = min((loop.steps_per_round_trip for loop in run.loops), default=None)
-    return msgspec.structs.replace(run, units=units, loops=[], notes=[]), gain or None
+    notes = run.notes[:1] if run.state == "queued" else []
+    return msgspec.structs.replace(run, units=units, loops=[], notes=notes), gain or None
+
+
+def _waits(runs: list[RunStatus]) -> str:
+    if any(run.state in ("running", "stalled") for run in runs):
+        return ""
+    return next((run.notes[0] for run in runs if run.state == "queued" and run.notes), "")
 
 
 def _row(run: RunStatus, gain: float | None, left_s: float | None, now: float) -> Row:

@@ -14,7 +14,7 @@ const total = (runs, part) => runs.reduce((sum, run) => sum + (part(run) ?? 0), 
 const sizeOf = ({ runs, left_out }) => runs.length + left_out;
 const isOver = ({ overview }) => Object.keys(overview.states).every((state) => isEnded({ state }));
 
-function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s }) {
+function finish({ now, started_at, ended_at, overview, others_remaining_s: others_s, waits }) {
   if (isOver({ overview })) {
     return figure(
       "Ended",
@@ -22,6 +22,7 @@ function finish({ now, started_at, ended_at, overview, others_remaining_s: other
       started_at && ended_at && `after ${duration(ended_at - started_at)}`,
     );
   }
+  if (waits) return figure("Forecast finish", "Queued", waits);
   const { remaining_s, states } = overview;
   if (remaining_s !== null)
     return figure("Forecast finish", moment(now + remaining_s), `in about ${duration(remaining_s)}`);
@@ -59,7 +60,7 @@ function figures(night, sheet) {
   // As in `convoy status`, steps that will never run are done.
   const doneBy = (name) =>
     total(runs, (run) => (run.state === name ? (isEnded(run) ? 1 : progress(run)) * run.steps : 0));
-  const parts = ["finished", "running", "stalled", "failed", "cancelled"].map((name) => [
+  const parts = ["finished", "running", "stalled", "queued", "failed", "cancelled"].map((name) => [
     left_out ? (isEnded({ state: name }) && (overview.states[name] ?? 0)) / sizeOf(night) : doneBy(name) / steps,
     name,
   ]);
