@@ -4,7 +4,7 @@ import json
 
 import pytest
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
-from support.lab import GAIN, U, Y
+from support.lab import GAIN, U, Y, var
 from support.waiting import find, snapshots, until
 
 from convoy.fmi.runner import continuity
@@ -16,19 +16,25 @@ LOGS = """
 """
 
 
-PURE = "R[2] += h * (1 - R[1]); for (volatile int i = 0; i < 900000; i++) {}"
+PURE = "R[2] += h * (1 - R[1]); for (volatile int i = 0; i < 200000; i++) {}"
+PACE = var("pace", 4, "input", 0)
 WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU cannot trap cpuid")
 
 
 @pytest.mark.parametrize("step", [pytest.param(PURE, marks=WATCHED), LOGS], ids=["pure", "contained"])
 def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure(lab, step):  # bug 884
-    lab.fmu("logger", [U, Y], xml={"saves": False}, step=step)
-    lab.up(hosts=2, more=SETTINGS)
-    wires = [("a.y", "b.u"), ("b.y", "a.u")]
-    run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger"}, wires, step=0.001, stop=8))
-    host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 4000)["units"]["a"]["host"]
-    until(lambda: snapshots(lab))
+    lab.fmu("logger", [U, Y, PACE], xml={"saves": False}, step=step)
+    gate = 'while (m->s.k == {0} && access("{1}/{0}", F_OK)) usleep(9999);'  # so that no death comes too late
+    gates = gate.format(4000, lab.folder) + gate.format(6000, lab.folder)
+    lab.fmu("gate", [Y], supplier="z", step=f"usleep(100); {gates}")
+    lab.up(hosts=2, more=f'{SETTINGS}\npolicy.gate.shared_paths = ["{lab.folder}"]')
+    wires = [("a.y", "b.u"), ("b.y", "a.u"), ("g.y", "a.pace")]
+    run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger", "g": "z/gate"}, wires, 0.001, 8))
+    until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
+    lab.write("4000", "")
+    host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 5000)["units"]["a"]["host"]
     lab.fleet("kill", host)
+    lab.write("6000", "")
     assert lab.columns(run) == lab.reference()
     status = lab.status(run)
     assert [each["from_step"] > 0 for each in status["recoveries"]] == [True, True]
