@@ -11,6 +11,7 @@
 3. Times within rounding of a clock's ticks move onto them. The clocks tried are the powers of ten and the column's own rate. The column must show that it was rounded: by being singles, by digits below a nanosecond, or by eight times that miss by different amounts.
 
 Different times never merge, so `10` and `10.000001` stay a jump. A logger's jitter stays, as it is too large in the earliest rows.
+The first version also moved exact clocks with odd periods, such as 27.1 µs, onto the nearest whole rate. Random clean tables showed that, and an exact clock now stays.
 
 | Option | Why not |
 | --- | --- |

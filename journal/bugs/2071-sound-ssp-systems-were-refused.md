@@ -5,7 +5,8 @@
 **Cause.** The joined map kept the second mapping's own pairs, which start from items that the output lacks. Every number for an input became a constant, and those are doubles.
 
 **Fix.** Such pairs are dropped if the model is on offer, and a large integer goes into `parameters`. Neither costs anything.
+A component that is a table was asked for a model. It is still refused, with advice that works.
 
-**What remains.** Offline the output's items are unknown, so the first refusal stays. A component that is a table is still asked for a model.
+**What remains.** Offline the output's items are unknown, so the first refusal stays.
 
 **Test.** In `tests/scenario/ssp/test_ssp.py`, by this bug's number.

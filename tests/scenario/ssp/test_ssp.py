@@ -785,3 +785,8 @@ def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path):  # 
     [plan] = resolve_all(load(tmp_path / "car.toml"), models)
     assert feed(plan, "drive_box.g").map == ((10, 20), (20, 10))
     assert unit(plan, "drive_box").parameters == {"mask": 2**53 + 1}
+
+
+def test_a_table_is_not_asked_for_a_model(tmp_path):  # bug 2071
+    with pytest.raises(Refused, match="is a table, and no model"):
+        imported(tmp_path, system(pack() + '<Component name="cycle" source="resources/wltp.csv"/>'))

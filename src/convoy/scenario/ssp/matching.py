@@ -16,6 +16,7 @@ from convoy.scenario.ssp.documents import Documents
 from convoy.scenario.ssp.structure import Element
 from convoy.text import listed, quoted, suggestion
 
+_TABLES = (".csv", ".mat")  # which OMSimulator takes as components
 _NAME_CHARACTERS = 48  # of up to 4 bytes each, which leaves room for a number
 
 
@@ -69,6 +70,11 @@ def match(
     matches, unmatched = {}, []
     taken = {CONSTANTS}
     for component in components:
+        if component.node.get("source").lower().endswith(_TABLES) and _key(component, mapping) is None:
+            raise Refused(
+                f"{component.node}: {quoted(component.name)} is a table, and no model; take it and its "
+                "connections out, and add it to the imported scenario as [tables.NAME]"
+            )
         fmus = _fmu_names(component)
         offered = next((offers[fmu] for fmu in fmus if fmu in offers), [])
         choices = (

@@ -100,6 +100,14 @@ def test_times_that_are_meant_to_miss_a_step_stay():
         assert np.array_equal(meant(np.array(times_s, "f8")), times_s), times_s[:4]
 
 
+def test_so_do_those_of_an_exact_clock_with_any_period():
+    random = np.random.default_rng(3)
+    for _ in range(1000):
+        period_s = random.integers(1, 9999) / 10.0 ** random.integers(10)
+        times_s = random.choice([0, 100, -5]) + np.delete(np.arange(random.integers(9, 500)), 4) * period_s
+        assert np.array_equal(meant(times_s), times_s)
+
+
 def durations(folder, form, seconds, cells="A2:A4"):
     book = openpyxl.Workbook()
     for row in [["time", "v"], *([each / 86400, 1] for each in seconds)]:

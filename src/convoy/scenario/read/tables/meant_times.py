@@ -26,6 +26,8 @@ def meant(times_s: _Floats) -> _Floats:
     if not len(times_s) or not np.abs(times_s).max() < 1e12:
         return times_s
     distinct, places = np.unique(times_s, return_inverse=True)
+    if _is_exact(distinct):
+        return times_s
     distinct = _without_drift(distinct)
     decimals = _as_decimals(distinct)
     found = distinct if decimals is None else decimals
@@ -42,6 +44,15 @@ def meant(times_s: _Floats) -> _Floats:
 def _harmless_s(times_s: _Floats) -> _Floats:
     """As much as `k * 0.1` is off by, which sampling allows for."""
     return np.asarray(4 * np.spacing(np.abs(times_s))).clip(min=_HARMLESS_S)
+
+
+def _is_exact(times_s: _Floats) -> bool:
+    """Whether many times keep one period, however odd, as well as doubles can. Rows may be missing."""
+    if len(times_s) < _NO_CHANCE:
+        return False
+    since_s = times_s - times_s[0]
+    ticks = np.rint(since_s / max(np.diff(times_s).min(), _HARMLESS_S))
+    return bool(np.abs(since_s - ticks * since_s[-1] / max(ticks[-1], 1)).max() <= _harmless_s(times_s).max())
 
 
 def _without_drift(times_s: _Floats) -> _Floats:
