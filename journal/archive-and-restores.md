@@ -63,6 +63,11 @@ The entry `TakenIn` needs the capability `archive-retrieval`. A `Batch` and then
 Files of rows that only deleted runs have go first, unread. To rewrite the rest takes room, so each archive holds a reserve of 2 MiB. No new batch is written until that is back.
 We rejected removing a shared file from the full archive first, as other runs would then have one copy. A deletion's new files may go to one archive alone. The others keep their old files until they have the new.
 
+## What we got wrong
+
+- The mark first named only the homes of the directory's members. Two of 60 seeds of `sim.archive` wrote all of those off, and left strangers. It now names up to 12, by site and then by machine.
+- A broker kept serving the end that it had last seen of a run, after the archive had given a fuller one. It now asks the archive about every sealed run.
+
 ## Costs
 
 - One broker lists `owner/` every 2 s, and all of them together about as often again: some 90,000 requests a day for each bucket. Each round of work and each delete add one.

@@ -72,6 +72,8 @@ def test_results_reports_comparisons_and_reruns_come_from_either_archive_and_del
             assert client.request(rq.GetJob(runs[0].id)).job.shared and report.runs[0].checks
             until(lambda: not any(each.logs for each in client.request(rq.GetBrokers()).brokers), 90)
             until(lambda: client.batches()[0].is_archived, 90)
+            assert sorted(bucket.folders()) == [batch, "owner"]
+            assert "may now change" in night.convoy("broker", "claim-archive", "--profile", operator).stdout
             name, cells = read_as_documented(folder / batch, 2)
             shutil.rmtree(folder / batch)
             assert client.result(runs[1]).table()[name].to_numpy().tobytes() == cells

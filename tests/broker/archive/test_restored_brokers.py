@@ -13,6 +13,7 @@ from support.restores import back_up, cut, reboot
 
 from convoy.broker.base.tasks import Future
 from convoy.broker.upkeep.ownership import home
+from convoy.log.model import DIRECTORY
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.verdicts import Judgement
@@ -140,7 +141,7 @@ def test_a_restore_that_nobody_notices_does_not_undo_a_keep():
     cluster.run(1)
     backups, before = back_up(cluster), cluster.stores[0].files()
     cluster.demand(rq.Keep(batch_of(runs)))
-    cluster.run(5)
+    cluster.run(0.5)
     cut(cluster, cluster.hosts)
     cluster.restore(backups)
     cluster.run(60)
@@ -158,6 +159,18 @@ def test_brokers_that_were_restored_elsewhere_claim_the_archive_and_shut_the_old
     new.demand(rq.Delete(batch_of(second)))
     new.until(lambda: not new.stores[0].list(batch_of(second)))
     assert new.rows(first[0]) == ROWS and "claim-archive" in trouble(old)
+
+
+def test_any_broker_that_survives_a_write_off_keeps_the_archive_for_its_cluster():
+    cluster = ArchivingCluster(brokers=6)
+    runs, lost = archived(cluster, [ring(1)]), list(cluster["b1"].logs.members(DIRECTORY))
+    for name in lost:
+        cluster[name].kill()
+    cluster.run(8)
+    cluster.demand(admin.Override(lost, True), who=OPERATOR)
+    cluster.run(10)
+    cluster.demand(rq.Delete(batch_of(runs)))
+    cluster.until(lambda: not cluster.stores[0].files())
 
 
 def test_a_home_is_one_clusters_folder_however_it_is_reached(tmp_path):

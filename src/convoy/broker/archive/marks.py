@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 FOLDER = "owner"
-MOST_HOMES = 8  # a file's name has at most 255 bytes
+MOST_HOMES = 12  # a file's name has at most 255 bytes
 
 _NAME = re.compile(r"mark-(\d+)-(\d+)-(\d+)-(\w*)-(\w*)-(\w+)-([\w.]+)", re.ASCII)
 

@@ -41,7 +41,7 @@ class Intake:
 
     async def review(self) -> None:
         cluster, ownership = self._cluster, self._ownership
-        if not (ownership.is_keeper and is_settled(cluster)):
+        if not (cluster.archive.stores.all and ownership.is_keeper and is_settled(cluster)):
             self.trouble, self._seen = "", None
             return
         if (now := (cluster.logs.overrides, ownership.era, ownership.access)) != self._seen:

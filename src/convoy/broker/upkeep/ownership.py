@@ -6,6 +6,7 @@ entries of the directory, or has needed an override. The owner's mark names all 
 
 import hashlib
 import logging
+import math
 import socket
 from contextlib import suppress
 from pathlib import Path
@@ -21,7 +22,8 @@ from convoy.text import listed
 
 log = logging.getLogger(__name__)
 
-PERIOD_S = 2.0
+PERIOD_S = 0.25  # so soon after a `keep`, a backup from before it is shut out
+_LOOK_S = 2.0
 _BID_S = 7.0  # in which an owner that is still running refuses a bid
 
 _Right = Literal["owner", "unmarked", "heir", "stranger", "empty"]
@@ -68,6 +70,7 @@ class Ownership:
         self._cluster = cluster
         self._stores = cluster.archive.stores
         self._random = random
+        self._looked_at, self._looked_s = START, -math.inf
         self._bids_s: dict[tuple[str, str], float] = {}  # by archive and era: when this broker made it
 
     @property
@@ -87,7 +90,10 @@ class Ownership:
         return self.access
 
     async def review(self) -> None:
-        if self.is_keeper and is_settled(self._cluster):
+        position, now_s = self._cluster.directory_log.results_position, self._cluster.tasks.now_s
+        is_due = position != self._looked_at or now_s >= self._looked_s + _LOOK_S
+        if self._stores.all and is_due and self.is_keeper and is_settled(self._cluster):
+            self._looked_at, self._looked_s = position, now_s
             for name, (right, listing) in (await self._look()).items():
                 with suppress(Unavailable):
                     await self._keep(name, right, listing)
@@ -166,25 +172,31 @@ class Ownership:
     async def _mark(self, name: str, listing: set[str], takes_over: bool = False) -> None:
         """The last mark of each earlier term stays, so that no era takes over twice."""
         cluster, found = self._cluster, marks.among(listing)
-        position, beats = cluster.directory_log.results_position, cluster.peers.beats
+        position = cluster.directory_log.results_position
         digest = self._entry_digest(position)
         if not is_settled(cluster) or (position != START and not digest):
             raise Unavailable("the directory cannot be read now")
         if not takes_over and self._right(listing) in _TROUBLES:  # an override has come since the look
             return
         old = found[-1] if found else Mark(1, 0, 0, "", "", f"{self._random.getrandbits(32):08x}", ())
-        members = cluster.logs.members(DIRECTORY)
-        homes = sorted({self.home, *(beats[each].home for each in members if each in beats)} - {""})
-        if not (takes_over or (members and beats.keys() >= set(members))):
-            homes += (each for each in old.homes if each not in homes)
-        kept = tuple(sorted(homes[: marks.MOST_HOMES]))
-        new = Mark(old.term + takes_over, *position, digest, self.era, old.archive_id, kept)
+        homes = self._homes(() if takes_over else old.homes)
+        new = Mark(old.term + takes_over, *position, digest, self.era, old.archive_id, homes)
         if new not in found:
             await self._put(name, new.file)
         outdated = [each.file for each in found if each.term == new.term and each != new]
         await self._stores.delete(name, marks.FOLDER, outdated)
         if takes_over:
             log.warning("these brokers have taken over the archive %s", name)
+
+    def _homes(self, old: tuple[str, ...]) -> tuple[str, ...]:
+        """One broker's of each site, then of each machine, so that whatever survives a loss is among them."""
+        brokers, beats = self._cluster.directory.staying(), self._cluster.peers.beats
+        up = {beats[name].home: where for name, where in sorted(brokers.items()) if name in beats}
+        by_site = {where.site: home for home, where in up.items()}
+        by_machine = {where.machine: home for home, where in up.items()}
+        of_absent = () if beats.keys() >= brokers.keys() else old
+        homes = dict.fromkeys([self.home, *by_site.values(), *by_machine.values(), *of_absent, *up])
+        return tuple(sorted([home for home in homes if home][: marks.MOST_HOMES]))
 
     async def _put(self, name: str, file: str) -> None:
         await self._stores.put(name, marks.FOLDER, file, b"", may_use_reserve=True)

@@ -159,13 +159,13 @@ class Retriever:
             return False
         # Logs that lack nothing are dropped only for files that every archive has been shown to hold.
         as_it_is = [file for file, own in versions.items() if own == best != held and not from_logs][:1]
+        if not as_it_is and (folder.error or access.trouble):
+            raise folder.error or Unavailable(access.trouble)
         if damaged := await self._damaged(folder, as_it_is or others, sound):
             return await self._choose(folder, access, seal, sound - damaged)
         if as_it_is:
             await _adopt(cluster, as_it_is[0], folder.indexes[as_it_is[0]], seal)
             return True
-        if folder.error or access.trouble:
-            raise folder.error or Unavailable(access.trouble)
         taken = {number: folder.indexes[file] for number, file in sources.items()}
         batch = self._directory.undeleted(folder.batch)
         ended_at = cluster.unix_s() if from_logs else max(each.ended_at for each in taken.values())
