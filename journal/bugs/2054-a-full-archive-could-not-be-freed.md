@@ -8,6 +8,6 @@
 
 **Fix.** Files that hold only deleted runs' rows go first. The new files may use [a reserve](../archive-and-restores.md#room-and-damage), or go to another archive alone.
 
-**Cost.** 2 MiB in each archive, from its next new batch on.
+**Cost.** 2 MiB in each archive. One that is already full at the upgrade has no reserve until something is freed.
 
 **Tests.** `test_a_full_archive_is_freed` and the next in `tests/broker/archive/test_failing_archives.py`.

@@ -127,6 +127,7 @@ def test_a_forgotten_batch_outlasts_an_archive_that_looks_empty_for_a_while():
     cluster = ArchivingCluster()
     runs, backups, [store] = cluster.submit([ring(5)]), back_up(cluster), cluster.stores
     await_archiving(cluster)
+    cluster.run(1)  # for the seal's receipt to reach the hosts, by which the restore shows
     objects, store.objects = store.objects, {}
     reboot(cluster, list(backups), backups)
     cluster["b1"].logs.delete(runs[0])

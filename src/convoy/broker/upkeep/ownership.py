@@ -164,6 +164,8 @@ class Ownership:
                 await self._mark(name, listing, takes_over=True)
         elif right not in _TROUBLES:
             await self._mark(name, listing)
+            if right == "unmarked":
+                await self._stores.keep_reserve(name)
             for bid in sorted(file for file in listing if file.startswith(marks.bid(""))):
                 if bid != marks.bid(self.era) and marks.refusal(bid) not in listing:
                     log.warning("a copy of this cluster has tried to take over %s", name)
