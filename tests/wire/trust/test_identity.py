@@ -129,11 +129,12 @@ async def test_a_stranger_cannot_stay_by_making_noise(keys, monkeypatch):
         assert transport.is_disconnected
 
 
+@pytest.mark.parametrize("other", [6, 99])  # builds between 0.5.0 and 0.6.0 gave 6 other meanings
 @on_uvloop
-async def test_another_protocol_is_refused_with_both_numbers(keys, monkeypatch):
-    monkeypatch.setattr(dialer, "PROTOCOL", 99)
+async def test_another_protocol_is_refused_with_both_numbers(keys, monkeypatch, other):
+    monkeypatch.setattr(dialer, "PROTOCOL", other)
     async with broker(keys) as server:
-        with pytest.raises(Denied, match=f"speaks protocol {handshake.PROTOCOL} and this program speaks 99"):
+        with pytest.raises(Denied, match=f"protocol {handshake.PROTOCOL} and this program speaks {other}"):
             await connect(server, keys.issue("host", "voltcell-1"))
 
 

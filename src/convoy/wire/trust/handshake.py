@@ -15,7 +15,7 @@ from msgspec import Struct, msgpack
 
 from convoy.capabilities import Software
 
-PROTOCOL = 6  # for good: it grows only by addition, as `convoy.capabilities` says
+PROTOCOL = 7  # for good: it grows only by addition, as `convoy.capabilities` says
 PROTOCOL_HEADER = "Convoy-Protocol"
 PATH = "/link?"
 NONCE_BYTES = 16
