@@ -24,10 +24,10 @@ WATCHED = pytest.mark.skipif(not continuity.can_trap_cpuid(), reason="this CPU c
 @pytest.mark.parametrize("step", [pytest.param(PURE, marks=WATCHED), LOGS], ids=["pure", "contained"])
 def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure(lab, step):  # bug 884
     lab.fmu("logger", [U, Y, PACE], xml={"saves": False}, step=step)
-    gate = 'while (m->s.k == {0} && access("{1}/{0}", F_OK)) usleep(9999);'  # so that no death comes too late
+    gate = 'if (m->s.k >= {0} && access("{1}/{0}", F_OK)) usleep(99999);'  # so that no death comes too late
     gates = gate.format(4000, lab.folder) + gate.format(6000, lab.folder)
     lab.fmu("gate", [Y], supplier="z", step=f"usleep(100); {gates}")
-    lab.up(hosts=2, more=f'{SETTINGS}\npolicy.gate.shared_paths = ["{lab.folder}"]')
+    lab.up(hosts=2, more=f'{SETTINGS}\npolicy.logger.seats = 16\npolicy.gate.shared_paths = ["{lab.folder}"]')
     wires = [("a.y", "b.u"), ("b.y", "a.u"), ("g.y", "a.pace")]
     run = lab.submit(lab.scenario("run", {"a": "logger", "b": "logger", "g": "z/gate"}, wires, 0.001, 8))
     until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
