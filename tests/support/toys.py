@@ -204,6 +204,8 @@ class ToyModel(msgspec.Struct):
     is_contained: bool
     is_pure: bool = False
     access: Access = Access()
+    own_process: None = None
+    guarded_text: tuple = ()
 
 
 class ToyGroup:

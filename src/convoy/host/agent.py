@@ -6,6 +6,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from convoy.fmi.run import leave
 from convoy.host.admission.shedding import Shedding
 from convoy.host.base.io_interface import Shell
 from convoy.host.copy import HostedCopy
@@ -17,7 +18,6 @@ from convoy.host.owner.config import HostConfig, chosen
 from convoy.host.snapshots import sample
 from convoy.host.snapshots.schedule import take_due
 from convoy.scenario.model.interface import SCOUT_DIFFERS, SCOUTS_LOST
-from convoy.scenario.model.plan import UnitSpec
 from convoy.wire.messages.access_policy import Statement
 from convoy.wire.messages.hosting import MOST_STUCK, Brokers, Elsewhere, Load, Offer, Pulse, Stuck
 from convoy.wire.messages.receipts import Receipt
@@ -119,8 +119,12 @@ class Agent(Hosting):
         for hosted in list(self.copies.values()):
             place, master = hosted.place, hosted.master
             hosted.follow_policy()
-            outdated = any(self._is_outdated(unit, before) for unit in place.spec.units)
-            if outdated or self.library.refusal(place.customer, place.spec, Counter(), has_started=True):
+            policies = (self.config.policy_of(unit.model) for unit in place.spec.units)
+            if loses_images := hosted.has_images and any(each.images is False for each in policies):
+                self._forget(place.run, place.group)
+                hosted.snapshotting.forget()
+            refusal = self.library.refusal(place.customer, place.spec, Counter(), has_started=True)
+            if loses_images or refusal or self._is_outdated(hosted, before):
                 self.evict(hosted)
                 if master:
                     self.shell.send(master, Lost(place.copy))
@@ -132,14 +136,18 @@ class Agent(Hosting):
         self.seats.recount([*starting, *(hosted.place for hosted in self.copies.values())], waiting)
         self._review_due = True
 
-    def _is_outdated(self, unit: UnitSpec, before: HostConfig) -> bool:
-        """Whether it was started with a leave that has been taken back, so that it must be rebuilt."""
-        model, now = unit.model, self.config
-        then_rules, now_rules = before.rules_of(model), now.rules_of(model)
-        return (chosen(before.exact_state, model) and not chosen(now.exact_state, model)) or any(
-            then_rules.opens_path(feed.variable) and not now_rules.opens_path(feed.variable)
-            for feed in unit.feeds
+    def _is_outdated(self, hosted: HostedCopy, before: HostConfig) -> bool:
+        """Whether it would now be started otherwise, and so must be rebuilt. Legal unless it is refused."""
+        units = hosted.place.spec.units
+        models = [self.library.model(unit.model, unit.sha256, hosted.place.customer) for unit in units]
+        return hosted.leaves != list(map(leave.of, units, models)) or any(
+            chosen(before.exact_state, unit.model) and not chosen(self.config.exact_state, unit.model)
+            for unit in units
         )
+
+    def _forget(self, run: str, group: int) -> None:
+        for series in run, sample.series_of(run):
+            self.shell.forget(series, group)
 
     def connected(self, broker: str) -> None:
         self.disconnected(broker)
@@ -205,8 +213,7 @@ class Agent(Hosting):
             case Detach() | Release():
                 self._let_go(broker, message)
             case Forget():
-                for series in message.run, sample.series_of(message.run):
-                    self.shell.forget(series, message.group)
+                self._forget(message.run, message.group)
             case Receipt():
                 self.receipts.keep(message)
             case Brokers() | Elsewhere():

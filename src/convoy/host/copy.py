@@ -1,5 +1,6 @@
 """One copy on a host, from Start until it is released or lost."""
 
+import os
 import signal
 from collections.abc import Callable
 from functools import partial
@@ -10,6 +11,8 @@ from msgspec.structs import replace
 
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.symbols import UNBOUND_STATUS
+from convoy.fmi.run import leave
+from convoy.fmi.sandbox import trouble
 from convoy.host.admission.shedding import Burden
 from convoy.host.admission.turns import Gate, Turns
 from convoy.host.base.io_interface import DISK_FULL, Shell
@@ -100,6 +103,8 @@ class HostedCopy:
         self.epoch = place.epoch
         config = agent.config
         may_use_runner = not start.is_open and (start.beginning is None or start.beginning.may_use_runner)
+        may_use_runner &= not any(map(leave.runner_obstacle, models))  # their probes may be older than that
+        self.leaves = list(map(leave.of, place.spec.units, models))
         self.has_images = may_use_runner and all(model.is_contained for model in models)
         if not self.has_images:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
@@ -363,6 +368,8 @@ class HostedCopy:
             self._lose("unknown", "the workers' parent process died, or could not start another")
         elif exit_code == DISK_FULL:
             self._lose("disk_full", "the disk had no room for the worker's files")
+        elif error := trouble.error_of(exit_code):
+            self._lose("unknown", f"this machine failed a call of the worker: {os.strerror(error)}")
         elif exit_code == UNBOUND_STATUS:
             self._lose("unbound", "the loader refused its model")
         elif exit_code < 0:

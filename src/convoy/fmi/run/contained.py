@@ -8,7 +8,7 @@ import msgspec
 
 from convoy.errors import Refused
 from convoy.fmi.package.model import Model
-from convoy.fmi.run import state
+from convoy.fmi.run import leave, state
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.homes import InRunner
 from convoy.fmi.runner import image
@@ -21,16 +21,11 @@ from convoy.scenario.semantics.initialisation import Care
 
 def obstacle(model: Model) -> str | None:
     """Why it is not even tried in a runner."""
-    if not model.access.images:
-        return "its policy says `images = false`"
     if is_python_model(Path(model.folder, "resources")):
         return "it runs in Python"
     if model.binary.is_for_windows:
         return model.own_process
-    if model.own_process and model.access.shared_paths:
-        # It may write there only as it is terminated, when it is too late to start it again.
-        return "its policy has `shared_paths`"
-    return None
+    return leave.runner_obstacle(model)
 
 
 class _Note(msgspec.Struct, array_like=True):
@@ -59,6 +54,8 @@ class ContainedGroup(Group):
         is_bare: bool = False,
     ) -> None:
         """A bare one has its files laid out, but loads no model. It can only `restore`."""
+        guarded = list(map(leave.guarded_inputs, spec.units, models))
+        self._identity = state.identity(spec) + msgspec.msgpack.encode(guarded)
         self._progress_fd = -1 if progress_fd is None else progress_fd
         is_watched = all(model.is_pure for model in models)
         self._home = InRunner(work_dir, self._progress_fd, is_watched, is_bare)
@@ -79,7 +76,7 @@ class ContainedGroup(Group):
 
     def save(self, path: Path) -> int:
         try:
-            note = _Note(state.identity(self._spec), self.step, self.input_sum, self.memory_note)
+            note = _Note(self._identity, self.step, self.input_sum, self.memory_note)
             note.memory_sum = None if self.purity_problem else self._home.memory_sum()
             self._home.write_image(msgspec.msgpack.encode(note), path)
         except NoImage as error:
@@ -89,8 +86,8 @@ class ContainedGroup(Group):
     def restore(self, path: Path) -> None:
         contents = image.read(path)
         note = msgspec.msgpack.decode(contents.note, type=_Note)
-        if note.identity != state.identity(self._spec):
-            raise Refused(f"{path}: this is not an image of this group")
+        if note.identity != self._identity:
+            raise Refused(f"{path}: this is not an image of this group under its present `paths`")
         self._scouts.drop()
         self._home.restore(path, contents)
         if not self.purity_problem and (note.memory_sum is None or note.memory_sum != self.memory_sum()):

@@ -19,9 +19,8 @@ from convoy.host.base import checked_file
 from convoy.host.base.replay_files import PATIENCE_S, QUESTION, REPLAYS, page_file
 from convoy.host.commands import replay_process
 from convoy.host.models import unpacked
-from convoy.host.models.library import TEXT_BYTES
 from convoy.host.owner import access_log, policy, status_file
-from convoy.host.owner.config import HostConfig
+from convoy.host.owner.config import TEXT_BYTES, HostConfig
 from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.sized_variables import inlets
 from convoy.text import printable, quoted

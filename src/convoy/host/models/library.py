@@ -23,7 +23,7 @@ from convoy.host.models.schedule import Schedule
 from convoy.host.models.unpacked import Answer, ModelStore, Order, Prepared
 from convoy.host.models.vault_sync import Build, VaultSync
 from convoy.host.models.version import Stamp, Version
-from convoy.host.owner.config import HostConfig
+from convoy.host.owner.config import TEXT_BYTES, HostConfig
 from convoy.text import printable, suggestion
 from convoy.vault.access import in_thread
 from convoy.wire.link.background import Background
@@ -33,7 +33,6 @@ from convoy.wire.messages.unoffered import PREPARING
 logger = logging.getLogger(__name__)
 
 HANG_TIMEOUT_S = 60.0
-TEXT_BYTES = 256
 FOLDER = "models/"  # stands for all of them in `problems`
 _LONGEST_RETRY_S = 600  # a licence server may have come right
 _LONGEST_PASSING_RETRY_S = 10  # after a fault of the disk, or a shortage

@@ -30,6 +30,7 @@ Cores = Annotated[float, Meta(ge=0.001, le=1e12)]
 Count = Annotated[int, Meta(ge=0, le=1 << 32)]
 Choice = bool | Names  # all models, none, or those named
 
+TEXT_BYTES = 256
 _MOST_FORWARDED = 256
 _HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
 _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
@@ -111,6 +112,7 @@ class Rules(Struct, frozen=True):
 
     terms: tuple[Terms, ...]
     host_seats: int | None = None
+    text_bytes: int = MOST_TEXT_BYTES
 
     @property
     def seats(self) -> int | None:
@@ -284,7 +286,8 @@ class HostConfig(Struct, kw_only=True, dict=True):
         return {}
 
     def rules_of(self, model: str) -> Rules:
-        return Rules((self.terms_of(model), *self.elsewhere.get(model, ())), self.policy_of(model).host_seats)
+        terms, own = (self.terms_of(model), *self.elsewhere.get(model, ())), self.policy_of(model)
+        return Rules(terms, own.host_seats, own.text_bytes or TEXT_BYTES)
 
     def may_scout(self, model: str) -> bool:
         return chosen(self.scouts, model) and all(each.scouts for each in self.elsewhere.get(model, ()))

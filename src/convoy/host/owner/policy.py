@@ -55,7 +55,7 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
     if len({unit.name for unit in spec.units}) != len(spec.units):
         raise Refused("two units have the same name")
     for unit, interface in zip(spec.units, interfaces, strict=True):
-        _require_room(unit, interface)
+        _require_room(unit, interface, policies[unit.model])
     interfaces = [
         sized_variables.fitted(i, u.parameters, u.may_end, u.text_cells)
         for u, i in zip(spec.units, interfaces, strict=True)
@@ -96,11 +96,11 @@ def check(spec: GroupSpec, interfaces: Sequence[Interface], policies: Mapping[st
                 raise Refused(f"{unit.name}: parameter {quoted(variable.name)}: {error}") from None
 
 
-def _require_room(unit: UnitSpec, interface: Interface) -> None:
+def _require_room(unit: UnitSpec, interface: Interface, policy: Rules) -> None:
     """A run keeps the room for texts that it was planned with, unless its signals may no longer have it."""
     if unit.text_cells and not 1 < unit.text_cells <= text_cells(sized_variables.MOST_TEXT_BYTES):
         raise Refused(f"{unit.name}: its room for texts is malformed")
-    if unit.text_cells > sized_variables.text_cells(interface):
+    if unit.text_cells > min(sized_variables.text_cells(interface), text_cells(policy.text_bytes)):
         used = {*unit.outputs, *(feed.variable for feed in unit.feeds)}
         if any(
             v.name in used and sized_variables.holds_text(v)

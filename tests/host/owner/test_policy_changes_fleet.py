@@ -1,0 +1,165 @@
+"""Each setting of a supplier's policy holds for units that are running, or are restored (bugs 2041, 2042)."""
+
+import json
+import select
+import socket
+import tomllib
+
+import pytest
+import tomli_w
+from fmi.runner.conftest import _where_runners_work  # noqa: F401
+from support.lab import GAIN, Y, var
+from support.waiting import find, snapshots, until
+
+from convoy.fmi.sandbox import namespaces
+
+WORK = "for (volatile int i = 0; i < 150000; i++) {} R[2]++;"
+TEXT_IN, TEXT_OUT = var("file", 5, "input", 0, "String"), var("file", 5, "output", kind="String")
+SETS_TEXT = "int fmi2SetString(Model *m, unsigned *r, size_t n, char **x) { return 0; }"
+needs_namespaces = pytest.mark.skipif(bool(namespaces.refusal()), reason="namespaces are refused here")
+
+
+def change(lab, **settings):
+    """Gives the settings that undo it. None leaves a key out."""
+    for path in lab.dir.glob("nodes/s-*/host.toml"):
+        document = tomllib.loads(path.read_text())
+        before = document["defaults"]
+        document["defaults"] = {key: value for key, value in (before | settings).items() if value is not None}
+        path.with_suffix(".new").write_text(tomli_w.dumps(document))
+        path.with_suffix(".new").replace(path)
+    return {key: before.get(key) for key in settings}
+
+
+def endless_run(lab, more=""):
+    lab.up(more=f"recovery_target_s = 1\n{more}")
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=5_000_000))
+    goes_on(lab, run)
+    return run
+
+
+def goes_on(lab, run):
+    step = lab.status(run)["saved_step"] or 0
+    status = lab.wait(run, lambda now: now["state"] == "running" and (now["saved_step"] or 0) > step)
+    assert status["state"] == "running"
+
+
+def is_rebuilt(lab, run):
+    assert lab.wait(run, lambda now: now["recoveries"], 60)["recoveries"]
+    goes_on(lab, run)
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [{"customers": []}, {"parameters": []}, {"outputs": ["file"]}, {"text_bytes": 8}, {"seats": 0},
+     {"instances": 0}, {"host_seats": 0}],
+    ids=lambda setting: next(iter(setting)),
+)  # fmt: skip
+def test_a_run_that_is_forbidden_stalls_until_that_is_undone(lab, setting):
+    lab.fmu("m", [Y, GAIN, TEXT_OUT], step=WORK)
+    run = endless_run(lab)
+    undo = change(lab, **setting)
+    assert lab.wait(run, lambda now: now["state"] != "running", 60)["state"] in ("stalled", "queued")
+    change(lab, **undo)
+    is_rebuilt(lab, run)
+
+
+def test_no_image_is_taken_or_kept_after_images_false(lab):
+    lab.fmu("m", [Y, GAIN], step=WORK)
+    run = endless_run(lab)
+    until(lambda: snapshots(lab))
+    change(lab, images=False)
+    is_rebuilt(lab, run)
+    until(lambda: not snapshots(lab))
+    step = lab.status(run)["saved_step"]
+    lab.wait(run, lambda now: snapshots(lab) or now["saved_step"] > 2 * step)
+    assert not snapshots(lab)
+
+
+@pytest.mark.parametrize(("before", "after", "state"), [(["file"], [], "failed"), ([], ["file"], "finished")])
+def test_paths_hold_in_a_unit_that_has_an_image(lab, before, after, state):
+    gate = lab.folder / "gate"
+    names = f"""usleep(100); /* so that the rows so far leave it */
+        if (t == 9000) {{ while (access("{gate}", 0)) usleep(9999); strcpy(m->text, "/a"); }}"""
+    lab.fmu("namer", [TEXT_OUT], step=names)
+    lab.fmu("m", [TEXT_IN, Y], top=SETS_TEXT, step=WORK)
+    policy = f'policy.namer = {{ shared_paths = ["{lab.folder}"], hang_timeout_s = 600 }}'
+    lab.up(more=f"recovery_target_s = 1\ndefaults.paths = {before}\n{policy}")
+    run = lab.submit(lab.scenario("run", {"a": "namer", "b": "m"}, [("a.file", "b.file")], step=1, stop=9009))
+    until(lambda: snapshots(lab))
+    lab.wait(run, lambda now: (now["saved_step"] or 0) > 8000)
+    change(lab, paths=after)
+    lab.wait(run, lambda now: now["recoveries"], 60)
+    gate.touch()
+    status = lab.wait(run)
+    assert status["state"] == state
+    assert state == "finished" or "could name a file" in status["error"]
+
+
+def test_a_run_that_has_used_a_path_stalls_while_that_is_withdrawn(lab):
+    lab.fmu("namer", [TEXT_OUT], step=f'strcpy(m->text, "/a"); {WORK}')
+    lab.fmu("m", [TEXT_IN, Y], top=SETS_TEXT, step=WORK)
+    lab.up(more='recovery_target_s = 1\ndefaults.paths = ["file"]\npolicy.namer.images = false')
+    run = lab.submit(
+        lab.scenario("run", {"a": "namer", "b": "m"}, [("a.file", "b.file")], step=1, stop=10**6)
+    )
+    until(lambda: snapshots(lab))
+    goes_on(lab, run)
+    undo = change(lab, paths=None)
+    assert lab.wait(run, lambda now: now["state"] != "running", 60)["state"] == "stalled"
+    change(lab, **undo)
+    is_rebuilt(lab, run)
+    before = set(snapshots(lab))
+    until(lambda: set(snapshots(lab)) - before)  # its build is not blamed for the image that was refused
+
+
+@needs_namespaces
+@pytest.mark.parametrize("key", ["shared_paths", "forward", "network"])
+def test_a_running_unit_loses_what_it_could_reach(lab, key):
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
+        port, mark = server.getsockname()[1], lab.folder / "mark"
+        calls = f"""struct sockaddr_in to = {{AF_INET, htons({port}), htonl(INADDR_LOOPBACK)}};
+            int fd = socket(AF_INET, SOCK_DGRAM, 0); sendto(fd, "", 1, 0, &to, sizeof to); close(fd);"""
+        deed, value = {
+            "shared_paths": (f'close(creat("{mark}", 0600));', [str(lab.folder)]),
+            "forward": (calls, [f"localhost:{port}"]),
+            "network": (calls, "host"),
+        }[key]
+
+        def was_reached():
+            found = mark.exists()
+            mark.unlink(missing_ok=True)
+            while select.select([server], [], [], 0)[0]:
+                found = server.recv(1)
+            return found
+
+        lab.fmu("m", [Y, GAIN], top="#include <arpa/inet.h>", step=f"if (R[3] > 1) usleep(9999); {deed}")
+        run = endless_run(lab, f"defaults.{key} = {value!r}")
+        was_reached()  # by its probe
+        until(was_reached)
+        change(lab, **{key: None} | {"network": "own"})
+        is_rebuilt(lab, run)
+        was_reached()
+        goes_on(lab, run)
+        assert not was_reached()
+
+
+def test_a_lower_hang_timeout_holds_for_a_step_under_way(lab):
+    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t == 5) pause(); else usleep(R[3] > 1 ? 30000 : 0);")
+    lab.up(more="defaults.hang_timeout_s = 3600")
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9))
+    lab.wait(run, lambda now: now["saved_step"] is not None)
+    change(lab, hang_timeout_s=1)
+    assert lab.wait(run)["state"] == "failed"
+
+
+def test_a_run_under_way_is_computed_twice_once_compute_once_is_withdrawn(lab):
+    lab.fmu("m", [Y], step=f"if (t > 1000) usleep(1000); {WORK}")
+    lab.up(hosts=2, more="defaults.compute_once = true")
+    run = lab.submit(lab.scenario("run", {"a": "m"}, step=1, stop=9000))
+    lab.wait(run, lambda now: now["saved_step"])
+    change(lab, compute_once=False)
+    assert lab.wait(run)["state"] == "finished"
+    entries = [json.loads(line) for file in find(lab.dir, "*-s-?.jsonl") for line in file.open()]
+    *_, second_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")
+    assert second_s > first_s / 4
