@@ -183,7 +183,16 @@ class Verdicts:
         kept = msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
         for check in () if case.plots else kept.checks:
             check.plot = None
+        if (kept.checks or kept.figures) and await self._judge_of(case.run, kept) < JUDGE_VERSION:
+            return _withdrawn(kept)
         return kept
+
+    async def _judge_of(self, run: str, kept: Judgement) -> int:
+        """The oldest version that an archived judgement may be from."""
+        if kept.judge:
+            return kept.judge
+        job = msgpack.decode(await self._cluster.archive.member("job", run), type=Job)
+        return int(job.plan.edition >= _FIRST_JUDGES_EDITION)
 
     async def follow(self) -> None:
         """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""
