@@ -74,7 +74,8 @@ def test_a_restored_copys_own_warnings_do_not_count():
     )
 
 
-def test_a_takeover_between_a_count_and_its_rows_counts_no_step_twice():
+@pytest.mark.parametrize("cancels_after_s", [None, 0, 0.3, 0.6])  # bug 2037
+def test_a_takeover_between_a_count_and_its_rows_counts_just_the_saved_steps(cancels_after_s):
     world, scenario = world_of(), toys.ring(SUPPLIERS, 100)
     log = world.submit(scenario, scouts=False)
     world.until(lambda: log.status().saved_step >= 30 and log.saved == len(log.records))
@@ -84,8 +85,14 @@ def test_a_takeover_between_a_count_and_its_rows_counts_no_step_twice():
     log.saved = len(log.records)
     assert log.records[-1][0] == Kind.WARNINGS
     world.fail_over()
+    assert log.status().warnings == expected(scenario, log.status().saved_step)
+    if cancels_after_s is not None:
+        world.run(cancels_after_s)
+        world.fail_over()
+        world.masters.cancel(log.job.id, world.now_s)
     world.finish()
-    assert log.status().warnings == expected(scenario, 100)
+    assert (log.status().saved_step == 100) == (cancels_after_s is None)
+    assert log.status().warnings == expected(scenario, log.status().saved_step)
 
 
 def test_steps_that_were_taken_past_another_units_failure_do_not_count():

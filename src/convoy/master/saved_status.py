@@ -11,7 +11,7 @@ def fill_from_log(status: RunStatus, log: RunLog, saved_step: int, unix_s: float
     status.saved_step = status.computed_step = saved_step
     if record.confirmed_step is not None and record.confirmed_step < saved_step:
         status.confirmed_step = record.confirmed_step
-    status.note_warnings(saved_warnings(log).units)
+    status.note_warnings(saved_warnings(log, saved_step).units)
     status.started_at, status.paused_s = record.started_at, record.paused_s(unix_s)
     status.recoveries, status.moves = record.recoveries, record.moves
     status.notes += record.notes

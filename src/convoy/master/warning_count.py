@@ -21,23 +21,29 @@ class WarningsRecord(Struct):
 
     last_step: int = 0
     units: dict[str, Warnings] = {}
+    before: dict[str, Warnings] | None = None  # the counts without those rows
 
 
-def saved_warnings(log: RunLog) -> WarningsRecord:
+def saved_warnings(log: RunLog, saved_step: int) -> WarningsRecord:
     """Raises Unreadable."""
-    record = log.last(Kind.WARNINGS)
-    return msgspec.msgpack.decode(record[1], type=WarningsRecord) if record else WarningsRecord()
+    last = log.last(Kind.WARNINGS)
+    record = msgspec.msgpack.decode(last[1], type=WarningsRecord) if last else WarningsRecord()
+    if record.last_step > saved_step and record.before is not None:
+        return WarningsRecord(saved_step, record.before)
+    return record
 
 
 class WarningCount:
     """One run's counts, and the warnings of the steps that are not released yet."""
 
     def __init__(self, plan: Plan, log: RunLog, saved_step: int) -> None:
-        saved = saved_warnings(log)
+        saved = saved_warnings(log, saved_step)
+        self._mark, _ = log.last(Kind.WARNINGS) or (-1, b"")
+        self._is_ahead = self._mark > saved_step  # so that record must be replaced before rows reach it
         self.written = self._units = saved.units  # neither is changed in place
         self._plan = plan
         self._log = log
-        self._last_step = max(saved.last_step, saved_step)
+        self._last_step = max(saved.last_step, saved_step, 0)
         self._groups = [WarnedSteps(self._last_step + 1) for _ in plan.groups]
 
     def note_beginnings(self, beginnings: list[Beginning]) -> None:
@@ -63,7 +69,8 @@ class WarningCount:
                     before = units.get(name, Warnings(0, first + lowest))
                     units[name] = Warnings(before.steps + bits.bit_count(), before.first_step)
                 steps.keep(last_step + 1)
-        if units != self.written:
+        if units != self.written or self._is_ahead:
+            earlier, self._mark, self._is_ahead = self.written, max(self._mark, self._last_step), False
             self.written = self._units = {name: units[name] for name in self._plan.units if name in units}
-            record = WarningsRecord(self._last_step, self.written)
-            self._log.append(Kind.WARNINGS, self._last_step, msgspec.msgpack.encode(record))
+            record = WarningsRecord(self._last_step, self.written, earlier)
+            self._log.append(Kind.WARNINGS, self._mark, msgspec.msgpack.encode(record))
