@@ -80,4 +80,5 @@ We rejected removing a shared file from the full archive first, as other runs wo
 - Brokers of 7361b0ec heed no mark. An archive that only they have used has none, so a drill with this release takes it.
 - A clone with the same machine id, name and folder passes for the owner if its operator overrides while the real cluster is down. So does one that needs no override, as its hosts or its memory were cloned too, until the real one next marks. Nothing tells it from a restore in place, or a restart.
 - Between an override and the first look at an archive, a few seconds if it is up, a run shows its older state. A cancellation then shows it as `cancelled` until the archive's end returns.
+  The dashboard follows within a minute, but its tally of a large batch counts each run once, until that broker restarts.
 - A deletion whose rewriting takes more than the reserve and the rows that it frees still waits for room.

@@ -46,6 +46,14 @@ def test_pages_are_small_and_an_ended_run_is_asked_for_once(monkeypatch):
     assert {id for page in broker.pages for id in page} == {f"b-{n}" for n in range(0, 400, 4)}
 
 
+def test_a_cancelled_run_is_asked_for_again_as_an_archive_may_bring_back_its_finish(monkeypatch):
+    monkeypatch.setattr(night, "_UNFINISHED_S", 0.0)
+    broker, nights = Broker([run(0, "cancelled")]), Nights()
+    assert nights.night(broker, "b").overview.states == {"cancelled": 1}
+    broker.runs["b-0"] = run(0, "finished")
+    assert nights.night(broker, "b").overview.states == {"finished": 1}
+
+
 def test_only_a_run_that_waits_for_cpu_costs_a_look_at_its_batch():
     runs = [run(0, "running"), run(1, "running", uncrowded_steps_per_s=9.0), run(2, "running")]
     broker, nights = Broker(runs), Nights()
