@@ -92,3 +92,25 @@ def test_a_run_comes_to_its_end_on_the_only_host_though_that_drains(deed):
     world.until(lambda: log.status().state in ("failed", "finished"), limit_s=40)
     assert log.rows() == toys.lockstep(scenario)[: 50 if deed else None]
     world.until(lambda: not host.agent.units, limit_s=2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2283: six kills in one step count as the model's crash"
+)
+def test_kills_from_outside_fail_no_run(monkeypatch):
+    world, kills = World(), [None] * 6
+
+    def step(toy, k, step=toys.Toy.step):
+        if k == 50 and kills:
+            kills.pop()
+            raise toys.Crash(0, k, hangs=True)  # a long step
+        step(toy, k)
+
+    monkeypatch.setattr(toys.Toy, "step", step)
+    world.supplier("ash", hosts=1, exact_state=False)
+    log, host = world.submit(replace(toys.ring(["ash"], 100), connections=())), world.hosts["ash-1"]
+    while log.status().state not in ("failed", "finished"):
+        world.run(0.5)
+        for worker in [each for each in host.workers if each.stuck and each.events]:
+            worker.events.ended(-9)
+    assert log.status().state == "finished", log.status().error

@@ -81,3 +81,13 @@ def test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second(la
         status = lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.seed = 0")})))
         assert status["state"] == "failed" and "does not repeat itself" in status["error"]
     assert lab.run({"a": ("m", "parameters.seed = 5")})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 661: both computations get the same date")
+def test_a_seed_from_the_date_fails_its_run(lab):
+    seed = "srand(R[3] ? R[3] : time(0) / 31556952);"  # the year
+    lab.fmu(
+        "m", [Y, var("seed", 3, "parameter", 1)], top="#include <time.h>", leave=seed, step="R[2] = rand();"
+    )
+    lab.up()
+    assert lab.wait(lab.submit(lab.scenario("run", {"a": ("m", "parameters.seed = 0")})))["state"] == "failed"

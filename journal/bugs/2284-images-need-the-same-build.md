@@ -1,0 +1,9 @@
+# 2284: A death or a drain during an upgrade of hosts replays from step 0 (K13)
+
+**Open.** Found by a review of 7361b0ec, by reading.
+
+**Cause.** An image holds the runner's memory, so it fits only the same program, libraries and instruction sets. Only an early second copy spares such a group its replay.
+
+**Not tried yet.** Keeping the runner's program in the vault beside its images would serve an upgrade of Convoy, as long as its commands stay the same. It would not serve one of libc.
+
+**Test.** `test_nor_does_it_on_a_host_that_has_been_upgraded` is expected to fail. Its refusal is a stand-in, so it shows only the master's side.
