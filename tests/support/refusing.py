@@ -9,7 +9,7 @@ import os
 import struct
 import sys
 
-CALLS = {"landlock": 444, "unshare": {"x86_64": 272, "aarch64": 97}[os.uname().machine]}
+CALLS = {"landlock": 444, "mount_setattr": 442, "unshare": {"x86_64": 272, "aarch64": 97}[os.uname().machine]}
 LOAD, IF_EQUAL, RETURN, FAIL, ALLOW = 0x20, 0x15, 0x06, 0x50000, 0x7FFF0000
 NO_NEW_PRIVS, SECCOMP, FILTER = 38, 22, 2
 
