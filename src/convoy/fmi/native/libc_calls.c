@@ -74,7 +74,26 @@ static int our_sigaction(int signal, const struct sigaction *new, struct sigacti
     return 0;
 }
 
+/* Each of the host's variables lies in the first stack, after a mark; see runner/variables.py. */
+enum { READ = 1, UNREAD, LEFT_OUT };
+static char **first_variables, *last_text;
+
+static char *our_getenv(const char *name) {
+    size_t size = strlen(name);
+    for (char **each = environ; size && each && *each; each++) {
+        char *text = *each;
+        if (*text != *name || strncmp(text, name, size) || text[size] != '=') continue;
+        bool has_mark = (char *)first_variables < text && text <= last_text;
+        while (has_mark && text[-1] == LEFT_OUT) kernel_call(SYS_afs_syscall, 0, 0, 0, 0, 0, 0); /* the guard ends it */
+        if (has_mark && text[-1] == UNREAD) text[-1] = READ;
+        return text + size + 1;
+    }
+    return NULL;
+}
+
 static void prepare(pid_t instance, const char *library) {
+    for (char **each = first_variables = environ; *each; each++) /* ld.so moves GLIBC_TUNABLES far away */
+        if ((size_t)(*each - (char *)environ) < INT_MAX) last_text = MAX(last_text, *each);
     Action set;
     sigaction(SIGURG, &(struct sigaction){0}, NULL);
     OWN_CALL(SYS_rt_sigaction, SIGURG, &(Action){0}, &set, SIGNAL_SET_BYTES);
@@ -151,7 +170,7 @@ static void prepare(pid_t instance, const char *library) { snprintf(setting, siz
 
 #ifdef RUNNER /* The guard answers these, so a signal can interrupt them. */
 #define MORE_CALLS(X) X(getpid, call, getpid, 0) X(getuid, call, getuid, 0) X(geteuid, call, geteuid, 0) X(uname, call, uname, a)
-#define OTHER_CALLS(X) X(sigaction) X(syscall)
+#define OTHER_CALLS(X) X(getenv) X(sigaction) X(syscall)
 #else
 #define MORE_CALLS(X)                                                                                                    \
     X(dup, call, dup, a) X(pipe, call, pipe2, a) X(pipe2, call, pipe2, a, b) X(eventfd, call, eventfd2, a, b)           \

@@ -10,7 +10,8 @@ _TABLE = """
     kill=62 uname=63 semget=64 msgget=68 fcntl=72 flock=73 fsync=74 fdatasync=75 truncate=76 ftruncate=77
     getcwd=79 chdir=80 fchdir=81 rename=82 mkdir=83 rmdir=84 creat=85 link=86 unlink=87 symlink=88 readlink=89
     chmod=90 fchmod=91 umask=95 gettimeofday=96 getrusage=98 sysinfo=99 times=100 getuid=102 getgid=104
-    geteuid=107 getegid=108 sigaltstack=131 prctl=157 arch_prctl=158 tuxcall=184 gettid=186 time=201 futex=202
+    geteuid=107 getegid=108 sigaltstack=131 prctl=157 arch_prctl=158 afs_syscall=183 tuxcall=184
+    gettid=186 time=201 futex=202
     sched_getaffinity=204 getdents64=217 set_tid_address=218 restart_syscall=219 fadvise64=221
     clock_gettime=228 clock_getres=229 clock_nanosleep=230 exit_group=231 tgkill=234 openat=257 mkdirat=258
     newfstatat=262 unlinkat=263 readlinkat=267 fchmodat=268 faccessat=269 set_robust_list=273 dup3=292

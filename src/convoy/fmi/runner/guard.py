@@ -236,6 +236,8 @@ class Guard:
                 return self._swap_fault_action(b, c)
             case "tuxcall" if self._last_fault_action:
                 return self._settle_fault(a, self._last_fault_action)
+            case "afs_syscall":  # Linux has no such call; see libc_calls.c
+                raise Broken("reads a variable for the first time, whose value no image holds")
             case "getrandom" if self._is_blank:  # for a key by which malloc knows what it has freed
                 return b if self._write(a, b"\x5a" * b) else None
             case "set_tid_address" if self._is_blank:

@@ -20,7 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script
+from convoy.fmi.runner import continuity, faults, guard, own_folder, purity, script, variables
 from convoy.fmi.runner.own_folder import Checksums, Entry, Span, Writer
 from convoy.fmi.runner.process import PROGRAM, Runner
 from convoy.fmi.runner.script import FIRST_FREE_FD, PAGE_BYTES, Script
@@ -96,14 +96,16 @@ def _instructions() -> frozenset[str]:
     return frozenset(filter(_INSTRUCTIONS.fullmatch, flags.split()))
 
 
-def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None:
-    """The runner notices nothing. Raises NoImage and OSError."""
+def write(runner: Runner, checksums: Checksums, note: bytes, path: Path, stays_here: bool = False) -> None:
+    """The runner notices nothing. One that `stays_here` has all its variables. Raises NoImage and OSError."""
     process = Path(f"/proc/{runner.pid}")
     with path.open("wb") as file:
         out = Writer(file)
         out.add(_MAGIC)
         out.fill_page()
-        kernel, regions = runner.ask(b""), list(_regions(runner, process, lambda _, data: out.add(data)))
+        kernel = runner.ask(b"")
+        texts = b"" if stays_here else variables.without_unread(_first_texts(process))
+        regions = list(_regions(runner, process, lambda at, data: out.add(_with_texts(data, at, texts))))
         numbers = sorted(map(int, os.listdir(process / "fd")))
         deleted: dict[int, Entry] = {}  # by inode
         descriptors = list(_descriptors(runner, process, numbers, deleted, out))
@@ -131,6 +133,19 @@ def write(runner: Runner, checksums: Checksums, note: bytes, path: Path) -> None
         offset, _ = out.add(encoded)
         out.add(offset.to_bytes(8, "little"))
         file.write(out.checksum.intdigest().to_bytes(8, "little"))
+
+
+def _first_texts(process: Path) -> bytes:
+    with open(process / "mem", "rb", 0) as memory:
+        size = int.from_bytes(_read(memory.fileno(), 8, script.TEXTS_END), "little")
+        return _read(memory.fileno(), size, script.TEXTS_END - size)
+
+
+def _with_texts(data: bytes, address: int, texts: bytes) -> bytes:
+    """Some memory, with `texts` in the place of any part of the first stack's that it has."""
+    offset = script.TEXTS_END - len(texts) - address
+    start, end = max(offset, 0), min(offset + len(texts), len(data))
+    return data[:start] + texts[start - offset : end - offset] + data[end:] if start < end else data
 
 
 def _hosts_checksums(files: set[str | None]) -> dict[str, int]:

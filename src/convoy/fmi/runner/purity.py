@@ -17,7 +17,7 @@ import xxhash
 
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model
-from convoy.fmi.runner import bpf, continuity, faults, script
+from convoy.fmi.runner import bpf, continuity, faults, script, variables
 from convoy.fmi.runner.calls import Uncontained
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 
@@ -35,10 +35,6 @@ _HARMLESS = re.compile(
 )
 _FOR_THE_LOADER = re.compile(r"ld\.so\.cache|lib(c|m|mvec|dl|rt|pthread)\.so\.\d+")
 # A watched runner has only the variables that libc reads, so it may have no other code that reads any.
-_OF_LIBC = re.compile(
-    r"(LC|LD|MALLOC|GLIBC|GCONV|RES|RESOLV)_.*|LANG(UAGE)?|(LOC|NLS)PATH|TZ(DIR)?|DATEMSK|OUTPUT_CHARSET"
-    r"|POSIXLY_CORRECT|HOSTALIASES|LOCALDOMAIN"
-)
 _READS_VARIABLES = re.compile(rb"\w*getenv|_*environ|wordexp|dlv?sym|dlm?open")
 # The guard hears neither of a signal from outside nor of a failed write. runner.c finds stdio's note of one.
 _UNHEARD = re.compile(rb"(bsd_|_*sysv_|s)?signal|_*sig(action|set|vec)|writev?|_*v?dprintf\w*|clearerr\w*")
@@ -78,7 +74,7 @@ BLANKS_FILTER = bpf.on(["getrandom", "set_tid_address"], bpf.give(bpf.NOTIFY))
 
 
 def environment() -> dict[str, str]:
-    return {name: os.environ[name] for name in sorted(filter(_OF_LIBC.fullmatch, os.environ))}
+    return {name: os.environ[name] for name in sorted(filter(variables.OF_LIBC.fullmatch, os.environ))}
 
 
 def this_host() -> int:

@@ -24,7 +24,7 @@ class _Blank:
         self._setting = _setting()
         self._file = os.fdopen(process.memory_file(b"convoy-blank"), "rb")
         path, checksums = Path(f"/proc/{os.getpid()}/fd/{self._file.fileno()}"), Checksums()
-        image.write(runner, checksums, b"", path)
+        image.write(runner, checksums, b"", path, stays_here=True)
         contents = image.read(path)
         self._libraries = [process.PROGRAM if each == script.PROGRAM else each for each in contents.checksums]
         self._states = self._present_states()

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
+from convoy.fmi.runner import variables
 from convoy.fmi.runner.calls import NUMBERS, OWN_CALL_MARK
 
 LOADER = Path(__file__).with_name("_loader" + EXTENSION_SUFFIXES[0])
@@ -25,6 +26,7 @@ _LOADER = range(0x200000, 0x400000)
 _OWN = range(1 << 36, 7 << 36)  # see layout.h
 PROGRESS_AT = 6 << 36
 _STACK_TOP, INTERPRETER_AT, HEAP_AT, _CEILING = 2 << 38, 3 << 38, 4 << 38, (1 << 47) - PAGE_BYTES
+TEXTS_END = _STACK_TOP - 8  # of those in the first stack. Their size lies there
 # The kernel fills the highest gap below a base that it draws by lot. All from here up is kept full, and that
 # base always lies above this, so mappings have the same addresses on every host.
 MAPPINGS_TOP = 4 << 40
@@ -166,11 +168,13 @@ def to_start(script: Script, arguments: list[str], environment: Mapping[str, str
 
 def _first_stack(arguments: list[str], environment: Mapping[str, str], facts: dict[int, int]) -> bytes:
     """As the ABI lays it out: the arguments' count, pointers to them and to the environment, and facts."""
-    variables = [f"{name}={value}" for name, value in environment.items()]
+    marked = [(variables.READ, text) for text in ("sixteen bytes...", "x86_64", *arguments)]
+    marked += [(variables.first_mark(name), f"{name}={value}") for name, value in environment.items()]
     texts, addresses = b"", []
-    for text in "sixteen bytes...", "x86_64", *arguments, *variables:
-        texts = os.fsencode(text) + b"\0" + texts
-        addresses.append(_STACK_TOP - len(texts))
+    for mark, text in marked:
+        texts = mark + os.fsencode(text) + b"\0" + texts
+        addresses.append(TEXTS_END - len(texts) + len(mark))
+    texts += _words(len(texts))
     random, platform, *rest = addresses
     pairs = (word for pair in (facts | {25: random, 15: platform, 0: 0}).items() for word in pair)
     pointers = _words(len(arguments), *rest[: len(arguments)], 0, *rest[len(arguments) :], 0, *pairs)
