@@ -38,7 +38,7 @@ None was a matter of speed. They were compared on paper, by the faults that each
 ## After an accepted loss
 
 A restored directory lacks the newer closings (bug 842). So when a generation begins, every model and build is on hold until `reopen` names it. Hosts do not offer it, and pause its copies, so its runs wait and do not fail.
-A subject that the directory learns of later is held too, if its host saw it saved in the lost time, or its model is still on hold. Only a model or build that an emptied host brings, and that the directory has never known, counts as a new file.
+A subject that the directory learns of later is held too, [if it may be older than the loss](bugs/2224-a-loss-opened-a-model-newer-than-the-backup.md). A hold can [end without a ready file](bugs/2227-reopen-all-did-not-end-the-hold.md).
 
 | Option | Verdict |
 | --- | --- |

@@ -8,8 +8,10 @@ from convoy.host.policy_watcher import PolicyWatcher
 
 
 class PolicyHost:
-    """It is the watcher's agent and library. Its one model is `toy`, and a customer's name is one letter."""
+    """It is the watcher's agent and library. It prepares only `toy`, and a customer's name is one letter."""
 
+    other_models = ()
+    is_prepared = True
     has_looked = True
     on_hold = frozenset()
 
@@ -58,10 +60,10 @@ class PolicyHost:
         return "" if "toy" in self.overruled or self.label in self.on_hold else admitted(terms)
 
     def held(self):
-        return {"toy"}
+        return {"toy", *self.other_models}
 
     def builds(self):
-        return {self.label}, {
+        return {self.label} if self.is_prepared else set(), {
             label: each for label, each in self.disk["shelf"].items() if label != self.label
         }
 

@@ -101,9 +101,11 @@ class PolicyWatcher:
     @property
     def problems(self) -> dict[str, str]:
         """By model or build: why the policy keeps it off offer."""
-        held, own = self._agent.on_hold, self._own.current.subjects if self._own.current else {}
+        held, own = self._agent.on_hold, self._own.current or Statement(0, {})
         problems = dict.fromkeys(sorted(self._agent.library.overruled - held), closings.OVERRULED)
-        problems |= {each: closings.ON_HOLD for each in own if each in held and model_of(each) not in held}
+        for each in own.subjects:
+            if each in held and model_of(each) not in held:
+                problems[each] = closings.OLD_BUILD_ON_HOLD if each in own.builds else closings.ON_HOLD
         return problems | self.unstated
 
     @property
@@ -139,8 +141,11 @@ class PolicyWatcher:
         if message is not last or before.keys() != self._sayings().keys():
             self._update()
 
-    def reopen(self, builds: Iterable[str]) -> None:
-        """Lifts all the closings that it has heard of, for these builds and their models."""
+    def reopen(self, builds: Iterable[str], released: Iterable[str] = ()) -> None:
+        """Lifts all the closings that it has heard of, for these builds and their models. See `Order`."""
+        for subject in released:
+            logger.info("%s is released from any hold", printable(subject))
+            self._own.release(subject, self._newest.position)
         for label in builds:
             logger.info("%s is reopened on this host's terms", printable(label))
             self._own.reopen(label, self._newest.position)
@@ -192,6 +197,7 @@ class PolicyWatcher:
             logger.error("%s: %s", printable(model), _TOO_LONG)
         self.unstated = unstated
         present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)))
+        present = structs.replace(present, losses=self._newest.generation[0])
         # An edit opens nothing before a look at the folder, where a file may just have been replaced.
         is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
         self._agent.statement = self._own.current
@@ -245,7 +251,7 @@ class PolicyWatcher:
         knows_closings = self._heard and self._newest.on_hold is not None
         if order and order.ticket == self.ticket and knows_closings and not self._has_order:
             self._has_order = True
-            self.reopen(order.builds)
+            self.reopen(order.builds, order.released)
 
     def _take(self, found: HostConfig | str) -> None:
         self._agent.library.policy_is_unread = isinstance(found, str)

@@ -31,6 +31,7 @@ from convoy.host.links.receipts import ReceiptFile
 from convoy.host.models.library import Library
 from convoy.host.owner import status_file
 from convoy.host.owner.access_log import USAGE_GAP_S, AccessLog
+from convoy.host.owner.closings import OLD_BUILD_ON_HOLD
 from convoy.host.owner.config import HostConfig
 from convoy.host.policy_watcher import PolicyWatcher
 from convoy.host.probe_seats import ProbeSeats
@@ -42,6 +43,7 @@ from convoy.wire.link.background import Background
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import Dialer
 from convoy.wire.link.route import Route
+from convoy.wire.messages.access_policy import model_of
 from convoy.wire.messages.hosting import Brokers, Elsewhere, Load, Message, Offer, OfferHeard, Pins
 from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.stepping import ForCopy, Guess, Inputs, ToHost
@@ -354,6 +356,13 @@ class Service:
     def _report(self) -> status_file.Report:
         agent = self._agent
         lacking = {name: NO_ROOM for each in self._offers.values() for name, _ in each.lacking}
+        pinned = {f"{name}/{sha256}" for name, sha256 in self._library.pinned.builds}
+        files = self._library.builds()[0]
+        held = (
+            each for each in sorted((pinned - files) & agent.on_hold) if model_of(each) not in agent.on_hold
+        )
+        lacking |= dict.fromkeys(held, OLD_BUILD_ON_HOLD)  # some are only in the vault
+        troubled = self._library.problems.keys() | self._probes.behind_runs
         return status_file.Report(
             pid=os.getpid(),
             units=agent.units,
@@ -371,7 +380,9 @@ class Service:
             file_problem=self._watcher.problem,
             shared=self._watcher.shared,
             closed=self._watcher.closed,
-            files=sorted(self._library.builds()[0]),
+            files=sorted(files),
+            stuck=sorted(troubled.intersection(self._library.unready)),
+            on_hold=sorted(agent.on_hold),
             ticket=self._watcher.ticket,
         )
 

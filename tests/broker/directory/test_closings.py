@@ -9,11 +9,19 @@ from support.closings import PolicyHost, recorded
 
 from convoy.broker.directory import closings
 from convoy.broker.directory.catalogue import Catalogue
-from convoy.broker.directory.entries import AnyEntry, GenerationBegun, Invited, ModelKnown, Revoked, Stated
+from convoy.broker.directory.entries import (
+    AnyEntry,
+    GenerationBegun,
+    HostLeft,
+    Invited,
+    ModelKnown,
+    Revoked,
+    Stated,
+)
 from convoy.broker.directory.identities import Identities
 from convoy.broker.directory.state import Directory
 from convoy.scenario.model.interface import Interface, Variable
-from convoy.wire.messages.access_policy import Shared, Statement, Terms, narrowed
+from convoy.wire.messages.access_policy import FIRST_GENERATION, Heard, Shared, Statement, Terms, narrowed
 from convoy.wire.messages.hosting import Elsewhere, Offered
 
 WIDE = Terms(("a", "b"))
@@ -38,9 +46,9 @@ class Supplier:
         """The broker's whole machine goes back, so that it keeps nothing newer."""
         self.restore(backup)
         self.catalogue.statements.note_generation(generation := (number, b"nonce"))
-        self.settle()
+        self.settle(saves=False)  # no entry of a generation comes before its first
         assert not any(host.serves() for host in self.hosts.values() if host not in self.down)
-        self.save(GenerationBegun(generation))
+        self.save(GenerationBegun(generation, awaits_reopen=True))
         self.settle()
 
     def save(self, *entries):
@@ -58,12 +66,13 @@ class Supplier:
         self.save(Revoked("ash", host.name, 1e18, "nonce", keeps_closings=True))
         self.catalogue.statements.forget(lambda _, name: name == host.name)
 
-    def settle(self, *_acts):
+    def settle(self, *_acts, saves=True):
         statements = self.catalogue.statements
         for host in [each for each in self.hosts.values() if each not in self.down] * 3:
             host.watcher.hear("b1", statements.greet("ash", host.name), ["b1"])
             statements.hear("ash", host.name, host.statement)
-            self.save(*statements.news())
+            if saves:
+                self.save(*statements.news())
             host.store()
 
 
@@ -323,6 +332,94 @@ def test_a_loss_brings_back_no_closing_that_was_lifted_before_the_backup(ash):
     assert ash.open() == "ab"
     ash.settle(one.reopen())
     assert one.serves() == two.serves() == "ab"
+
+
+@pytest.mark.parametrize("spare", ["is back first", "is back after a reopening", "is new"])
+def test_a_loss_holds_a_model_that_is_newer_than_the_backup(ash, spare):  # bug 2224
+    one, two = ash.hosts.values()
+    ash.down = {two}
+    ash.accept_loss(list(ash.log))
+    if spare == "is back after a reopening":
+        ash.settle(one.reopen())
+    elif spare == "is new":
+        two = ash.add("ash-3")
+    two.other_models = ["secret"]
+    ash.settle(two.start(), ash.down.clear())
+    assert "secret" in two.on_hold
+
+
+def test_a_loss_holds_the_build_that_a_spare_finds_in_its_folder(ash):  # bug 2224
+    one, two = ash.hosts.values()
+    ash.down = {two}
+    ash.accept_loss(list(ash.log))
+    ash.settle(one.reopen())
+    two.is_prepared = False
+    ash.settle(two.start(), ash.down.clear())
+    two.is_prepared = True
+    ash.settle(two.install("2"))
+    assert two.serves() == ""
+    ash.settle(two.reopen())
+    assert two.serves() == "ab"
+
+
+def test_what_is_added_after_the_reopening_is_not_held(ash):
+    one, two = ash.hosts.values()
+    ash.accept_loss(list(ash.log))
+    ash.settle(one.reopen())
+    two.other_models = ["later"]
+    ash.settle(two.start(), two.install("2"))
+    assert not two.on_hold and ash.add("ash-3", build="3").serves() == "ab"
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_replaced_build_needs_its_own_reopening_only_if_its_replacement_is_lost(ash, is_lost):  # bug 2227
+    backup, (one, two) = list(ash.log), ash.hosts.values()
+    ash.settle(one.edit("a"))
+    ash.settle(one.install("2"), two.install("2"))
+    ash.settle(one.edit("ab"))
+    ash.accept_loss(backup if is_lost else list(ash.log))
+    ash.settle(one.reopen())
+    assert one.on_hold == ({"toy/1"} if is_lost else set())
+    assert not is_lost or "MODEL/SHA256" in one.watcher.problems["toy/1"]
+    ash.settle(one.watcher.reopen([], ["toy/1"]))
+    assert not one.on_hold and (ash.open("1"), ash.open("2")) == ("a", "ab")
+
+
+@pytest.mark.parametrize("other", ["answered", "was given up", "is awaited"])
+def test_the_upgrade_leaves_a_loss_as_protocol_6_had_left_it(other):  # bug 2220
+    def stated(host, revision, build=1, **fields):
+        return Stated("ash", host, Statement(revision, {"toy": WIDE}, files=(f"toy/{build}",), **fields), 0)
+
+    generation, hosts = (1, b"nonce"), ("ash-1", "ash-2")
+    heard = Heard(FIRST_GENERATION, (0, 9), (Shared("toy/0", Terms(("a",)), ("ash-1",)),), hosts)
+    log = [stated("ash-1", 1), stated("ash-2", 1, 2), GenerationBegun(generation)]
+    log.append(stated("ash-1", 2, generation=generation, recalled=heard))
+    if other == "answered":
+        log.append(stated("ash-2", 2, 2, generation=generation))
+    elif other == "was given up":
+        log.append(stated("ash-1", 3, generation=generation, reopened={"toy/1": (0, 4)}))
+    ash = Supplier(0, log)
+    ash.catalogue.statements.note_generation(generation)
+    served = ash.add("ash-1").serves(), ash.add("ash-2", build="2").serves()
+    assert served == {"answered": ("ab", "ab"), "was given up": ("ab", ""), "is awaited": ("", "")}[other]
+    assert ash.open("0") == "a"
+
+
+@pytest.mark.parametrize("meanwhile", ["is reopened", "is closed alike", "is forgotten"])
+def test_a_lapsed_host_brings_back_no_limit_that_was_lifted(ash, monkeypatch, meanwhile):  # bug 2051
+    one, pod = ash.hosts.values()
+    ash.settle(pod.edit("a"))
+    if meanwhile == "is closed alike":
+        ash.settle(one.edit("a"))
+    monkeypatch.setattr(closings, "_UNHELD_SUBJECTS", 0)
+    ash.down = {one, pod} if meanwhile == "is forgotten" else {pod}
+    ash.save(*(HostLeft("ash", host.name) for host in ash.hosts.values() if host in ash.down))
+    ash.catalogue.statements.forget(lambda *_: True)
+    if meanwhile == "is reopened":
+        ash.settle(one.reopen())
+    ash.settle(pod.start(), ash.down.clear())
+    ash.settle(one.edit("ab"))
+    assert (one.serves(), pod.serves()) == (("ab", "") if meanwhile == "is reopened" else ("a", "a"))
 
 
 def test_no_number_of_later_builds_opens_one_that_a_host_still_has(ash, monkeypatch):  # bug 547

@@ -9,8 +9,9 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
+from convoy.broker.directory.holds import Holds
 from convoy.wire.messages.access_policy import Position, Statement, Terms, model_of, unlimited
 
 # Of the subjects that no host has any more, the newest are kept. One that is forgotten is not opened by that:
@@ -43,11 +44,13 @@ class Closings:
     def __init__(self) -> None:
         self.statements: dict[str, Statement] = {}  # by host
         self.short_lived: set[str] = set()  # of those hosts
-        self.on_hold: dict[str, Position] = {}  # by subject: since when
+        self.holds = Holds()
         self.by_subject: dict[str, dict[Closing, _Made]] = {}
         self.position: Position = (0, 0)  # of the entry that is being applied, or last was
         self.holders: Counter[str] = Counter()  # by subject: how many statements name it
         self._unheld: dict[str, int] = {}  # the other subjects, oldest first, with their sizes in bytes
+        self._left: dict[str, Statement] = {}  # by host that has gone: its last terms and builds
+        self._alike: dict[bytes, Statement] = {}  # those by their encoding, as a pool's hosts say the same
 
     @property
     def lasting(self) -> list[str]:
@@ -60,32 +63,43 @@ class Closings:
     def new_in(self, host: str, statement: Statement) -> Iterator[tuple[str, Terms]]:
         """The closings that a statement makes. One that it only repeats may have been lifted since."""
         before = self.statements.get(host, Statement(0, {}))
+        repeated = self._said_before_leaving(host, statement)
         for subject, terms in _changes(before, statement):
+            if subject in repeated and terms not in self.terms_of(subject):
+                continue
             # A build's terms that were its model's are either in force, and pass to it, or were lifted.
             of_model = before.terms.get(model_of(subject))
             if terms and not (of_model and terms == unlimited(of_model)):
                 yield subject, terms
 
-    def hold_all(self) -> None:
-        self.on_hold = dict.fromkeys(sorted({*self.holders, *self.by_subject, *self.on_hold}), self.position)
+    def _said_before_leaving(self, host: str, statement: Statement) -> set[str]:
+        """The subjects of which a host that is back says the same as when it left."""
+        last = self._left.get(host)
+        if not last or statement.losses is None:  # what such a host closed again under protocol 6 is closed
+            return set()
+        same = statement.subjects.items() & last.subjects.items()
+        return dict(same).keys() - dict(_changes(last, statement)).keys()
+
+    def hold_all(self, losses: int, besides: Iterable[str] = ()) -> None:
+        self.holds.begin(losses, self.position, {*self.holders, *self.by_subject, *besides}, self.statements)
 
     def hold_unknown(self, host: str, statement: Statement) -> None:
-        """Holds subjects of a lost time, and held models' new builds. Call it before `take`."""
-        lost = statement.recorded_after(self.statements[host].revision if host in self.statements else 0)
-        for subject in statement.subjects:
-            is_known = subject in self.holders or subject in self.by_subject
-            if not is_known and (subject in lost or model_of(subject) in self.on_hold):
-                self.on_hold.setdefault(subject, self.on_hold.get(model_of(subject), self.position))
+        """Call it before `take`."""
+        last = self.statements.get(host) or self._left.get(host, Statement(0, {}))
+        self.holds.meet(host, statement, last.revision, {*self.holders, *self.by_subject}, self.position)
 
     def take(self, host: str, statement: Statement) -> None:
         """Closes first, so that a build which is replaced opens with nothing that this statement lifts."""
         before = self.statements.get(host, Statement(0, {}))
         changes, new = dict(_changes(before, statement)), list(self.new_in(host, statement))
+        replaced = set(filter(changes.get, statement.builds)) - self._said_before_leaving(host, statement)
+        self._left.pop(host, None)
+        self.holds.note_changes(host, changes)
         self.set_statement(host, statement)
         for subject, terms in new:
             self.close(subject, host, terms)
         files = set(statement.files or ())
-        for label in (*(before.files or ()), *filter(changes.get, statement.builds)):
+        for label in (*(before.files or ()), *sorted(replaced)):
             if label not in files:
                 self._pass_on(label, host)
         for label in files & changes.keys():
@@ -97,11 +111,16 @@ class Closings:
         for label, known in statement.reopened.items():
             if label in files and before.reopened.get(label) != known:
                 self._reopen(label, host, known)
+        for subject, known in statement.released.items():
+            self.holds.release(subject, host, known)
         self.forget_oldest()
 
     def retire(self, host: str) -> None:
         """Of a host that is revoked or has left. All that it had closed stays closed."""
-        files = self.statements[host].files or ()
+        last = self.statements[host]
+        said = Statement(0, last.terms, last.absent, last.builds, files := last.files or ())
+        said = self._alike.setdefault(msgpack.encode(said), said)
+        self._left[host] = structs.replace(said, revision=last.revision)
         self.set_statement(host, None)
         self.short_lived.discard(host)
         for label in files:
@@ -126,9 +145,8 @@ class Closings:
         for other in sorted(file for file in files - {label} if model_of(file) == model):
             self._pass_on(other, host)
         own = self.statements[host].terms.get(model, Terms())
+        self.holds.release(label, host, known)
         for subject in model, label:
-            if self.on_hold.get(subject, known) <= known:
-                self.on_hold.pop(subject, None)
             seen = (each for each, when in self.by_subject.get(subject, {}).items() if when.position <= known)
             self.lift(subject, [each for each in seen if subject == label or not own.is_within(each.terms)])
         self.close(model, host, own)
@@ -177,7 +195,10 @@ class Closings:
             oldest = next(iter(self._unheld))
             size_bytes -= self._unheld.pop(oldest)
             del self.by_subject[oldest]
-            self.on_hold.pop(oldest, None)
+            self.holds.since.pop(oldest, None)
+            for host, last in list(self._left.items()):
+                if oldest in last.terms or oldest in last.builds:
+                    del self._left[host]  # nobody has lifted this closing, so it must be able to come back
 
 
 def _changes(before: Statement, statement: Statement) -> Iterator[tuple[str, Terms | None]]:

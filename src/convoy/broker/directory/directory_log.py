@@ -124,7 +124,7 @@ class DirectoryLog:
             and self.generation != self._directory.suppliers.generation
             and begun != self._begun
         ):
-            entry = msgspec.msgpack.encode(GenerationBegun(self.generation))
+            entry = msgspec.msgpack.encode(GenerationBegun(self.generation, awaits_reopen=True))
             self._begun = begun if self._logs.append(DIRECTORY, _ENTRY_KIND, 0, entry) else None
 
     async def reach(self, version: int, timeout_s: float) -> bool:

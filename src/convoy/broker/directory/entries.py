@@ -71,6 +71,7 @@ class GenerationBegun(Entry, frozen=True):
     """Entries that came after the last one may have been undone. It precedes all others of its generation."""
 
     generation: GenerationId
+    awaits_reopen: bool = False  # False before protocol 7: see `early_losses`
 
 
 class LossesSettled(Entry, frozen=True):

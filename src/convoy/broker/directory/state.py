@@ -148,7 +148,7 @@ class Directory(BatchRecords):
                 self.brokers_version = self.version
                 self._change_brokers(entry)
             case GenerationBegun() if entry.generation != self.suppliers.generation:
-                self.suppliers.begin_generation(entry.generation)
+                self.suppliers.begin_generation(entry)
             case LossesSettled() if entry.overrides > self.settled_overrides:
                 self.settled_overrides = entry.overrides
                 for batch in self.backlogs.keys() - self.seals.keys():
@@ -159,6 +159,8 @@ class Directory(BatchRecords):
                 self.suppliers.take_statement(entry)
             case Invited():
                 self.identities.invite(entry)
+                if entry.lapse_s:
+                    self.suppliers.expect_short_lived(entry.company)
             case Withdrawn():
                 self.identities.withdraw(entry.token_sha256)
             case TokenMade():

@@ -123,9 +123,8 @@ class Statements:
         revision = closings.statements[host].revision if host in closings.statements else 0
         message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
         message.generation, message.hosts = self._generation, closings.lasting
-        message.on_hold = (
-            list(closings.on_hold) if self._generation == self._directory.suppliers.generation else None
-        )
+        has_begun = self._generation == self._directory.suppliers.generation
+        message.on_hold = list(closings.holds.since) if has_begun else None
         self._told.setdefault(supplier, {})[host] = message
         return message
 

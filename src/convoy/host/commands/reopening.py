@@ -14,8 +14,11 @@ from convoy.text import quoted, suggestion
 _POLL_S = 0.1
 
 
-def reopen(config: HostConfig, models: Sequence[str] | None, timeout_s: float = 60.0) -> list[str]:
-    """None is all in the folder. Gives the labels of their builds, once the brokers have saved the act."""
+def reopen(config: HostConfig, names: Sequence[str] | None, timeout_s: float = 60.0) -> status_file.Order:
+    """Takes models, and builds that are on hold. None is all models. It ends once the brokers have saved it.
+
+    What this host cannot offer from its folder is only released from its hold, and keeps its limits.
+    """
     status_file.require_the_agents_user(config)
     deadline_s = time.monotonic() + timeout_s
 
@@ -24,11 +27,17 @@ def reopen(config: HostConfig, models: Sequence[str] | None, timeout_s: float = 
             raise Unavailable(f"{problem}; see `convoy host status`")
         time.sleep(_POLL_S)
 
+    def awaited(report: status_file.Report) -> set[str]:
+        stuck = {model for model in report.stuck if not names or model in report.on_hold}
+        return {model for model, label in labels.items() if label not in report.files} - stuck
+
     try:
-        builds = _builds(config, models)
-        while unready := set(builds) - set((report := status_file.read(config)).files):
-            wait(f"nothing was reopened, as {quoted(min(unready).partition('/')[0])} is not ready here")
-        checked_file.write(status_file.order_file(config), status_file.Order(report.ticket, builds))
+        labels, others = _subjects(config, names)
+        while unready := awaited(report := status_file.read(config)):
+            wait(f"nothing was reopened, as {quoted(min(unready))} is not ready here")
+        ready = set(labels.values()).intersection(report.files)
+        order = status_file.Order(report.ticket, sorted(ready), sorted({*labels.values(), *others} - ready))
+        checked_file.write(status_file.order_file(config), order)
         try:
             while (now := status_file.read(config)).ticket == report.ticket or now.pid != report.pid:
                 wait("the brokers have not confirmed it, though it may yet take effect")
@@ -36,13 +45,18 @@ def reopen(config: HostConfig, models: Sequence[str] | None, timeout_s: float = 
             status_file.order_file(config).unlink(missing_ok=True)
     except OSError as error:
         raise Refused(f"{error.filename}: {error.strerror}") from None
-    return builds
+    return order
 
 
-def _builds(config: HostConfig, models: Sequence[str] | None) -> list[str]:
-    """From the files themselves. The agent may not have seen yet that one was replaced."""
-    files = scan(config.models)
-    for model in models or ():
-        if model not in files:
-            raise Refused(f"{config.models} has no model {quoted(model)}{suggestion(model, sorted(files))}")
-    return [f"{model}/{sha256_of(files[model][0])}" for model in sorted({*(models or files)})]
+def _subjects(config: HostConfig, names: Sequence[str] | None) -> tuple[dict[str, str], set[str]]:
+    """The labels of those in the folder by model, and the others, which are on hold.
+
+    It reads the files themselves. The agent may not have seen yet that one was replaced.
+    """
+    files, held = scan(config.models), status_file.read(config).on_hold
+    for name in names or ():
+        if name not in files and name not in held:
+            raise Refused(f"{config.models} has no model {quoted(name)}{suggestion(name, sorted(files))}")
+    wanted = set(names or (*files, *(each for each in held if "/" not in each)))
+    labels = {model: f"{model}/{sha256_of(files[model][0])}" for model in wanted & files.keys()}
+    return labels, wanted - files.keys()

@@ -18,6 +18,10 @@ ON_HOLD = (
     "the brokers have lost data, and may have forgotten that it was closed; check this host's policy "
     "and files, then run `convoy host reopen MODEL` or `convoy host reopen --all`"
 )
+OLD_BUILD_ON_HOLD = (
+    "the brokers have lost data, and may have forgotten that this replaced build was closed; "
+    "if its runs may go on, run `convoy host reopen MODEL/SHA256` with this whole name"
+)
 
 
 def on_hold(own: Statement, newest: Elsewhere) -> set[str]:

@@ -90,6 +90,15 @@ class Shared(Struct, frozen=True):
     hosts: Names
 
 
+class Heard(Struct, frozen=True):
+    """A supplier's closings and hosts, as a host of protocol 6 gave them back after a loss. It is stored."""
+
+    generation: GenerationId
+    position: Position
+    shared: tuple[Shared, ...]
+    hosts: Names
+
+
 class Statement(Struct, frozen=True):
     """A host's terms and builds, and its owner's acts. It is stored. The highest `revision` is the newest.
 
@@ -104,6 +113,11 @@ class Statement(Struct, frozen=True):
     recorded: dict[str, Number] = {}  # by subject: the revision under which it saw the same saved
     undone: tuple[Undone, ...] = ()
     reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
+    released: dict[str, Position] = {}  # likewise by subject, where it ends a hold and lifts nothing
+    losses: Number | None = None  # the number of the generation that it has heard of. None before protocol 7
+    # Only in what protocol 6 stored. See `broker.directory.early_losses`.
+    generation: GenerationId = FIRST_GENERATION
+    recalled: Heard | None = None
 
     def recorded_after(self, revision: int) -> set[str]:
         """The subjects that a directory has lost, if it has only that revision."""

@@ -1,0 +1,68 @@
+"""What waits for its supplier's `reopen`, since an accepted loss may have undone its closing.
+
+That is all that may be older than the loss: what the directory knew then, what it learns before the supplier
+has reopened anything, and what is in the folder of a host that comes back from before the loss.
+"""
+
+from collections.abc import Container, Iterable, Mapping
+
+from convoy.wire.messages.access_policy import Position, Statement, model_of
+
+
+class Holds:
+    """One supplier's. It is part of the directory."""
+
+    def __init__(self) -> None:
+        self.since: dict[str, Position] = {}  # by subject. An act that knew of less does not release it
+        self._losses = 0
+        self._began: Position | None = None
+        self._is_answered = True  # by any `reopen`
+        self._released: set[str] = set()
+        self._away: set[str] = set()  # hosts that have yet to say that they know of the loss
+        self._unprepared: dict[str, set[str]] = {}  # by host: models that it came back with, but no build yet
+        self._replaced: set[tuple[str, str]] = set()  # hosts, with builds whose replacement was not lost
+
+    def begin(
+        self, losses: int, position: Position, subjects: Iterable[str], statements: Mapping[str, Statement]
+    ) -> None:
+        files = {label for each in statements.values() for label in each.files or ()}
+        self._replaced = {
+            (host, label)
+            for host, each in statements.items()
+            for label in each.builds
+            if label not in files and (label not in self.since or (host, label) in self._replaced)
+        }
+        self.since = dict.fromkeys(sorted({*subjects, *self.since}), position)
+        self._losses, self._began, self._is_answered = losses, position, False
+        self._released, self._away = set(), set(statements)
+
+    def meet(
+        self, host: str, statement: Statement, revision: int, known: Container[str], position: Position
+    ) -> None:
+        """Holds what the statement brings from before the loss. `revision` is of the host's last one here."""
+        is_back = host in self._away or statement.recorded_after(revision) or not self._is_answered
+        models = self._unprepared.pop(host, set()) | (statement.held if is_back else set())
+        for subject in statement.subjects:
+            is_old = is_back or model_of(subject) in models or model_of(subject) in self.since
+            if is_old and subject not in known and subject not in self._released:
+                self.since.setdefault(subject, self.since.get(model_of(subject), self._began or position))
+        if unprepared := models - set(map(model_of, statement.files or ())):
+            self._unprepared[host] = unprepared
+        if (statement.losses or 0) >= self._losses:
+            self._away.discard(host)
+
+    def note_changes(self, host: str, subjects: Iterable[str]) -> None:
+        self._replaced.difference_update((host, subject) for subject in subjects)
+
+    def release(self, subject: str, host: str, known: Position) -> None:
+        """With its model, and the host's builds of that which still have the limits that they left with."""
+        if self._began and known < self._began:
+            return
+        model = model_of(subject) or subject
+        replaced = (label for keeper, label in self._replaced if (keeper, model_of(label)) == (host, model))
+        for each in model, subject, *replaced:
+            if self.since.get(each, known) <= known:
+                self.since.pop(each, None)
+                self._released.add(each)
+        self._unprepared.get(host, set()).discard(model)
+        self._is_answered = True
