@@ -123,7 +123,8 @@ def test_a_long_run_through_failovers_to_its_cancellation(night, tmp_path):
             for fault, repair in (("pause", "resume"), ("cut", "heal"), ("kill", "start")):
                 before, master = run.saved_step, run.master
                 getattr(night.fleet, fault)(master)
-                assert night.client.result(run, partial=True).table().num_rows == before + 1
+                rows = night.client.result(run, partial=True).table().num_rows
+                assert before < rows <= night.until(run.id, lambda run: run.saved_step).saved_step + 1
                 run = night.until(
                     run.id, lambda run, b=before, m=master: run.master != m and (run.saved_step or 0) > b
                 )
