@@ -4,6 +4,7 @@ True ones differ between hosts, and change at a restore. These count the files i
 first asked about. Each follows its file through renames, images and scouts, and none is given twice.
 """
 
+import ctypes
 import os
 import stat
 import struct
@@ -12,10 +13,25 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from convoy.fmi.runner.script import FOLDER_FD
+from convoy.fmi.runner.calls import NUMBERS
+from convoy.fmi.runner.script import FOLDER_FD, PAGE_BYTES
+from convoy.fmi.sandbox.namespaces import call
 
 _FOLDER = b"%d" % FOLDER_FD
 _ENTRY = struct.Struct("QqHB")  # then a name; see getdents64(2)
+
+
+def _names(folder: str) -> Iterator[str]:
+    """In the kernel's order. `os.listdir` would not tell where "." and ".." lie: on ext4, anywhere."""
+    fd, entries = os.open(folder, os.O_RDONLY), ctypes.create_string_buffer(PAGE_BYTES)
+    try:
+        while size := call("syscall", NUMBERS["getdents64"], fd, ctypes.addressof(entries), PAGE_BYTES):
+            left = entries.raw[:size]
+            while left:
+                yield os.fsdecode(left[_ENTRY.size :].partition(b"\0")[0])
+                left = left[_ENTRY.unpack_from(left)[2] :]
+    finally:
+        os.close(fd)
 
 
 class SavedNumbers(Struct, array_like=True):
@@ -60,7 +76,7 @@ class FileNumbers:
         return bytes(entries)
 
     def _list(self, folder: str) -> Iterator[bytes]:
-        for position, name in enumerate([".", "..", *os.listdir(folder)], 1):
+        for position, name in enumerate(_names(folder), 1):
             found, text = os.stat(f"{folder}/{name}"), os.fsencode(name)
             size = (_ENTRY.size + len(text) + 8) & -8
             head = _ENTRY.pack(self.of(found.st_ino), position, size, stat.S_IFMT(found.st_mode) >> 12)
