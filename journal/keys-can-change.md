@@ -25,7 +25,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 ## Traps
 
 - **The roots of 0.5.0 have a path length of 0,** which seems to forbid any intermediate. RFC 5280 (4.2.1.9) does not count one that has its issuer's name, and OpenSSL follows that, in its strict mode too. So ours has the root's name and another key.
-  A verifier that counts it anyway will refuse the brokers of a migrated cluster. New roots have a length of 1.
+  Go counts it anyway, so such a root gets [a twin](bugs/2063-prometheus-refused-an-upgraded-cluster.md). New roots have a length of 1.
 - **The root itself has the root's name,** and a random serial number. Shown as an intermediate, it would have outranked all real ones. An intermediate must have another key.
 - **A key and its certificate were two files.** A crash between the two renames, or two commands at once, would have parted them. From the first renewal on, both are in `key.pem`.
 - **TLS knows nothing of void intermediates.** Our first version checked only the proof inside it, so the holder of an old one could still have ended the TLS connection and relayed that proof.

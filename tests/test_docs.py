@@ -27,6 +27,11 @@ def test_every_link_reaches_its_file_and_heading():
     assert not broken, "\n".join(broken)
 
 
+def test_no_upgrade_step_gives_a_running_host_a_new_setting():  # bug 2064
+    early, stop, _ = prose(ROOT / "CHANGELOG.md").partition("## 0.6.0")[2].partition("**Stop all brokers")
+    assert stop and not re.findall(r"`\w+ = ", early)
+
+
 def test_only_the_page_of_figures_names_commits():
     pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")]
     assert {page.name for page in pages if COMMIT.search(prose(page))} == {"performance.md"}

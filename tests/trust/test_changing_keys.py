@@ -84,8 +84,7 @@ def test_runs_go_on_while_all_keys_change_and_then_the_old_intermediate_admits_n
         shutil.copytree(first_key, configs.credentials_of(away), dirs_exist_ok=True)
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 1620")
-def test_a_key_that_is_newer_than_the_backup_outlasts_a_rotation_and_a_restore(lab):
+def test_a_key_that_is_newer_than_the_backup_outlasts_a_rotation_and_a_restore(lab):  # bug 1620
     lab.fmu("m", [Y])
     lab.up(brokers=1)
     fleet, node = Fleet(lab.dir), lab.dir / "nodes/broker-1"
@@ -110,3 +109,17 @@ def test_a_key_that_is_newer_than_the_backup_outlasts_a_rotation_and_a_restore(l
     backup.rename(node / "data")
     fleet.start("broker-1")
     assert list_brokers()
+
+
+def test_a_key_that_was_issued_while_the_broker_ran_outlasts_a_rotation(lab):  # bug 2052
+    lab.fmu("m", [Y])
+    lab.up(brokers=1)
+    late, own = lab.folder / "late.toml", lab.dir / "nodes/broker-1/credentials"
+    old, brokers = Authority.load(lab.dir / "authority"), Fleet(lab.dir).layout.brokers
+    configs.write_client(late, old, Identity("customer", "korvath", "late"), brokers, {"proxy": ""})
+    (own / "issued.pem").write_text("-----BEGIN CERT")  # a copy that is under way
+    until(lambda: "issued.pem: not" in own.with_name("log.txt").read_text())
+    configs.tell_brokers(old, [own, configs.credentials_of(late)])
+    lab.convoy("rotate", lab.dir).check_returncode()
+    until(lambda: Credentials.load(own).oldest > old.number)
+    until(lambda: not lab.convoy("batches", "--profile", late).returncode)

@@ -20,10 +20,11 @@ from convoy.broker.base.tasks import Crashed, Future
 from convoy.broker.broker import TICK_S, Broker
 from convoy.broker.cluster.config import BrokerConfig
 from convoy.broker.cluster.sign_outs import DirectorySignOuts
-from convoy.broker.directory.revocations import Revocations
+from convoy.broker.directory.kept_list import KeptList
 from convoy.broker.directory.state import Directory
 from convoy.broker.gc_schedule import Collector
 from convoy.broker.judge_driver import JudgeDriver
+from convoy.broker.known_keys import KnownKeys
 from convoy.broker.links import ClientLinks, HostLinks, PeerLinks
 from convoy.broker.monitoring import Monitor
 from convoy.broker.resolver_driver import Resolvers
@@ -48,9 +49,9 @@ from convoy.wire.messages.receipts import Receipt
 from convoy.wire.messages.requests import Reply
 from convoy.wire.trust import override_code
 from convoy.wire.trust.authority import Authority
-from convoy.wire.trust.identity import Certificate, Credentials, Identity, read_issued
+from convoy.wire.trust.identity import Certificate, Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
-from convoy.wire.trust.revocation import Holder
+from convoy.wire.trust.revocation import Holder, Revocation
 from convoy.wire.trust.sign_outs import SignOuts
 from convoy.wire.trust.tokens import Token
 
@@ -100,7 +101,7 @@ class Service:
         self._authority = Authority.load(config.authority) if config.authority else None
         if self._authority and self._authority.ca != self._credentials.ca:
             raise Refused(f"{config.authority} is not the authority that issued {config.credentials}")
-        self._revocations = Revocations(config.credentials)
+        self._revocations = KeptList(config.credentials / "revoked.json", list[Revocation])
         self._route = Route(config.proxy)
         self._loop = asyncio.get_running_loop()
         self._server: Server | None = None
@@ -126,10 +127,7 @@ class Service:
             secrets.randbits(128), time.monotonic(), time.time(),
         )  # fmt: skip
         self._peers.broker = self._hosts.broker = self._clients.broker = broker
-        issued = read_issued(self._credentials)
-        broker.membership.expect(each.holder for each in issued)
-        for each in issued:
-            broker.membership.note(each.record())
+        self._keys = KnownKeys(self._credentials, broker.cluster.directory, broker.membership)
         broker.slowness.cpu_s = time.thread_time
         stores = broker.cluster.archive.stores
         stores.all, stores.in_thread = open_all(config.archive), self._in_thread
@@ -176,7 +174,7 @@ class Service:
             )
             self._server.on_origin = self.broker.meet
             self._server.renewer.record = self.broker.membership.note
-            self._server.renewer.is_recorded = lambda key: self.broker.cluster.directory.keys.has(key)
+            self._server.renewer.is_recorded = self._keys.has
             self._server.renewer.renew_own()
             self.directory_changed(self.broker.cluster.directory)
             if self._config.shared_listen:
@@ -186,6 +184,7 @@ class Service:
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
             jobs.append(asyncio.create_task(self._judge.sweep(self.broker.cluster.directory)))
             jobs += map(asyncio.create_task, (self._free_damaged_stores(), self._revocations.retry()))
+            jobs += map(asyncio.create_task, (self._keys.follow_issued(), self._keys.kept.retry()))
             done, _ = await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
             for job in done:
                 job.result()
@@ -246,8 +245,7 @@ class Service:
     def _review_standing(self) -> None:
         assert self._server
         self._server.write_off(self._disk.logs.barred())
-        directory = self.broker.cluster.directory
-        self._credentials.void_before(directory.keys.oldest_intermediate(directory.brokers))
+        self._keys.void_replaced_intermediates()
         dialers = self._dialers.values()
         self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
         if self._standing.dismissed:

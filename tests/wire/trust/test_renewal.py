@@ -5,6 +5,7 @@ import ssl
 from contextlib import asynccontextmanager
 
 import pytest
+from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from support.net import Keys, Note, Recorder, on_uvloop, until
 
@@ -23,9 +24,11 @@ from convoy.wire.trust.identity import DAY_S, Certificate, Credentials, Denied, 
 def keys(tmp_path, monkeypatch):
     """As 0.5.0 left it: no intermediate, and a root whose path length is 0."""
     able = authority._able_to_sign
-    monkeypatch.setattr(authority, "_able_to_sign", lambda builder, _: able(builder, 0))
     monkeypatch.setattr(server_module, "_LOOK_S", 0.02)
-    keys = Keys(tmp_path)
+    with monkeypatch.context() as early:
+        early.setattr(authority, "_able_to_sign", lambda builder, _: able(builder, 0))
+        keys = Keys(tmp_path)
+    (tmp_path / "authority/ca.pem").write_bytes(keys.authority.ca.public_bytes(Encoding.PEM))
     (tmp_path / "authority" / INTERMEDIATE_FILE).unlink()
     keys.authority = Authority.load(tmp_path / "authority")
     return keys
@@ -73,6 +76,21 @@ async def test_a_running_broker_changes_from_the_root_to_an_intermediate_and_ren
         own.void_before(new.number)
         links += [await connect(server, each) for each in (saved, away)]
         assert not any(link.closed for link in links) and not (folder / ROOT_KEY_FILE).exists()
+
+
+@on_uvloop
+async def test_with_the_first_intermediate_every_ca_pem_gets_a_root_that_allows_it(keys):  # bug 2063
+    own, user, ca = keys.issue("broker", "b"), keys.issue("customer", "c"), keys.authority.ca
+    new = keys.authority.rotate()
+    for false in b"text", own.certificate.pem, (new.folder / INTERMEDIATE_FILE).read_bytes():
+        user.take_twin(false)
+    async with serving(own, new) as server:
+        await connect(server, user)
+    for each in new, own, user:
+        first, twin = x509.load_pem_x509_certificates((each.folder / "ca.pem").read_bytes())
+        assert (first, twin.subject, twin.public_key()) == (ca, ca.subject, ca.public_key())
+        assert twin.extensions.get_extension_for_class(x509.BasicConstraints).value.path_length == 1
+    assert Credentials.load(user.folder).cluster == user.cluster
 
 
 @on_uvloop

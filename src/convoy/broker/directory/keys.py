@@ -24,6 +24,10 @@ class KeyRecords:
     def of(self, company: str, name: str) -> set[Key]:
         return self._of_members.get((company, name), set())
 
+    def certified_before(self, intermediate: int) -> list[Key]:
+        """Of members."""
+        return [key for keys in self._of_members.values() for key in keys if key.intermediate < intermediate]
+
     def oldest_intermediate(self, brokers: Iterable[str]) -> int:
         """The lowest number that one of these still holds. All before it are void."""
         held = (self.of_brokers[name].intermediate if name in self.of_brokers else 0 for name in brokers)

@@ -31,6 +31,7 @@ def follow(credentials: Credentials, link: Link, message: AboutKeys) -> None:
     if isinstance(message, Intermediates):
         newest = intermediate_number(message.own, credentials.ca)
         credentials.void_before(min(message.oldest, newest))  # so only the root can void the newest
+        credentials.take_twin(message.twin)
         if credentials.certificate.is_due(newest):
             request = Renew(credentials.certificate.der, point_of(credentials.next_key()))
             request.signature = credentials.sign(request.statement)
@@ -55,7 +56,8 @@ class Renewer:
 
     @property
     def intermediates(self) -> Intermediates:
-        return Intermediates(self._credentials.certificate.intermediate, self._credentials.oldest)
+        own = self._credentials
+        return Intermediates(own.certificate.intermediate, own.oldest, own.twin)
 
     def vouches_for(self, certificate: Certificate) -> bool:
         """A void intermediate may have been stolen, so it counts only for the keys that were known before."""

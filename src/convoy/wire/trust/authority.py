@@ -32,6 +32,7 @@ from convoy.wire.trust.identity import (
     general_name,
     intermediate_number,
     new_key,
+    twin_of,
 )
 from convoy.wire.trust.key_files import read_certificates, read_key, write_key, write_secret
 from convoy.wire.trust.revocation import Holder, Role
@@ -49,7 +50,8 @@ class Authority:
     def __init__(self, folder: Path, key_file: str) -> None:
         self.folder = folder
         self._key = read_key(folder / key_file)
-        self.ca = read_certificates(folder / CA_FILE)[0]
+        self.ca, *twins = read_certificates(folder / CA_FILE)
+        self.twin = twin_of(self.ca, twins)
         self.has_root = (folder / ROOT_KEY_FILE).exists()
         own = self.ca if key_file == ROOT_KEY_FILE else read_certificates(folder / key_file)[0]
         self.intermediate = b"" if own == self.ca else own.public_bytes(Encoding.DER)
@@ -77,11 +79,26 @@ class Authority:
             write_key(folder / ROOT_KEY_FILE, key)
             write_secret(folder / CA_FILE, root.public_bytes(Encoding.PEM))
         authority = cls.load(folder)
-        return authority if authority.number else authority.rotate()
+        if not authority.number:
+            return authority.rotate()
+        if authority.has_root:
+            cls(folder, ROOT_KEY_FILE)._allow_intermediates()
+        return cls.load(folder)
+
+    def _allow_intermediates(self) -> None:
+        """Of a root. That of 0.5.0 allows none as Go counts them, so it gets a twin that does."""
+        ca = self.ca
+        if not (self.twin or ca.extensions.get_extension_for_class(x509.BasicConstraints).value.path_length):
+            period = ca.not_valid_before_utc.timestamp(), ca.not_valid_after_utc.timestamp()
+            builder = _able_to_sign(_builder(ca.subject, ca.subject, self._key.public_key(), period), 1)
+            write_secret(
+                self.folder / CA_FILE, ca.public_bytes(Encoding.PEM) + self._sign(builder, Encoding.PEM)
+            )
 
     def rotate(self) -> Self:
         """Has the root sign a new intermediate, which takes this one's place in the folder."""
         root, key, ca = Authority(self.folder, ROOT_KEY_FILE), new_key(), self.ca
+        root._allow_intermediates()
         number = max(self.number + 1, int(time.time()))  # the highest, even if the folder is an old copy
         period = ca.not_valid_before_utc.timestamp(), ca.not_valid_after_utc.timestamp()
         # Under the root's own name, as the roots of 0.5.0 allow no other (RFC 5280, 4.2.1.9).
@@ -104,7 +121,7 @@ class Authority:
         """Writes new credentials. A broker's `hostnames` are the names and addresses that reach it."""
         key = new_key()
         der = self.certify(identity, key.public_key(), hostnames, lifetime_s)
-        credentials = Credentials(folder, key, der, self.ca)
+        credentials = Credentials(folder, key, der, self.ca, self.twin)
         credentials.save()
         return credentials
 
@@ -163,6 +180,7 @@ class Authority:
 
     def renew_if_due(self, credentials: Credentials) -> None:
         """Of credentials that lie on this machine."""
+        credentials.take_twin(self.twin)
         if credentials.certificate.is_due(self.number):
             credentials.renew(self.renew(credentials.certificate, credentials.next_key()))
 

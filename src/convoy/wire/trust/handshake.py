@@ -68,6 +68,7 @@ class Intermediates(_Step):
 
     own: bytes = b""
     oldest: int = 0
+    twin: bytes = b""  # of the root: see `identity.twin_of`
 
 
 class Renew(_Step):

@@ -105,6 +105,16 @@ def _issuer(intermediate: bytes, ca: x509.Certificate) -> x509.Certificate:
     raise Denied(_FOREIGN)
 
 
+def twin_of(ca: x509.Certificate, others: Iterable[x509.Certificate]) -> bytes:
+    """As PEM, any second certificate that the root has made of itself. Only other TLS clients use it."""
+    for each in others:
+        with suppress(*_UNSOUND):
+            each.verify_directly_issued_by(ca)
+            if each.subject == ca.subject and each.public_key() == ca.public_key() and each != ca:
+                return each.public_bytes(Encoding.PEM)
+    return b""
+
+
 def intermediate_number(intermediate: bytes, ca: x509.Certificate) -> int:
     """A later one has a higher number. Without one it is 0: the root itself signed, as until 0.5.0."""
     return _issuer(intermediate, ca).serial_number if intermediate else 0
@@ -186,10 +196,16 @@ class Credentials:
     """A folder with one party's key, its certificate, and the certificate of the authority."""
 
     def __init__(
-        self, folder: Path, key: ec.EllipticCurvePrivateKey, der: bytes, ca: x509.Certificate
+        self,
+        folder: Path,
+        key: ec.EllipticCurvePrivateKey,
+        der: bytes,
+        ca: x509.Certificate,
+        twin: bytes = b"",
     ) -> None:
         self.folder = folder
         self.ca = ca
+        self.twin = twin  # see `twin_of`
         self.certificate = Certificate(der, ca)
         self.identity = self.certificate.identity
         self.cluster = ca.fingerprint(hashes.SHA256()).hex()[:16]  # the folder may have served another before
@@ -207,10 +223,10 @@ class Credentials:
     def load(cls, folder: Path | str) -> Self:
         folder = Path(folder)
         content = read(folder / KEY_FILE)
-        key, ca = read_key(folder / KEY_FILE, content), read_certificates(folder / CA_FILE)[0]
+        key, (ca, *twins) = read_key(folder / KEY_FILE, content), read_certificates(folder / CA_FILE)
         path = _certificate_path(folder, content)
         try:
-            return cls(folder, key, _joined(read_certificates(path)), ca)
+            return cls(folder, key, _joined(read_certificates(path)), ca, twin_of(ca, twins))
         except Denied as error:
             if content != read(folder / KEY_FILE):  # another program has just renewed it
                 return cls.load(folder)
@@ -222,8 +238,15 @@ class Credentials:
 
     def save(self) -> None:
         write_key(self.folder / KEY_FILE, self._key)
-        write_secret(self.folder / CA_FILE, self.ca.public_bytes(Encoding.PEM))
+        write_secret(self.folder / CA_FILE, self.ca.public_bytes(Encoding.PEM) + self.twin)
         write_secret(self.folder / CERTIFICATE_FILE, self.certificate.pem)  # last: then it is complete
+
+    def take_twin(self, pem: bytes) -> None:
+        """Adds the root's twin to its file. Where that fails, it is offered again at the next connection."""
+        with suppress(OSError, *_UNSOUND):
+            if pem and not self.twin and (twin := twin_of(self.ca, x509.load_pem_x509_certificates(pem))):
+                write_secret(self.folder / CA_FILE, self.ca.public_bytes(Encoding.PEM) + twin)
+                self.twin = twin
 
     def sign(self, statement: bytes) -> bytes:
         return self._key.sign(statement, _SIGNING)
