@@ -28,11 +28,12 @@ A broker judges and holds an interface once, within a limit for each supplier. A
 | | Before | After |
 | --- | --- | --- |
 | Sent before the first tiny FMU | 496 MB | 172 MB |
-| Sent for each tiny FMU | 171 MB or more | 0.07 MB |
+| Sent for each tiny FMU | The whole offer, by the code | 0.07 MB |
 | The broker's CPU before the first; its peak memory by then | 20.7 s; 1,105 MiB | 5.6 s; 506 MiB |
-| The slowest check | 15.2 s | 6.3 s, of which most is waiting for a core |
+| The slowest check | 15.2 s | 6.3 s |
 
 **Cost.** Two messages and one field more in the protocol. Large interfaces take a round trip for each MiB or each model, whichever is more. A customer with over 2 MiB of models has its scenarios read twice.
 A host or a broker of 7361b0ec still sends or gets whole offers.
 
-**Tests.** The test above is unchanged. `tests/host/models/test_large_offers_fleet.py` fails without the fix, with no model listed. `tests/broker/directory/test_large_offers.py` counts bytes, judgements and decoded models.
+**Tests.** The test above is unchanged. It passed ten times in a row, in 40 to 59 s, on three cores that also ran two other test processes and a fleet or its references.
+`tests/host/models/test_large_offers_fleet.py` fails without the fix, with no model listed. `tests/broker/directory/test_large_offers.py` counts bytes, judgements and decoded models.

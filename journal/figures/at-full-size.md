@@ -145,7 +145,8 @@ Delays were 25 to 90 ms, and no longer rounded up, so not all the gain is the co
 | Checked, and equal to the reference | 400 | 400 | 380 |
 
 `exported` was 98% saved after 1,000 s, and icy runs then ended it. Its submission took 23 s, mostly in reading tables. Wired exactly, it made 4,600 steps a second after its first 30 s, which comes to 4.4 hours.
-Before the fix, on another seed, `night` took 440 s. Its 20 runs with a 1 ms model were not checked.
+Before the fix, on another seed, `night` took 440 s.
+The table's `night` has 20 runs with a 1 ms model, which [were not checked](../bugs/2001-twenty-runs-of-the-full-night-were-not-checked.md).
 
 **`campaign`** was accepted in 21 s, and kept about 66 runs a second through the loss of a site. After 1,533 s all but 120 of the 100,000 had finished, and after 1,627 s all, each once. Its studies were shuffled.
 The median run took 11 s, and the longest 148. All 120 that were checked equalled the reference, with the 40 slowest and 40 that were under way at the loss. `report` took 38 s.
