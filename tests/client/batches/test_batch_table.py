@@ -6,8 +6,10 @@ import duckdb
 import pandas
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from support.client import result_of, variable
 
+from convoy.client.batches import folder
 from convoy.client.batches.batch_table import BatchTable
 from convoy.client.results import parquet
 from convoy.errors import Refused
@@ -108,3 +110,14 @@ def test_each_row_of_a_partial_table_has_its_runs_state(runs, tmp_path, suffix):
     assert states == [("finished",)] * 2 + [("failed",)] * 2
     manifests = json.loads(BatchTable(runs, partial=True).table().schema.metadata[b"convoy.manifests"])
     assert [each["partial"] for each in manifests] == [False, True]
+
+
+def test_a_table_with_over_100_mb_of_manifests_can_be_opened(runs, tmp_path, monkeypatch):  # bug 2062
+    manifest, path = type(runs[0]).manifest, tmp_path / "night.parquet"
+    monkeypatch.setattr(type(runs[0]), "manifest", lambda run: replace(manifest(run), batch="b" * 51_000_000))
+    BatchTable(runs).write(path)
+    assert pq.read_table(path)["u.y"].to_pylist() == [1, 2, 3, 5]
+    assert duckdb.sql(f"select count(*) from '{path}'").fetchall() == [(4,)]
+    assert b"convoy.manifests" not in pq.read_metadata(path).metadata
+    assert [each.name for each in folder._owners(path)] == ["cold", "-hot"]
+    path.unlink()

@@ -26,6 +26,8 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 MANIFESTS_KEY = "convoy.manifests"
+_VALUE_BYTES = 90_000_000  # pyarrow opens no file whose footer has a value of over 100 MB
+_FOOTER_BYTES = 1 << 30
 _TEXT = pa.dictionary(pa.int32(), pa.string())
 
 
@@ -81,9 +83,7 @@ class BatchTable:
         path = Path(path)
         if format_of(path) == "parquet":
             with atomic(path) as scratch:
-                parquet.write(
-                    scratch, self.schema, self.batches(), lambda: {MANIFESTS_KEY: self._manifests()}
-                )
+                parquet.write(scratch, self.schema, self.batches(), self._footer)
         elif format_of(path) == "csv":
             export.write_csv(path, self._scalar_batches(), self._manifests)
         else:
@@ -101,6 +101,26 @@ class BatchTable:
 
     def _manifests(self) -> bytes:
         return msgspec.json.encode([result.manifest() for result in self.results])
+
+    def _footer(self) -> dict[str, bytes]:
+        """Several lists have numbered keys only, so that no reader takes the first for all."""
+        lists: list[list[bytes]] = [[]]
+        size_bytes = total_bytes = 0
+        for result in self.results:
+            manifest = msgspec.json.encode(result.manifest())
+            if (total_bytes := total_bytes + len(manifest)) > _FOOTER_BYTES:
+                raise Refused(
+                    f"a Parquet file holds up to {_FOOTER_BYTES >> 30} GiB of manifests; "
+                    "write a .csv file, or a file for each run"
+                )
+            if (size_bytes := size_bytes + len(manifest) + 1) > _VALUE_BYTES:
+                lists.append([])
+                size_bytes = len(manifest)
+            lists[-1].append(manifest)
+        return {
+            f"{MANIFESTS_KEY}.{number}" if len(lists) > 1 else MANIFESTS_KEY: b"[%s]" % b",".join(each)
+            for number, each in enumerate(lists, 1)
+        }
 
     def _batch_rows(self, result: Result) -> int:
         return min(result.batch_rows, max(BATCH_BYTES // (8 * len(self.schema)), LEAST_BATCH_ROWS))

@@ -177,6 +177,9 @@ def _manifest_text(path: Path) -> bytes:
 
             with path.open("rb") as file:
                 stored = pyarrow.parquet.read_metadata(file).metadata
+            if count := sum(key.startswith(f"{MANIFESTS_KEY}.".encode()) for key in stored):
+                lists = (stored[f"{MANIFESTS_KEY}.{n}".encode()] for n in range(1, count + 1))
+                return b"[%s]" % b",".join(each[1:-1] for each in lists)
             return bytes(stored.get(MANIFEST_KEY.encode()) or stored[MANIFESTS_KEY.encode()])
     from asammdf import MDF
 
