@@ -139,3 +139,29 @@ def test_a_large_batchs_forecast_leaves_out_its_pause(monkeypatch):
         return nights.night(client, "b").overview.remaining_s
 
     assert remaining_s(5000) == remaining_s(0) > 0
+
+
+def test_the_page_follows_status_while_the_archive_is_away(monkeypatch):  # bug 2033
+    monkeypatch.setattr(night, "_SHARED_S", 0.0)
+    finished, away = ([run(n, state) for n in range(3)] for state in ("finished", "stalled"))
+    for each in away:
+        each.saved_step, each.waiting_for = None, ["the archive"]
+    nights = Nights()
+    for runs in finished, away, finished:
+        assert nights.night(Broker(runs), "b").overview.states == {runs[0].state: 3}
+
+
+def test_a_large_batchs_forecast_leaves_out_each_of_several_pauses_once(monkeypatch):  # bug 2033
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
+
+    def remaining_s(paused_s):
+        monkeypatch.setattr(night.time, "time", lambda: 1000.0 + 7 * paused_s)
+        client, nights = Campaign(700), Nights()
+        client.go_to(70)
+        for number in range(70):  # ten at a time, and each ten meet a pause
+            each, began = client.runs[f"b-{number}"], 1 + number // 10 * (100 + paused_s)
+            each.started_at, each.ended_at, each.paused_s = began, began + 100 + paused_s, paused_s
+        nights.to_judge(client, "b")
+        return nights.night(client, "b").overview.remaining_s
+
+    assert remaining_s(5000) == remaining_s(0) > 0

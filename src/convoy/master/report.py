@@ -18,7 +18,7 @@ from convoy.master.saver import Saver
 from convoy.master.surroundings import Surroundings
 from convoy.text import listed, quoted
 from convoy.wire.formats.records import Job
-from convoy.wire.messages.status import RunStatus, State, UnitStatus
+from convoy.wire.messages.status import UNSETTLED, RunStatus, State, UnitStatus
 
 _STANDSTILL_S = 8.0  # a run that has saved nothing for so long says what it waits for
 
@@ -144,7 +144,7 @@ class Report:
         if self._supervisor:
             result.notes += self._treatments(self._supervisor)
         if self._supervisor and not self._supervisor.exchange.settled:
-            result.notes.append("The initial values did not settle; the run went on from the last reading.")
+            result.notes.append(UNSETTLED)
         return result
 
     def _treatments(self, supervisor: CopySupervisor) -> Iterator[str]:

@@ -1,13 +1,14 @@
 """A batch with too many runs to list. Each is judged once after its end and counted, and some are kept."""
 
+import bisect
 import threading
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from convoy.client.api import Client
 from convoy.client.reports.verdict import Verdict
-from convoy.wire.messages.status import ENDED
+from convoy.wire.messages.status import ENDED, RunStatus
 
 LISTED_RUNS = 10_000  # a batch with more is large
 _KEPT_RUNS = 3000  # of those that passed with no warning, and as many of the others
@@ -23,7 +24,7 @@ class Tally:
         self.verdicts: Counter[Verdict] = Counter()
         self.unchecked = self.recoveries = 0
         self.ended_at = 0.0
-        self.paused_s = 0.0  # the longest of any run
+        self._paused: list[tuple[float, float, float]] = []  # see `_lives`
         self._kept: dict[bool, list[str]] = {True: [], False: []}  # by whether all is well with them
         self._looked = 0  # at so many of the first runs...
         self._open: list[str] = []  # ...of which these had not ended
@@ -32,6 +33,14 @@ class Tally:
     @property
     def kept(self) -> list[str]:
         return self._kept[True] + self._kept[False]
+
+    def paused_s(self, others: Iterable[RunStatus]) -> float:
+        """The batch's pauses: the largest sum over runs whose lives do not overlap, and so share none."""
+        ends, sums_s = [0.0], [0.0]
+        for ended_at, started_at, own_s in sorted(self._paused + _lives(others)):
+            sums_s.append(max(sums_s[-1], own_s + sums_s[bisect.bisect(ends, started_at) - 1]))
+            ends.append(ended_at)
+        return sums_s[-1]
 
     def advance(self, client: Client, ids: Sequence[str]) -> None:
         """Runs are admitted in order, so it looks no further once a page's worth is queued."""
@@ -50,14 +59,21 @@ class Tally:
         ended = [run for run in runs if run.state in ENDED]
         reports = client.verdicts([run for run in ended if run.state == "finished"]).runs
         judged = {each.id: each for each in reports}
+        self._paused += _lives(ended)
         for run in ended:
             report = judged.get(run.id)
             self.verdicts[report.verdict if report else "did not finish"] += 1
             self.unchecked += bool(report and report.is_unchecked)
             self.recoveries += len(run.recoveries)
             self.ended_at = max(self.ended_at, run.ended_at or 0.0)
-            self.paused_s = max(self.paused_s, run.paused_s)
             kept = self._kept[bool(report and report.passed and not run.warnings)]
             if len(kept) < _KEPT_RUNS and run.started_at:
                 kept.append(run.id)
         return [run.id for run in runs if run.state not in ENDED], sum(run.state == "queued" for run in runs)
+
+
+def _lives(runs: Iterable[RunStatus]) -> list[tuple[float, float, float]]:
+    """The end, the start and the paused time of those that were paused."""
+    return [
+        (r.ended_at or float("inf"), r.started_at, r.paused_s) for r in runs if r.started_at and r.paused_s
+    ]

@@ -16,7 +16,7 @@ from convoy.web import large_batch
 from convoy.web.large_batch import Tally
 from convoy.wire.formats.cache import Cache
 from convoy.wire.messages.requests import GetRunIds, RunIds
-from convoy.wire.messages.status import ENDED, RunStatus, State
+from convoy.wire.messages.status import ENDED, UNSETTLED, RunStatus, State
 
 PAGE_RUNS = 50  # the broker gathers one page in one pass of its event loop
 # Pages set out at a steady pace, and do not wait for each other: without a majority, each takes seconds.
@@ -107,8 +107,7 @@ class Nights:
             len(r.recoveries) for r in summary.runs if r.state not in ENDED
         )
         if whole.states.keys() & {"queued", "running", "stalled"} == {"queued", "running"} and whole.done:
-            paused_s = max(tally.paused_s, *(run.paused_s for run in summary.runs))
-            age_s = night.started_at and night.now - night.started_at - paused_s
+            age_s = night.started_at and night.now - night.started_at - tally.paused_s(summary.runs)
             whole.remaining_s = age_s and age_s * (1 / whole.done - 1)
         if summary.unlisted and not whole.states.keys() & {"running", "stalled"}:
             night.waits = night.waits or summary.unlisted[0].waits_for
@@ -154,6 +153,8 @@ class Nights:
     def _gather(self, client: Client, ids: list[str]) -> list[_Seen]:
         began_s = time.monotonic()
         seen = {id: each for id in ids if (each := self._seen.get(id)) and each.good_until_s > began_s}
+        if _are_away(client, ids, seen):
+            seen = {}
         due = [id for id in ids if id not in seen]
         pages = [due[first : first + PAGE_RUNS] for first in range(0, len(due), PAGE_RUNS)]
 
@@ -177,6 +178,13 @@ def _ids(client: Client, batch: str) -> list[str]:
     return client.session.ask(GetRunIds(batch), RunIds).ids
 
 
+def _are_away(client: Client, ids: list[str], seen: dict[str, _Seen]) -> bool:
+    """Whether runs that were all seen to end are now out of reach. They share an archive, so one tells."""
+    if not seen or any(each.status.state not in ENDED for each in seen.values()):
+        return False
+    return any(run.is_out_of_reach for run in client.statuses(ids[:1]).runs)
+
+
 def _listed(ids: list[str], live: list[RunStatus], tally: Tally) -> list[str]:
     troubled_first = sorted(live, key=lambda run: run.state not in ("failed", "stalled"))
     chosen = {*tally.kept, *(run.id for run in troubled_first[:_LISTED_LIVE])}
@@ -186,7 +194,7 @@ def _listed(ids: list[str], live: list[RunStatus], tally: Tally) -> list[str]:
 def _slim(run: RunStatus) -> tuple[RunStatus, float | None]:
     units = {each.unit: run.units[each.unit] for each in (*run.recoveries, *run.moves)}
     gain = min((loop.steps_per_round_trip for loop in run.loops), default=None)
-    notes = run.notes[:1] if run.state == "queued" else []
+    notes = run.notes[:1] if run.state == "queued" else [UNSETTLED] * run.began_unsettled
     return msgspec.structs.replace(run, units=units, loops=[], notes=notes), gain or None
 
 

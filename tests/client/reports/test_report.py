@@ -12,6 +12,7 @@ from convoy.client.reports.report import assemble
 from convoy.wire.messages.status import Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement, Plot
 
+STORED_NOTE = "The initial values did not settle; the run went on from the last reading."
 ODD = "=1+1 <script>alert(1)</script> & \x1b"
 
 
@@ -33,7 +34,10 @@ def report_of(*judgements, **status):
         (judgement(3.0, 7), {"state": "failed"}, "broke a limit", [False]),
         (judgement(), {"state": "cancelled"}, "did not finish", [None]),
         (judgement(), {"confirmed_step": 10}, "did not finish", [None]),
-        (None, {"state": "stalled", "saved_step": None}, "did not finish", []),
+        (None, {"state": "stalled", "saved_step": None}, "not judged", []),
+        (None, {"state": "stalled"}, "did not finish", []),
+        (judgement(), {"notes": [STORED_NOTE]}, "not judged", [True]),  # bug 2380
+        (judgement(3.0, 7), {"notes": [STORED_NOTE]}, "broke a limit", [False]),
         (judgement(None), {}, "not judged", [None]),
         (Judgement(error="no such signal", refused=True), {}, "not judged", []),
     ],

@@ -163,6 +163,8 @@ def show_run(run: RunStatus) -> None:
 
 
 def _progress(run: RunStatus) -> str:
+    if run.awaits_archive:
+        return "the saved step is unknown until the archive can be read"
     if run.saved_step is None:
         return "the saved step is unknown until a majority of the run's brokers answers"
     if run.saved_step < 0:

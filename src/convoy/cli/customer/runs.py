@@ -210,7 +210,9 @@ def cancel(
         print_json({"runs": runs})
     else:
         say(f"{target}: {headline(runs)}")
-    if left := sum(run.state not in ENDED for run in runs):
+    if archived := sum(run.awaits_archive for run in runs):
+        say(f"{count(archived, 'run')} had ended already; the archive cannot be read now", err=True)
+    if left := sum(run.state not in ENDED and not run.awaits_archive for run in runs):
         say(f"{count(left, 'run')} will be cancelled once enough brokers are back", err=True)
         raise typer.Exit(1)
 

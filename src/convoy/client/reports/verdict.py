@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from convoy.client.base.wording import count, unfinished, warned
 from convoy.scenario.resolve.settings import Setting
+from convoy.text import listed
 from convoy.wire.messages.status import RunStatus, State, Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
 
@@ -15,7 +16,7 @@ Verdict = Literal["passed", "broke a limit", "did not finish", "not judged"]
 
 
 class RunReport(Struct):
-    """`not judged`: it finished, but its checks do not fit it, or one's span holds none of its rows."""
+    """`not judged`: it cannot be read now, its start did not settle, or its checks do not fit its rows."""
 
     name: str
     id: str
@@ -53,11 +54,16 @@ def run_report(run: RunStatus, judgement: Judgement, shown: Sequence[str]) -> Ru
             check.passed = None
     reasons = [breach(check, judgement.step_s) for check in judgement.checks if check.passed is False]
     verdict: Verdict = "broke a limit" if reasons else "passed" if whole else "did not finish"
-    if not whole:
+    if run.is_out_of_reach:
+        verdict = "broke a limit" if reasons else "not judged"
+        reasons.append(f"it cannot be read now, as it waits for {listed(run.waiting_for) or 'its brokers'}")
+    elif not whole:
         reasons.append(f"it {unfinished(run.state, run.error)}" if reasons or not run.error else run.error)
     elif not reasons:
         empty = (check.name for check in judgement.checks if check.worst is None)
         reasons = [f"{name}: the run ended before its span began" for name in empty]
+        if run.began_unsettled and judgement.checks:
+            reasons.append("its initial values did not settle, so its checks prove nothing")
         if reasons or judgement.error:
             verdict = "not judged"
     reason = "; ".join(filter(None, [*reasons, judgement.error])) or None

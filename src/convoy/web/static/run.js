@@ -139,7 +139,9 @@ function figures(run) {
   const { saved_step, started_at, ended_at, paused_s } = status;
   const saved =
     saved_step === null
-      ? "not known without a majority of brokers"
+      ? status.waiting_for.includes("the archive")
+        ? "not known without the archive"
+        : "not known without a majority of brokers"
       : `step ${whole(Math.max(saved_step, 0))} of ${whole(status.steps)}`;
   const pace = isEnded(status)
     ? started_at && saved_step > 0 && saved_step / (ended_at - started_at - paused_s)
@@ -283,7 +285,7 @@ export function runPage(view, left, id = "", settings) {
       content = outline && TABS[tab][1](signal, id, outline, settings);
       body =
         content?.element ??
-        empty("Its scenario cannot be read now", "Too few of the brokers that hold it answer.");
+        empty("Its scenario cannot be read now", "The brokers or the archive that hold it do not answer.");
       view.replaceChildren(head, top, remarks, h("nav", tabs), body);
     }
     content?.update(run);

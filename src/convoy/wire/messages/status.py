@@ -6,6 +6,9 @@ from msgspec import Struct
 
 State = Literal["queued", "running", "stalled", "finished", "failed", "cancelled"]
 ENDED: frozenset[State] = frozenset({"finished", "failed", "cancelled"})
+THE_ARCHIVE = "the archive"  # in `waiting_for`
+# Stored end records have only this note to tell it by, so its words must stay.
+UNSETTLED = "The initial values did not settle; the run went on from the last reading."
 
 
 class UnitStatus(Struct):
@@ -145,6 +148,15 @@ class RunStatus(Struct):
     def is_out_of_reach(self) -> bool:
         """Whether it lacks its brokers. One that has ended with no `saved_step` was lost with their data."""
         return self.saved_step is None and self.state not in ENDED
+
+    @property
+    def awaits_archive(self) -> bool:
+        """Whether it has ended, but only its archive knows how, and that cannot be read now."""
+        return self.is_out_of_reach and self.waiting_for == [THE_ARCHIVE]
+
+    @property
+    def began_unsettled(self) -> bool:
+        return UNSETTLED in self.notes
 
     @property
     def served_step(self) -> int | None:
