@@ -156,7 +156,14 @@ def test_what_last_bits_move_is_accepted_in_one_step(night, tune, tmp_path, tmp_
     assert min(loop.steps_per_round for loop in run.loops) > 1.2
 
 
+def test_a_run_with_more_values_than_memory_holds_is_confirmed(night, tune, monkeypatch):  # bug 2067
+    cells = night.client.check(night.scenarios[0]).jobs[0].plan.row_cells
+    monkeypatch.setattr(pilots, "_MOST_VALUES", 100 * cells)
+    assert "tolerance held over the whole" in " ".join(tune(night.scenarios[0]).stdout.split())
+
+
 def test_a_tuning_that_was_compared_in_part_is_not_confirmed(night, tune, tmp_path, monkeypatch):
+    monkeypatch.setattr(pilots.Pilot, "read_to_end", lambda *_: None)
     monkeypatch.setattr(
         pilots, "_MOST_VALUES", 100 * night.client.check(night.scenarios[0]).jobs[0].plan.row_cells
     )

@@ -136,8 +136,9 @@ def test_figures_get_a_tenth_of_the_tolerance_and_verdicts_none(tmp_path):
 
 
 def pilot(step, is_whole, **rows):
-    status = SimpleNamespace(steps=step if is_whole else 1000, error=None, warnings={}, stopped_by=None)
+    status = RunStatus("b1-0", "run", "running", step, step if is_whole else 1000, None, {})
     state = {"step": step, "is_whole": is_whole, "is_done": is_whole, "status": status, "steps_per_s": 0}
+    state |= {"scenario": None, "read_to_end": lambda plan: None}
     return SimpleNamespace(**state, rows=lambda plan: dict(rows), judged=lambda step: Judgement())
 
 

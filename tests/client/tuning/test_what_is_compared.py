@@ -11,9 +11,10 @@ from support.scenario import vehicle, wire
 
 from convoy.client.tuning import errors, files
 from convoy.client.tuning.yardstick import Yardstick
+from convoy.scenario.model.definition import Scenario, Unit
 from convoy.scenario.model.rules import Check, Figure, Rules
 from convoy.scenario.read.file import load
-from convoy.wire.messages.status import Warnings
+from convoy.wire.messages.status import UNSETTLED, Warnings
 from convoy.wire.messages.verdicts import CheckResult, FigureResult, Judgement
 
 RAMP = np.linspace(0, 1, 1001)[:, None]
@@ -21,8 +22,9 @@ ROWS = {"u.state": np.hstack([RAMP, -1e5 * RAMP]), "u.grid": np.hstack([1e5 * RA
 PLAN = plan_of([variable("state", shape=(2,)), variable("grid", shape=(2, 2))], 1000)
 
 
-def pilot(checks=(), figures=(), **status):
+def pilot(checks=(), figures=(), step_s=None, **status):
     return SimpleNamespace(
+        scenario=Scenario("run", "test", 0.1, 100, {"u": Unit("acme/m", step_s=step_s)}),
         step=1000, is_whole=True, is_done=True, status=status_of(**status), rows=lambda plan: dict(ROWS),
         judged=lambda step: Judgement(0.1, {}, list(checks), list(figures)),
     )  # fmt: skip
@@ -88,3 +90,14 @@ def test_a_written_sample_draws_the_same_files(tmp_path, draw):
     written = files.write(source, files.read(source), tmp_path / "far/out", ["cycle"], "")
     before, after = ([replace(each, origin="") for each in load(path)] for path in (source, written))
     assert after == before and len({each.tables["cycle"].values for each in after}) == 2
+
+
+def test_a_longer_step_at_which_a_model_always_warns_is_too_far():  # bug 2381
+    always = pilot(step_s=10, warnings={"u": Warnings(10, 100)})
+    assert too_far(Rules(), pilot(), always) == ["whether u warns"]
+    assert too_far(Rules(), pilot(warnings={"u": Warnings(10, 0)}), always) == ["the time for which u warns"]
+    assert not too_far(Rules(), pilot(warnings={"u": Warnings(1000, 1)}), always)
+
+
+def test_a_tuning_may_not_unsettle_the_start():  # bug 2380
+    assert too_far(Rules(), pilot(), pilot(notes=[UNSETTLED])) == ["whether the initial values settle"]

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.interface import FLOATS
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.resolve import checks
@@ -163,8 +164,22 @@ def of_remarks(before: RunStatus, after: RunStatus) -> Iterator[Error]:
     """What a report says of two whole runs, beside their checks and figures."""
     for unit in sorted(before.warnings.keys() ^ after.warnings.keys()):
         yield Error("verdict", f"whether {unit} warns", "", 1.0)
+    if before.began_unsettled != after.began_unsettled:
+        yield Error("verdict", "whether the initial values settle", "", 1.0)
     if before.stopped_by != after.stopped_by:
         yield Error("verdict", "what ends the run", "", 1.0)
+
+
+def of_warned_time(before: tuple[Scenario, RunStatus], after: tuple[Scenario, RunStatus]) -> Iterator[Error]:
+    """For how much more of a whole run a unit warns that did so untuned too. It counts as an output."""
+
+    def share(unit: str, scenario: Scenario, run: RunStatus) -> float:
+        own_step_s = scenario.units[unit].step_s or scenario.step_s
+        return run.warnings[unit].steps * own_step_s / (max(run.steps, 1) * scenario.step_s)
+
+    for unit in sorted(before[1].warnings.keys() & after[1].warnings.keys()):
+        if (more := share(unit, *after) - share(unit, *before)) > 0:
+            yield Error("output", f"the time for which {unit} warns", "", more)
 
 
 def _change(was: float | None, now: float | None, least_size: float) -> float:

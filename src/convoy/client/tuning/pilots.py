@@ -1,9 +1,12 @@
 """Runs that are submitted only to be measured, and are cancelled and deleted afterwards."""
 
+import secrets
+import tempfile
 import time
 import zlib
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Self
 
 import numpy as np
@@ -18,10 +21,11 @@ from convoy.client.tuning.errors import Rows, Values, length
 from convoy.errors import ConvoyError
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.plan import Plan
+from convoy.wire.messages.requests import Submitted
 from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
 
-_MOST_VALUES = 25_000_000  # that are read of one pilot. Later rows are not compared.
+_MOST_VALUES = 25_000_000  # of one pilot, in memory. Only the last comparison reads more.
 _POLL_S = 0.5
 _BATCHES_SEARCHED = 20
 
@@ -87,6 +91,32 @@ class Pilot:
                 self._rows[name] = np.vstack([self._rows[name], values]) if have else values
         return dict(self._rows)
 
+    def read_to_end(self, plan: Plan) -> None:
+        """Makes `rows` give all of a whole run. If they are too many for memory, they lie in a file."""
+        count = self.step + 1
+        if not self.is_whole or length(first := self.rows(plan)) in (0, count):
+            return
+        starts, cells = {}, 0  # each output's rows lie together
+        for name, values in first.items():
+            starts[name], cells = cells, cells + count * values.shape[1]
+        ends = dict(starts)
+        try:
+            with tempfile.TemporaryFile() as file:
+                for batch in self._client.result(self.status, partial=True).batches():
+                    for name in first:
+                        values = _numbers(batch[name])
+                        file.seek(ends[name] * values.itemsize)
+                        file.write(values.tobytes())
+                        ends[name] += values.size
+                file.flush()
+                mapped = np.asarray(np.memmap(file, np.float64, "r"))
+        except OSError as error:
+            raise ConvoyError(f"a pilot's rows cannot be kept in TMPDIR: {error.strerror}") from None
+        self._rows = {
+            name: mapped[starts[name] : ends[name]].reshape(count, values.shape[1])
+            for name, values in first.items()
+        }
+
     def judged(self, last_step: int) -> Judgement:
         """Its checks and figures, as if it ended there."""
         if not self.scenario.rules:
@@ -116,6 +146,7 @@ class Pilots:
         self._began_s = time.monotonic()
         self._open: list[Pilot] = []
         self._batches: list[str] = []
+        self._unanswered: Callable[[], Submitted] | None = None  # a submission, with its key
         self.count = 0
 
     def __enter__(self) -> Self:
@@ -128,6 +159,9 @@ class Pilots:
                 self._client.wait(batch, patience_s=0)
                 self._client.delete(batch)
 
+        if self._unanswered:  # it may yet make a batch, which only its key can name
+            with suppress(ConvoyError):
+                self._batches.append(self._unanswered().batch)
         in_parallel(remove, self._batches, at_once=JOBS_AT_ONCE)
 
     @property
@@ -151,9 +185,16 @@ class Pilots:
     def start(self, role: str, scenarios: Sequence[Scenario], scouts: bool = True) -> list[Pilot]:
         """They are cold, as an earlier pilot's rows would make them seem faster than a new run is."""
         named = [replace(each, name=f"tune-{role}-{n}") for n, each in enumerate(scenarios, 1)]
-        self._batches.append(
-            batch := self._client.submit(named, priority=self._priority, scouts=scouts, cold=True).batch
+        self._unanswered = partial(
+            self._client.submit,
+            named,
+            priority=self._priority,
+            scouts=scouts,
+            cold=True,
+            key=secrets.token_hex(16),
         )
+        self._batches.append(batch := self._unanswered().batch)
+        self._unanswered = None
         runs = {run.name: run for run in self._client.status(batch)}
         started = [
             Pilot(self._client, own, runs[each.name]) for own, each in zip(scenarios, named, strict=True)

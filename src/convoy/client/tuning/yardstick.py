@@ -75,14 +75,21 @@ class Yardstick(NamedTuple):
 
     def _of_end(self, pilot: Pilot) -> list[Error]:
         """When a stop ends a run counts as a figure."""
-        both_ended = self.furthest.is_whole and pilot.is_whole
-        remarks = list(errors.of_remarks(self.furthest.status, pilot.status)) if both_ended else []
+        untuned, remarks = self.furthest, list[Error]()
+        if untuned.is_whole and pilot.is_whole:
+            remarks += errors.of_remarks(untuned.status, pilot.status)
+            remarks += errors.of_warned_time(
+                (untuned.scenario, untuned.status), (pilot.scenario, pilot.status)
+            )
         first = min(self.furthest, pilot, key=lambda each: each.step)
         if not (first.is_whole and (apart := abs(pilot.step - self.furthest.step))):
             return remarks
         return [Error("figure", errors.END, "", apart / self.furthest.step), *remarks]
 
     def checked(self, pilot: Pilot, tolerance: float, chosen_by_step: int) -> Checked:
+        if self.exact.is_whole and pilot.is_whole:
+            for whole in filter(None, (self.exact, pilot, self.stand_in, self.twin)):
+                whole.read_to_end(self.plan)
         every, noise = (
             sorted(own, key=lambda each: -each.of(tolerance))
             for own in (self._all_errors(pilot, True), self.noise(True))
