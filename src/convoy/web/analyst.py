@@ -1,23 +1,27 @@
 """The process that does a broker's work for the dashboard and /v1, as errands: see `wire.jobs.child`."""
 
 import gzip
+import tempfile
 import traceback
-from functools import partial
+from contextlib import ExitStack, suppress
+from functools import cache, partial
 
 import msgspec
 from msgspec import Raw
 
 from convoy.client.api import Client
 from convoy.errors import ConvoyError
+from convoy.web import scratch
 from convoy.web.api import Api
 from convoy.web.messages import Visit, failure, json_response, refusal
 from convoy.web.v1 import openapi, reads
 from convoy.wire.jobs.child import Session, serve
 from convoy.wire.link.http import V1, Response
 
-_THREADS = 16
+_THREADS = 64  # several companies' open requests, as a download waits for its turn in one
 _GZIP_FROM_BYTES = 1000
 _NICENESS = 5
+_at_exit = ExitStack()
 
 
 class _ErrandClient(Client):
@@ -33,8 +37,16 @@ def _route(api: Api, client: Client, visit: Visit) -> Response:
     return (reads.answer if visit.path.startswith(V1) else api.answer)(client, visit.path, visit.query)
 
 
+@cache
+def _use_scratch_folder() -> None:
+    """For libraries' temporary files too."""
+    tempfile.tempdir = str(_at_exit.enter_context(scratch.folder()))
+
+
 def _answer(api: Api, session: Session, task: Raw) -> Response:
     visit = msgspec.msgpack.decode(task, type=Visit)
+    with suppress(OSError):  # a full disk stops only downloads
+        _use_scratch_folder()
     try:
         response = _route(api, _ErrandClient(session), visit)
     except ConvoyError as error:
@@ -49,4 +61,5 @@ def _answer(api: Api, session: Session, task: Raw) -> Response:
 
 
 if __name__ == "__main__":
-    serve(partial(_answer, Api()), _THREADS, _NICENESS)
+    scratch.sweep()
+    serve(partial(_answer, Api()), _THREADS, _NICENESS, _at_exit.close)

@@ -80,7 +80,6 @@ class Api:
         self._jobs: Cache[str, Job] = Cache(_JOBS_BYTES)
         self._plotter: Plotter | None = None
         self._readers = threading.Semaphore(_READERS)
-        self._downloading = threading.Lock()
 
     def answer(self, client: Client, path: str, query: dict[str, str]) -> Response:
         document: Any
@@ -173,8 +172,7 @@ class Api:
         result = client.result(
             status, signals=signal_names(asked.signals), start_s=start_s, stop_s=stop_s, partial=True
         )
-        with self._downloading, self._readers:
-            return downloads.of_result(result, asked.format, DOWNLOAD_BYTES)[0]
+        return downloads.of_result(result, asked.format, DOWNLOAD_BYTES)[0]
 
 
 def _status(client: Client, run: str, current: bool = True) -> RunStatus:

@@ -1,4 +1,4 @@
-"""Answers that are files. The analyst writes one at a time, and the broker sends and deletes it."""
+"""Answers that are files. The analyst writes each, and the broker sends and deletes it."""
 
 import os
 import tempfile
@@ -10,7 +10,7 @@ from urllib.parse import quote
 
 from convoy.client.base.files import Written
 from convoy.client.batches.folder import stem_of
-from convoy.errors import Refused
+from convoy.errors import Refused, Unavailable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.wire.link.http import Response
 
@@ -19,11 +19,13 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-_writing = threading.Lock()
+_SMALL_BYTES = 16 << 20  # of values
+_TURN_S = 60.0  # half of the time that a request has
+_writing_small, _writing_large = threading.Lock(), threading.Lock()  # one result of each kind at a time
 
 
 def of_file(format: str, write: Callable[[Path], T], stem: Callable[[T], str]) -> tuple[Response, T]:
-    with _writing, tempfile.TemporaryDirectory(prefix="convoy-") as folder:
+    with tempfile.TemporaryDirectory(prefix="convoy-") as folder:
         draft = Path(folder, f"draft.{format}")
         written = write(draft)
         descriptor, path = tempfile.mkstemp(prefix="convoy-download-")
@@ -43,4 +45,10 @@ def of_result(result: "Result", format: str, most_bytes: int) -> tuple[Response,
             f"a download holds up to {most_bytes >> 20} MiB of values, or {most_rows:,} of these "
             f"{len(result.steps):,} rows; fetch them in ranges of time, or use `convoy results {result.run}`"
         )
-    return of_file(format, result.write, lambda written: stem_of(written.name) + ".partial" * written.partial)
+    turn = _writing_small if len(result.steps) * cells * CELL_BYTES <= _SMALL_BYTES else _writing_large
+    if not turn.acquire(timeout=_TURN_S):
+        raise Unavailable("this broker is busy with other downloads; try again, or ask another")
+    try:
+        return of_file(format, result.write, lambda each: stem_of(each.name) + ".partial" * each.partial)
+    finally:
+        turn.release()

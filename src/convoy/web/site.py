@@ -1,5 +1,6 @@
 """What runs inside the broker: the login, the static files, and the way to the analyst."""
 
+import asyncio
 import contextlib
 import hashlib
 import os
@@ -10,6 +11,7 @@ from pathlib import PurePath
 import msgspec
 
 from convoy.errors import Unavailable
+from convoy.web import scratch
 from convoy.web.messages import Visit, failure, json_response
 from convoy.web.passes import COOKIE_S, Passes
 from convoy.web.v1.front import Front
@@ -51,6 +53,7 @@ class Site:
         sign_outs: SignOuts,
         find_token: Callable[[str], Token | None],
     ) -> None:
+        scratch.sweep()
         self._name = broker.identity.name
         self._passes = Passes(broker, is_revoked)
         self._sign_outs = sign_outs
@@ -100,6 +103,8 @@ class Site:
             return failure(429, f"{who.company} has {_OPEN_ERRANDS} requests open on this broker")
         visit = Visit(request.path, request.query, "gzip" in request.headers.get("accept-encoding", ""))
         response = await self._child.run(who, visit)
+        if response is None:
+            await asyncio.to_thread(scratch.sweep)
         try:
             user()  # the broker has caught up meanwhile, perhaps with a revocation
         except Denied:

@@ -78,3 +78,37 @@ async def test_damaged_unfinished_and_huge_requests_end_their_connection_only(ke
         assert not link.closed
     assert answers[:2] == [b"", b""] and all(answer[:9] in (b"", b"HTTP/1.1 ") for answer in answers)
     assert "Traceback" not in caplog.text
+
+
+async def measure(request):
+    body = await request.read_body(1 << 20) if request.read_body else request.query["signals"]
+    return Response(body=b"%d" % len(body))
+
+
+@pytest.mark.parametrize("size", [30_000, 33_000, 200_000])
+@on_uvloop
+async def test_a_long_form_or_address_is_answered(keys, size):  # bug 2061
+    post = b"POST /v1/batches HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s" % (size, b"a" * size)
+    get = b"GET /v1/results/r?signals=%s HTTP/1.1\r\nHost: h\r\n\r\n" % (b"a" * size)
+    async with broker(keys, http=measure) as server:
+        for request in post, get:
+            assert (await exchange(keys, server, request)).endswith(b"\r\n%d" % size)
+
+
+@on_uvloop
+async def test_an_address_past_the_limit_is_told_it(keys):  # bug 2061
+    async with broker(keys, http=measure) as server:
+        answer = await exchange(keys, server, b"GET /v1/?", *[b"a" * 100_000] * 9, b" HTTP/1.1\r\n\r", b"\n")
+    assert answer.startswith(b"HTTP/1.1 431") and b"256 KiB" in answer
+
+
+@on_uvloop
+async def test_a_request_that_runs_out_of_time_is_told_so(keys, monkeypatch):  # bug 2057
+    async def never(request):
+        monkeypatch.undo()  # the answer has all its time
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(http, "_ANSWER_LIMIT_S", 0.2)
+    async with broker(keys, http=never) as server:
+        answer = await exchange(keys, server, b"GET /v1/batches HTTP/1.1\r\nHost: h\r\n\r\n")
+    assert answer.startswith(b"HTTP/1.1 503")

@@ -3,8 +3,7 @@
 import asyncio
 import subprocess
 import sys
-import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -12,6 +11,7 @@ import msgspec
 
 from convoy import capabilities
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.web import scratch
 from convoy.web.messages import failure, json_response, read_query, refusal
 from convoy.web.v1.routes import UPLOAD_BYTES, Batch, SubmitQuery
 from convoy.wire.jobs.parent import AskBroker, child_environment
@@ -23,10 +23,20 @@ from convoy.wire.trust.identity import Denied, Identity
 from convoy.wire.trust.tokens import Token
 
 _READING_S = 100.0
+_OPEN_BYTES = 4 * UPLOAD_BYTES  # of one company's forms
+_LEAST_FORM_BYTES = 1 << 20  # what a smaller one counts as
 _NOBODY = Identity("viewer", "", "")
 
 # Answers a request in the name of whomever the function gives, for as long as that raises no Denied.
 AskAnalyst = Callable[[Request, Callable[[], Identity]], Awaitable[Response]]
+
+
+class _Busy(Unavailable):
+    """A company's forms take all the memory that it may have."""
+
+
+class _TooLarge(Refused):
+    """A form is past its limit."""
 
 
 class Front:
@@ -38,7 +48,8 @@ class Front:
         self._ask_broker = ask
         self._find_token = find_token
         self._ask_analyst = analyst
-        self._uploading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by company
+        self._parsing: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by company
+        self._open_bytes: Counter[str] = Counter()
 
     async def answer(self, request: Request) -> Response:
         try:
@@ -78,30 +89,54 @@ class Front:
         return reply
 
     async def _submit(self, who: Identity, request: Request) -> Response:
-        asked = read_query(request.query, SubmitQuery)
+        """A post has one ticket, from before its form is read. Any later answer about its key voids that."""
         if not (key := request.headers.get("idempotency-key")):
             raise Refused("give the header Idempotency-Key any text; the same text gives the same batch back")
         with suppress(UnicodeError):  # headers are read as Latin-1, but curl sends UTF-8
             key = key.encode("latin-1").decode()
-        async with self._uploading[who.company]:
-            assert request.read_body
-            if (body := await request.read_body(UPLOAD_BYTES)) is None:
-                return failure(413, f"a request holds up to {UPLOAD_BYTES >> 20} MiB; use `convoy submit`")
-            form = b"Content-Type: %s\r\n\r\n%s" % (request.headers.get("content-type", "").encode(), body)
-            packed = await _read_apart(form)
-        while True:
-            issued = await self._ask(who, rq.GetTicket())
-            assert isinstance(issued, rq.Issued)
-            self._token(request)  # it may have ended meanwhile
-            submit = rq.Submit(key, packed, asked.priority, asked.scouts, asked.cold, ticket=issued.ticket)
-            if isinstance(reply := await self._ask(who, submit), rq.Submitted):  # or the ticket was void
-                return json_response(Batch(reply.batch, reply.runs, reply.notes))
+        issued = await self._ask(who, rq.GetTicket())
+        assert isinstance(issued, rq.Issued)
+        try:
+            asked = read_query(request.query, SubmitQuery)
+            packed = await self._read_form(who.company, request)
+        except _Busy as error:
+            return failure(429, str(error))
+        except Refused as error:
+            with suppress(Refused):  # the log refuses an empty submission, which voids earlier posts
+                await self._decide(who, rq.Submit(key, b"", ticket=issued.ticket))
+            return failure(413 if isinstance(error, _TooLarge) else 400, str(error))
+        self._token(request)  # it may have ended meanwhile
+        submit = rq.Submit(key, packed, asked.priority, asked.scouts, asked.cold, ticket=issued.ticket)
+        reply = await self._decide(who, submit)
+        return json_response(Batch(reply.batch, reply.runs, reply.notes))
+
+    async def _decide(self, who: Identity, submit: rq.Submit) -> rq.Submitted:
+        if not isinstance(reply := await self._ask(who, submit), rq.Submitted):
+            raise Unavailable("another request with this key was answered meanwhile; send this one again")
+        return reply
+
+    async def _read_form(self, company: str, request: Request) -> bytes:
+        """Forms arrive side by side, so that a slow sender holds up nobody."""
+        assert request.read_body
+        announced_bytes = int(request.headers.get("content-length", UPLOAD_BYTES))
+        size_bytes = min(max(announced_bytes, _LEAST_FORM_BYTES), UPLOAD_BYTES)
+        if self._open_bytes[company] + size_bytes > _OPEN_BYTES:
+            raise _Busy(f"{company} is sending too many forms to this broker; try again")
+        self._open_bytes[company] += size_bytes
+        try:
+            if (body := await request.read_body(size_bytes)) is None:
+                raise _TooLarge(f"a request holds up to {UPLOAD_BYTES >> 20} MiB; use `convoy submit`")
+            content_type = request.headers.get("content-type", "").encode()
+            async with self._parsing[company]:
+                return await _read_apart(b"Content-Type: %s\r\n\r\n%s" % (content_type, body))
+        finally:
+            self._open_bytes[company] -= size_bytes
 
 
 async def _read_apart(form: bytes) -> bytes:
     """The packed scenarios, from a process that ends with the request."""
     command, pipe = [sys.executable, "-P", "-m", "convoy.web.v1.upload"], subprocess.PIPE
-    with tempfile.TemporaryDirectory(prefix="convoy-upload-", ignore_cleanup_errors=True) as folder:
+    with scratch.folder() as folder:
         child = subprocess.Popen([*command, folder], stdin=pipe, stdout=pipe, env=child_environment())
         try:
             output, _ = await asyncio.wait_for(asyncio.to_thread(child.communicate, form), _READING_S)

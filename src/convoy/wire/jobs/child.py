@@ -129,7 +129,12 @@ class Session:
         return reply
 
 
-def serve(work: Callable[[Session, Raw], object], threads: int, niceness: int) -> NoReturn:
+def serve(
+    work: Callable[[Session, Raw], object],
+    threads: int,
+    niceness: int,
+    tidy: Callable[[], object] = lambda: None,
+) -> NoReturn:
     """Be the child: answer each errand with what `work` makes of its task, or with None after a bug."""
 
     def run(errand: Errand) -> None:
@@ -150,4 +155,5 @@ def serve(work: Callable[[Session, Raw], object], threads: int, niceness: int) -
     except Exception:
         traceback.print_exc()
     finally:
+        tidy()
         os._exit(0)  # its threads may be waiting for replies that will never come

@@ -1,6 +1,7 @@
 """Plain HTTPS on the port of the links: one request a connection, for monitoring, the dashboard and /v1."""
 
 import asyncio
+import json
 import logging
 import os
 from collections.abc import Awaitable, Callable
@@ -20,11 +21,14 @@ from convoy.wire.trust import handshake
 log = logging.getLogger(__name__)
 
 REQUEST_LIMIT_BYTES = 32 * 1024
+V1_HEAD_LIMIT_BYTES = 256 * 1024  # an address may list thousands of signals
 V1 = "/v1/"  # a POST under it is handled before its body is read
 _ANSWER_LIMIT_S = 120.0
 _PIECE_BYTES = 256 * 1024
 _LINK_REQUEST = f"GET {handshake.PATH}".encode()
 _UPLOAD_REQUEST = f"POST {V1}".encode()
+_V1_REQUESTS = (_UPLOAD_REQUEST, f"GET {V1}".encode(), f"HEAD {V1}".encode())
+_HEAD_END = b"\r\n\r\n"
 
 
 class Request(Struct):
@@ -70,6 +74,7 @@ class Gate(asyncio.Protocol):
         self._websocket = websocket
         self._http = http
         self._data = b""
+        self._passed_limit_bytes = 0  # the limit, once the head is known to be longer
         self._answering: asyncio.Task[None] | None = None
         self._request: Request | None = None
         self._writable = asyncio.Event()
@@ -106,10 +111,18 @@ class Gate(asyncio.Protocol):
         if self._answering:
             return
         self._data += data
-        if len(self._data) > REQUEST_LIMIT_BYTES:
-            self._transport.abort()
-        elif b"\r\n\r\n" not in self._data:
+        head, is_whole, body = self._data.partition(_HEAD_END)
+        limit_bytes = V1_HEAD_LIMIT_BYTES if head.startswith(_V1_REQUESTS) else REQUEST_LIMIT_BYTES
+        if self._passed_limit_bytes or len(head) > limit_bytes:
+            self._passed_limit_bytes = self._passed_limit_bytes or limit_bytes
+            self._data = self._data[-len(_HEAD_END) :]
+            if is_whole:  # a caller that is still sending would miss the answer
+                text = f"an address and its headers hold up to {self._passed_limit_bytes >> 10} KiB"
+                self._answering = asyncio.create_task(self._send(_failure(431, text)))
+        elif not is_whole:
             return
+        elif len(body) > REQUEST_LIMIT_BYTES and not head.startswith(_UPLOAD_REQUEST):
+            self._transport.abort()
         elif self._data.startswith(_LINK_REQUEST):
             self._hand_over()
         else:
@@ -172,7 +185,16 @@ class Gate(asyncio.Protocol):
 
     def _allow_time(self) -> None:
         self._deadline.cancel()
-        self._deadline = asyncio.get_running_loop().call_later(_ANSWER_LIMIT_S, self._transport.abort)
+        self._deadline = asyncio.get_running_loop().call_later(_ANSWER_LIMIT_S, self._give_up)
+
+    def _give_up(self) -> None:
+        if self._answering and self._parser.our_state is h11.SEND_RESPONSE:
+            self._answering.cancel()
+            text = f"the request took over {_ANSWER_LIMIT_S:g} s; send it again"
+            self._answering = asyncio.create_task(self._send(_failure(503, text)))
+            self._allow_time()
+        else:
+            self._transport.abort()
 
     async def _answer(self, request: Request) -> None:
         try:
@@ -182,11 +204,14 @@ class Gate(asyncio.Protocol):
             log.exception("answering %r failed", request.path)
             response = Response(500, b"Internal error\n")
             head = _head(response)
+        await self._send(response, head, request.method != "HEAD")
+
+    async def _send(self, response: Response, head: h11.Response | None = None, whole: bool = True) -> None:
         self._arrival = None  # what is left of a body is dropped as it comes
         self._transport.resume_reading()
-        self._transport.write(self._parser.send(head) + (b"" if request.method == "HEAD" else response.body))
+        self._transport.write(self._parser.send(head or _head(response)) + (response.body if whole else b""))
         if response.file:
-            await self._send_file(response.file, request.method != "HEAD")
+            await self._send_file(response.file, whole)
         self._transport.close()
 
     async def _send_file(self, path: str, wanted: bool) -> None:
@@ -200,6 +225,10 @@ class Gate(asyncio.Protocol):
                 await self._writable.wait()
         finally:
             asyncio.get_running_loop().run_in_executor(None, file.close)  # freeing a large file takes a while
+
+
+def _failure(status: int, text: str) -> Response:
+    return Response(status, json.dumps({"error": text}).encode(), "application/json")
 
 
 def _head(response: Response) -> h11.Response:
