@@ -5,6 +5,8 @@ from collections import Counter
 from functools import partial
 from types import SimpleNamespace
 
+import pytest
+
 from convoy.client.progress.forecast import rivals
 from convoy.client.reports.report import assemble
 from convoy.web import large_batch, night
@@ -161,6 +163,22 @@ def test_a_large_batchs_forecast_leaves_out_each_of_several_pauses_once(monkeypa
         for number in range(70):  # ten at a time, and each ten meet a pause
             each, began = client.runs[f"b-{number}"], 1 + number // 10 * (100 + paused_s)
             each.started_at, each.ended_at, each.paused_s = began, began + 100 + paused_s, paused_s
+        nights.to_judge(client, "b")
+        return nights.night(client, "b").overview.remaining_s
+
+    assert remaining_s(5000) == remaining_s(0) > 0
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2382: only runs that have begun record a pause")
+def test_a_large_batchs_forecast_leaves_out_a_pause_between_its_runs(monkeypatch):
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
+
+    def remaining_s(paused_s):
+        monkeypatch.setattr(night.time, "time", lambda: 100.0 + paused_s)
+        client, nights = Campaign(700), Nights()
+        client.go_to(70)
+        for number in range(70, 75):
+            client.runs[f"b-{number}"].started_at = 70.0 + paused_s
         nights.to_judge(client, "b")
         return nights.night(client, "b").overview.remaining_s
 

@@ -109,8 +109,8 @@ def test_every_file_has_the_warnings_of_a_run_that_passed(tmp_path, kind, text):
     assert report.passed and text in path.read_text()
 
 
-@pytest.mark.parametrize(("unstarted", "judged"), [(3, 5), (600, 2)])
-def test_a_report_does_not_fetch_the_settings_of_many_runs_that_never_started(unstarted, judged):
+@pytest.mark.parametrize(("unstarted", "judged"), [(3, 5), (600, 602)])
+def test_a_report_fetches_the_settings_of_all_runs_that_never_started(unstarted, judged):
     runs = [status_of(id=f"b1-{n}") for n in range(2)]
     runs += [status_of(id=f"b1-{2 + n}", state="cancelled", saved_step=-1) for n in range(unstarted)]
     asked = []
