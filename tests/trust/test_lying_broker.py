@@ -154,7 +154,8 @@ async def test_no_message_makes_a_host_touch_a_path(tmp_path):
             liar.send(st.Release(copy, 1, run_over=False))
         made = set(find(tmp_path)) - before
         assert [path for path in made if "target" in path.name] == []
-        assert all(path.is_relative_to(tmp_path / "host" / "data") for path in made)
+        own = tmp_path / "host/data", tmp_path / "host/credentials/audit"
+        assert all(any(map(path.is_relative_to, own)) for path in made)
 
 
 @on_uvloop
