@@ -4,7 +4,7 @@
 
 **Cause.** Both were documented defaults, though the file leaves its author's meaning open.
 
-**Fix.** A hidden row under the header is refused, unless `range` names a last row. More than ten missing samples in succession need `max_gap`, as any empty cell of a sheet does.
+**Fix.** A hidden row under the header is refused (see also 2325). More than ten missing samples in succession need `max_gap`, as any empty cell of a sheet does.
 Refusing every missing sample was rejected, as loggers drop single ones all the time.
 
 **Not changed.** A value still passes as it is where one model declares no unit. Nothing there says that the units differ.

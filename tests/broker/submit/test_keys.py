@@ -2,6 +2,7 @@
 
 from array import array
 
+import numpy as np
 import pytest
 import zstandard
 from msgspec import msgpack, structs
@@ -10,6 +11,7 @@ from support.front import Cluster, ring
 from convoy.broker.submit import resolving
 from convoy.scenario.model.definition import Doubt, Origin, Scenario, Series, Unit, Wire
 from convoy.scenario.model.rules import Check, Figure, Rules
+from convoy.scenario.read.tables.meant_times import meant
 from convoy.wire.formats.packed_batch import pack_scenarios, unpack_scenarios
 from convoy.wire.messages import requests as rq
 
@@ -50,3 +52,19 @@ def test_a_key_of_0_5_0_names_the_upgrade_and_its_batch(monkeypatch):
         batch = cluster.demand(request := cluster.submission([ring(1)])).batch
     refusal = cluster.refusal(request)
     assert "before the upgrade" in refusal and batch in refusal and "choose a new key" not in refusal
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="bug 2329: the client now mends such times before they are hashed",
+)
+def test_a_key_outlasts_the_upgrade_with_single_precision_times():
+    def request(times_s):
+        table = Series(("v",), (None,), times_s.tobytes(), times_s.tobytes(), "hold", True)
+        scenario = structs.replace(ring(1), tables={"t": table})
+        return structs.replace(cluster.submission([scenario]), key="night")
+
+    cluster, times_s = Cluster(), (np.arange(99) / 100).astype("f4").astype(float)
+    cluster.demand(request(times_s))  # as 7361b0ec read them
+    assert "other scenarios" not in str(cluster.ask(request(meant(times_s))))

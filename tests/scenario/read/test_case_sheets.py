@@ -242,7 +242,12 @@ def test_a_sheet_of_cases_gives_units_in_the_same_ways(tmp_path, top):
 )  # fmt: skip
 def test_a_sheet_of_cases_refuses_the_rest(tmp_path, top):
     (tmp_path / "cases.csv").write_text(top + "\ncold;20", encoding="utf-8")
-    assert "cases.csv" in refusal(tmp_path, vehicle('[sweep]\ncases = "cases.csv"'))
+    said = refusal(tmp_path, vehicle('[sweep]\ncases = "cases.csv"'))
+    assert "cases.csv" in said and "no case sets anything" not in said
+
+
+def test_a_first_case_that_looks_like_a_unit_is_not_dropped(tmp_path):  # bug 2320
+    assert 'not "K"' in refusal(tmp_path, swept(tmp_path, "pack.T0\nK\n280\n290"))
 
 
 @pytest.mark.parametrize("csv", [",°C,enum\nname,pack.T0,note\na,20,", "°C\npack.T0\n20"])

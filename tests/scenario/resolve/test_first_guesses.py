@@ -54,6 +54,12 @@ def plans(tmp_path):
         (TABLE, "a.u = [20, 60]", "sweep t.file"),
         (wire("b.y", "a.u"), "a.u = [20, 60]", "sweep a parameter of b"),
         (EVENT, "a.u = [20, 60]", "remove that event"),
+        (
+            EVENT + "until = 1\n" + EVENT.replace("at = 0", "at = 1"),
+            "a.u = [20, 60]",
+            "remove that event",
+        ),  # 2324
+        (EVENT + "until = 2\n" + wire("constants.c", "a.u"), "constants.c = [20, 60]", "reaches no input"),
         (EVENT + wire("constants.c", "a.u"), "constants.c = [20, 60]", "reaches no input"),
         (wire("constants.c", "a.u", "factor = 0"), "constants.c = [20, 60]", "reaches no input"),
         (EVENT + TABLE, 't.file = ["t.csv"]', "no column reaches"),

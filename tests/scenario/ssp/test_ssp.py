@@ -769,10 +769,10 @@ def test_a_subsystems_step_that_cannot_be_kept_is_refused(tmp_path, steps_s, mes
         imported(tmp_path, system(system(pack(), own=stepped(*steps_s), name="a")))
 
 
-OFFLINE = pytest.mark.xfail(strict=True, raises=Refused, reason="bug 2071: offline, the items are unknown")
+NO_ITEMS = pytest.mark.xfail(strict=True, raises=Refused, reason="bug 2071: offline, the items are unknown")
 
 
-@pytest.mark.parametrize("is_online", [True, pytest.param(False, marks=OFFLINE)])
+@pytest.mark.parametrize("is_online", [True, pytest.param(False, marks=NO_ITEMS)])
 def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path, is_online):  # bug 2071
     def mapped(**pairs):
         entries = "".join(f'<MapEntry source="{old}" target="{new}"/>' for old, new in pairs.items())

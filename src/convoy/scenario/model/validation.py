@@ -5,7 +5,7 @@ The client makes them to refuse early, and the broker makes them again because i
 
 import math
 import re
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from graphlib import CycleError, TopologicalSorter
 
 from msgspec.structs import replace
@@ -94,6 +94,14 @@ def event_rows(event: Event, step_s: float) -> range:
     """It holds for the steps that start at these rows."""
     end = limits.STEPS if event.until is None else whole_steps("until", event.until, step_s)
     return range(whole_steps("at", event.at, step_s, least=0), end)
+
+
+def covers(spans: Iterable[tuple[float, float]], end: float) -> bool:
+    """Whether they leave no gap from 0 to the end."""
+    reached = 0.0
+    for first, last in sorted(spans):
+        reached = max(reached, last) if first <= reached else reached
+    return reached >= end
 
 
 def check(scenario: Scenario) -> int:

@@ -27,7 +27,8 @@ _UNCONVERTED = {  # by a usual unit of the same quantity
 }
 _ALIKE = {word.casefold(): usual for usual, words in _UNCONVERTED.items() for word in words.split()}
 _WITH_PREFIX = {prefix + name: name for prefix, name in itertools.product(_PREFIXES, _PREFIXED)}
-_IN_PROSE = re.compile(r"(\d ?)?(%|(?:°|[^\W\d_])[^\W_]*(?:/[^\W_]+)?)")
+_IN_PROSE = re.compile(r"(\d ?)?([%℃℉]|(?:°|[^\W\d_])[^\W_]*(?:/[^\W_]+)?)")
+_PLACED = re.compile(r"[\[(]([^][()]{1,12})[])]|\bin ([^,;()]{1,12}?)(?=[,;)]|\.?$)")
 _ALSO_A_WORD = re.compile(r"(?i)[a-z]|in|us|as|min|ps")
 _TORQUE = re.compile(r"(?i)([kmc]|da)?N[mc]?m|lbf?(ft|in)|(ft|in)lbf?|k(gf?|p)m|newtonmet(er|re)s?")
 
@@ -45,9 +46,14 @@ def is_unit(text: str) -> bool:
 
 
 def among(texts: Iterable[str]) -> tuple[str, ...]:
-    """The words of these texts that can hardly be anything but units, and belong to no number."""
-    words = dict.fromkeys(word for text in texts for number, word in _IN_PROSE.findall(text) if not number)
-    return tuple(word for word in words if not _ALSO_A_WORD.fullmatch(word) and is_unit(word))
+    """The words of these texts that can hardly be anything but units, by their spelling or their place."""
+    words = []
+    for text in texts:
+        free = (word for number, word in _IN_PROSE.findall(text) if not number)
+        words += [word for word in free if not _ALSO_A_WORD.fullmatch(word)]
+        for phrase in map("".join, _PLACED.findall(text)):
+            words += [phrase.strip(), phrase.replace(" ", "")]
+    return tuple(filter(is_unit, dict.fromkeys(words)))
 
 
 def line_to_add(column: str, unit: str) -> str:

@@ -228,9 +228,7 @@ class _Vehicle:
         self._rules = Rules(file.checks, file.figures)
         kept = (name for name in file.keep or () if "*" not in name and "?" not in name)
         shown = [*self._rules.signals(), *kept]
-        hidden = {each.input for each in file.events if (each.at, each.until, each.add) == (0, None, None)}
-        self._heeded = {w.source for w in file.connections if w.target not in hidden and w.factor != 0}
-        self._heeded.update(shown)
+        self._shown = set(shown)
         for signal in (*(wire.source for wire in file.connections), *shown):
             producer, _, column = signal.partition(".")
             if producer in wired:
@@ -272,6 +270,7 @@ class _Vehicle:
         times_s = {"step": file.step, "stop": file.stop}
         units, entries, constants = dict(self._units), dict(file.tables), dict(self.constants)
         as_inputs = []
+        stop_s = next((each.value for each in case.settings if each.key.kind == "stop"), file.stop)
         with at(f"{case.origin}: resolutions"):
             resolutions = raw_values.flattened(file.resolutions)
         # Models come first, so that a case's own pin outlasts its change of model.
@@ -281,7 +280,7 @@ class _Vehicle:
             if kind in times_s:
                 times_s[kind] = value
             elif kind == "constant":
-                if not self._is_read(f"{CONSTANTS}.{parameter}"):
+                if not self._is_read(f"{CONSTANTS}.{parameter}", stop_s):
                     raise Refused(
                         f"{case.origin}: {CONSTANTS}.{parameter} would change nothing, as it reaches no "
                         "input, check or figure; connect it, or if it is for later checks, name it in keep"
@@ -297,7 +296,7 @@ class _Vehicle:
                     del resolutions[parameter]  # it goes last, or a more general one would always win
                 resolutions[parameter] = value
             elif kind == "file":
-                if not any(self._is_read(f"{owner}.{column}") for column in self._columns[owner]):
+                if not any(self._is_read(f"{owner}.{column}", stop_s) for column in self._columns[owner]):
                     raise Refused(
                         f"{case.origin}: {owner}.file would change nothing, as no column reaches an input, "
                         f"check or figure; connect one with from = {quoted(owner + '.COLUMN')}"
@@ -376,10 +375,19 @@ class _Vehicle:
                             "one unit, or a sweep for each"
                         )
 
-    def _is_read(self, column: str) -> bool:
-        """Of a table or of the constants. An event that lasts all through a run hides a connection."""
+    def _is_read(self, column: str, stop_s: float) -> bool:
+        """Of a table or of the constants. Events that last all through a run hide a connection."""
         kept = (each for each in self._file.keep or () if each.startswith(f"{column.partition('.')[0]}."))
-        return column in self._heeded or patterns.fits(column, kept)
+        targets = (
+            wire.target for wire in self._file.connections if wire.source == column and wire.factor != 0
+        )
+        is_fed = any(not self._is_hidden(each, stop_s) for each in targets)
+        return is_fed or column in self._shown or patterns.fits(column, kept)
+
+    def _is_hidden(self, target: str, stop_s: float) -> bool:
+        events = (each for each in self._file.events if each.input == target and each.add is None)
+        spans = [(each.at, stop_s if each.until is None else each.until) for each in events]
+        return bool(spans) and validation.covers(spans, stop_s)
 
     def _require_effect(self, pattern: str) -> None:
         """Of a pattern whose resolution a sweep sets."""

@@ -16,6 +16,7 @@ from convoy.scenario.model import limits, measures, raw_values, toml_file
 from convoy.scenario.model.definition import CONSTANTS, at
 from convoy.scenario.model.interface import Value, Variable
 from convoy.scenario.model.parameters import require_all_or_no_units, scalar
+from convoy.scenario.quantities import unit_words
 from convoy.scenario.read import case_names, case_sheet, sampling
 from convoy.scenario.read.case_sheet import NAME_HEADINGS, QUANTITY
 from convoy.scenario.read.sheets import spreadsheet
@@ -367,11 +368,12 @@ def _is_units(
 ) -> bool:
     """Whether a row states units. `A` or `K` could be a value, but a case has a name.
 
-    Where cases have none, each unit must stand over a number.
+    Where cases have none, each unit must stand over a number, and one must be nothing but a unit.
     """
     cells = [row.cells[place] for place in places if row.cells[place]]
     if name_place is None:
         nameless = all(numerals.starts_number(following.cells[p]) for p in places if row.cells[p])
+        nameless = nameless and bool(unit_words.among(cells))
     else:
         nameless = not measures.bare(row.cells[name_place]).strip("-")
     has_value = spreadsheet.holds_number(row._replace(cells=cells))

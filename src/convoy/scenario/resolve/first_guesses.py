@@ -4,12 +4,13 @@ Such a value is at most a first guess, so it is refused where it would pass for 
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
 from convoy.errors import Refused
-from convoy.scenario.model import elements, parameters
+from convoy.scenario.model import elements, parameters, validation
 from convoy.scenario.model.definition import CONSTANTS, Scenario
 from convoy.scenario.model.elements import Part
 from convoy.scenario.model.interface import Value
@@ -98,9 +99,13 @@ def _no_effect(coupling: Coupling, advice: str) -> Refused:
 
 
 def _refuse_hidden(unit: str, part: Part, effects: list[Effect], steps: int) -> None:
+    spans, depth = defaultdict(list), len(part.at)
     for at, event in effects:
-        if at == part.at and not event.adds and (event.first_row, event.end_row) == (0, steps):
-            raise Refused(
-                f"a value for {unit}.{part.variable.name} would change nothing, as an event sets it in "
-                "every step; remove that event, or give it a later at"
-            )
+        if at[:depth] == part.at and not event.adds:
+            spans[at[depth:]].append((event.first_row, event.end_row))
+    hidden = [at for at, each in spans.items() if validation.covers(each, steps)]
+    if hidden and elements.fill(part.whole.shape[depth:], hidden):
+        raise Refused(
+            f"a value for {unit}.{part.variable.name} would change nothing, as an event sets it in "
+            "every step; remove that event, or give it a later at"
+        )

@@ -92,11 +92,11 @@ def test_statements_that_disagree_or_stray_are_refused(tmp_path, top, options, m
 
 
 def test_inputs_or_a_factor_states_it_but_inputs_converts_nothing(tmp_path):
-    def fed(options, how=""):
-        text = table(tmp_path, "time,v", options) + wire("c.v", "a.u", how)
+    def fed(options, how="", name="v"):
+        text = table(tmp_path, f"time,{name}", options) + wire(f"c.{name}", "a.u", how)
         return planned(tmp_path, "m/s", text).connections[0].conversion
 
-    assert (fed(INPUTS), fed("", "factor = 2")) == (None, (2, 0))
+    assert (fed(INPUTS), fed("", "factor = 2", "v_kmh")) == (None, (2, 0))
     with pytest.raises(Refused, match='units = "inputs" gives none'):
         fed(INPUTS, "convert = true")
 
@@ -298,7 +298,10 @@ def test_the_lines_for_several_columns_can_be_pasted_one_after_another(tmp_path)
 @pytest.mark.parametrize(
     ("top", "name", "right", "wrong"),
     [("time,v_kmh", "v_kmh", "km/h", "m/s"), ("Speeds in km/h\ntime,v", "v", "km/h", "m/s"),
-     ("time,T1\n# all in °C", "T1", "degC", "K"), ("Power (hp) at the wheel\ntime,P", "P", "hp", "W")],
+     ("time,T1\n# all in °C", "T1", "degC", "K"), ("Power (hp) at the wheel\ntime,P", "P", "hp", "W"),
+     ("Temperatures [K]\ntime,T1", "T1", "K", "degC"), ("Temperatures in deg C\ntime,T1", "T1", "degC", "K"),
+     ("All in ℃\ntime,T1", "T1", "degC", "K"), ("Power in W\ntime,P", "P", "W", "kW"),
+     ("Speeds in km / h\ntime,v", "v", "km/h", "m/s")],
 )  # fmt: skip
 def test_inputs_is_not_believed_against_a_name_or_a_title(tmp_path, top, name, right, wrong):  # bug 2160
     def text(line=""):

@@ -108,9 +108,31 @@ def test_so_do_those_of_an_exact_clock_with_any_period():
         assert np.array_equal(meant(times_s), times_s)
 
 
+@pytest.mark.parametrize(
+    ("times", "period_s"),
+    [((600 + np.arange(2001) / 100).astype("f4") - np.float32(600), 0.01),
+     (np.arange(2001) * float(np.float32(0.1)), 0.1), (printed(summed(2001, 0.01, "f4"), "%.7g"), 0.01)],
+    ids=["shifted", "a single period", "seven digits"],
+)  # fmt: skip
+def test_further_traces_of_single_precision_are_mended(times, period_s):  # bug 2321
+    assert np.abs(meant(times.astype(float)) - np.arange(2001) * period_s).max() < 1e-12
+
+
+def test_a_long_binary_clock_is_left_alone():  # bug 2326
+    times_s = np.random.default_rng(0).integers(1, 200, 20_000).cumsum() / 1024
+    assert np.array_equal(meant(times_s), times_s)
+
+
+@pytest.mark.parametrize(("period_s", "digits"), [(1, 8), (1, 10), (1e-4, 30)])  # bug 2322
+def test_durations_are_as_fine_as_their_column(tmp_path, period_s, digits):
+    saved_s = [round(k * period_s / 86400, digits) * 86400 for k in range(200)]
+    [plan] = plans(tmp_path, durations(tmp_path, "[h]:mm:ss", saved_s, "A2:A201"))
+    assert floats(plan.tables[0].times_s) == pytest.approx(np.arange(200) * period_s, abs=1e-12)
+
+
 def durations(folder, form, seconds, cells="A2:A4"):
     book = openpyxl.Workbook()
-    for row in [["time", "v"], *([each / 86400, 1] for each in seconds)]:
+    for row in [["time", "v"], *([float(f"{each / 86400:.15g}"), 1] for each in seconds)]:
         book.active.append(row)
     for (cell,) in book.active[cells]:
         cell.number_format = "h:mm:ss" if isinstance(form, int) else form

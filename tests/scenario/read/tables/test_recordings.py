@@ -224,3 +224,7 @@ def test_a_workspace_may_hold_an_object(tmp_path):  # bug 2069
     savemat(path := tmp_path / "c.mat", {"t": [0, 2], "v": [1, 3]})
     path.write_bytes(path.read_bytes() + element(14, flags(17), *names, reference))
     assert read(path) == {0: 1, 2: 3}
+    path.write_bytes(path.read_bytes().replace(b"note", b"unit"))  # bug 2327
+    with pytest.raises(Refused, match="time_unit"):
+        read(path)
+    assert read(path, time_unit="min") == {0: 1, 120: 3}

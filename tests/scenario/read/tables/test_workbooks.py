@@ -305,12 +305,11 @@ def test_a_channel_that_leaves_a_doubt_is_refused(tmp_path):
         assert message in refusal(tmp_path, driven(file=file, wires=wires))
 
 
-def test_a_hidden_row_is_read_only_within_a_stated_range(tmp_path):  # bug 2161
+def test_a_hidden_row_is_refused_whatever_the_range(tmp_path):  # bugs 2161 and 2325
     save(tmp_path, a=[*CYCLE, [2, 7]])
     book = openpyxl.load_workbook(tmp_path / "c.xlsx")
     book.active.row_dimensions[3].hidden = True
     book.save(tmp_path / "c.xlsx")
     said = refusal(tmp_path, driven())
     assert "line 3 is hidden" in said
-    [plan] = plans(tmp_path, driven(said.rpartition("add ")[2]))
-    assert floats(plan.tables[0].times_s) == [0, 1, 2]
+    assert "line 3 is hidden" in refusal(tmp_path, driven('range = "A1:B4"'))

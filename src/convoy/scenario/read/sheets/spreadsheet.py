@@ -52,7 +52,7 @@ def read(
     """The sheet under whichever row shows the most headings that the caller expects. `within` is a range."""
     cells = cell_range.parse(within)
     if path.suffix.lower() in workbook.SUFFIXES:
-        return _read_workbook(path, is_heading, worksheet, cells, cell_range.has_last_line(within))
+        return _read_workbook(path, is_heading, worksheet, cells)
     if worksheet is not None:
         raise Refused(f"{path}: is no .xlsx workbook, so it has no sheet {quoted(worksheet)}")
     return _read_csv(path, is_heading, cells)
@@ -105,7 +105,7 @@ def _header(rows: Iterable[tuple[str, Row]], is_heading: Callable[[str], bool]) 
 
 
 def _read_workbook(
-    path: Path, is_heading: Callable[[str], bool], wanted: str | None, within: CellRange, takes_hidden: bool
+    path: Path, is_heading: Callable[[str], bool], wanted: str | None, within: CellRange
 ) -> Sheet:
     book = workbook.Workbook(path)
     if wanted is not None and wanted not in book.names:
@@ -129,11 +129,8 @@ def _read_workbook(
             break
         above.append(row)
     sheet = _under(header, above, rows, within, "", path)
-    if not takes_hidden and (hidden := book.hidden_lines.intersection(row.line for row in sheet.rows)):
-        raise Refused(
-            f"{path}: line {min(hidden)} is hidden or filtered out; delete or show such rows, or to read "
-            f"them too, add {cell_range.line_to_add(range(len(header.cells)), 1, sheet.rows[-1].line)}"
-        )
+    if hidden := book.hidden_lines.intersection(row.line for row in sheet.rows):
+        raise Refused(f"{path}: line {min(hidden)} is hidden or filtered out; delete or show such rows")
     return sheet._replace(notes=(*sheet.notes, *book.notes(best, header.line)))
 
 

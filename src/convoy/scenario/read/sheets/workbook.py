@@ -35,6 +35,7 @@ class Clock(str):
 
     shows_hours: bool
     shows_seconds: bool
+    fine_s: float | None = None  # what it means in a column whose times are finer than milliseconds
 
 
 class Unclear(str):
@@ -295,8 +296,11 @@ def _text(cell: Any, written: Any) -> str:
 
         if shown.is_duration and (shown.is_elapsed or value < 1):
             seconds = value * _DAY_S  # days that were saved with few digits mean whole milliseconds
-            digits = 6 if abs(seconds - round(seconds, 5)) < 1e-9 else 3
-            return _clock(datetime.timedelta(seconds=round(seconds, digits)), form)
+            is_fine = abs(seconds - round(seconds, 5)) < 1e-9
+            digits = 6 if is_fine and round(value, 12) != value else 3
+            clock = _clock(datetime.timedelta(seconds=round(seconds, digits)), form)
+            clock.fine_s = round(seconds, 6) if is_fine else None
+            return clock
         if value >= 1:
             return str(from_excel(value, cell.parent.parent.epoch))
     if shown.is_percent:

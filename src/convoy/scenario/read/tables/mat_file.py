@@ -4,7 +4,6 @@ import io
 import math
 import struct
 from collections.abc import Collection, Iterator
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -42,6 +41,9 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Sheet:
         limits.require(sum(arrays[name].size for name in names), limits.TABLE_CELLS, "numbers")
         if not entry.time:
             _refuse_second_times(names, arrays)
+        for name, shape in _variables(data) if not entry.time_unit else ():
+            if shape is None and "unit" in name.casefold():
+                raise Refused(f"{quoted(name)} is an object that cannot be read; {time_columns.ADVICE}")
     numbers = np.column_stack([arrays[name].astype(float) for name in names]).tolist()
     rows = [
         Row(n, ["" if math.isnan(each) else repr(each) for each in row]) for n, row in enumerate(numbers, 1)
@@ -84,7 +86,7 @@ def _times(entry: TableEntry, columns: tuple[str, ...], names: Collection[str]) 
 
 def _arrays(data: bytes) -> dict[str, Any]:
     try:
-        sizes = (math.prod(shape) for shape in _shapes(data))
+        sizes = (math.prod(shape) for _, shape in _variables(data) if shape)
         limits.require(sum(sizes), limits.CSV_CELLS, "numbers", "save only the vectors that are used")
         return dict(_fields("", scipy.io.loadmat(io.BytesIO(data), simplify_cells=True)))
     except Refused:
@@ -95,17 +97,21 @@ def _arrays(data: bytes) -> dict[str, Any]:
         raise Refused(f"cannot be read as a MAT-file: {printable(str(error))}") from None
 
 
-def _shapes(data: bytes) -> Iterator[tuple[int, ...]]:
-    """Of the variables, unread. Each is listed alone, as the library fails at an object, such as a string."""
+def _variables(data: bytes) -> Iterator[tuple[str, tuple[int, ...] | None]]:
+    """Names and shapes. Each is listed alone, as the library fails at an object, such as a string."""
     if scipy.io.matlab.matfile_version(io.BytesIO(data))[0] != 1:
-        yield from (shape for _, shape, _ in scipy.io.whosmat(io.BytesIO(data)))
+        yield from ((name, shape) for name, shape, _ in scipy.io.whosmat(io.BytesIO(data)))
         return
     header, start = data[:_HEADER_BYTES], _HEADER_BYTES
     while start < len(data):
         (size_bytes,) = struct.unpack_from("<4xI" if header.endswith(b"IM") else ">4xI", data, start)
         end = start + 8 + size_bytes
-        with suppress(TypeError):
-            yield scipy.io.whosmat(io.BytesIO(header + data[start:end]))[0][1]
+        alone = header + data[start:end]
+        try:
+            yield scipy.io.whosmat(io.BytesIO(alone))[0][:2]
+        except TypeError:
+            name, value = scipy.io.loadmat(io.BytesIO(alone)).popitem()
+            yield value["s0"][0].decode() if name == "None" else name, None
         start = end
 
 

@@ -10,8 +10,10 @@ from numpy.typing import NDArray
 _Floats = NDArray[np.float64]
 
 _SINGLE = 2.0**-22  # relative: a few roundings
+_SEVEN_DIGITS = 6e-7  # relative
 _PRINTED_S = 6e-7  # six decimals are off by less, and so are doubles that were counted from a Unix time
 _SUMMED = 1e-9  # relative: ten million additions of doubles
+_COARSEST_SHIFTED_S = 2.0**-11  # of singles up to 8,192 s
 _HARMLESS_S = 1e-12
 _UNITS_S = (1.0, 1e-3, 1e-6, 60.0, 3600.0)  # in which a file may hold its singles
 _RATES_HZ = (1, 10, 100, 1_000, 10_000, 100_000)
@@ -26,17 +28,20 @@ def meant(times_s: _Floats) -> _Floats:
     if not len(times_s) or not np.abs(times_s).max() < 1e12:
         return times_s
     distinct, places = np.unique(times_s, return_inverse=True)
-    if _is_exact(distinct):
-        return times_s
+    if (ticks := _exact_ticks(distinct)) is not None:
+        period_s = _as_decimals((distinct[-1:] - distinct[0]) / max(ticks[-1], 1), _UNITS_S[:1])
+        return times_s if period_s is None else (distinct[0] + ticks * period_s)[places]
     distinct = _without_drift(distinct)
     decimals = _as_decimals(distinct)
     found = distinct if decimals is None else decimals
+    grid_s = _binary_grid(found[:_EARLIEST])  # singles that were shifted to 0 keep that of their old place
+    shifted_s = 2 * grid_s * (grid_s <= _COARSEST_SHIFTED_S)
     own_hz = round(1 / max(np.median(np.diff(found[:_EARLIEST])), _HARMLESS_S)) if len(found) > 1 else 0
     for rate_hz in sorted({*_RATES_HZ, own_hz} - {0}):
         is_fine = rate_hz >= _FINE_HZ
         is_computed = bool((np.abs(found - found.round(9)) > _harmless_s(found)).any())
         found = _on_ticks(found, rate_hz, _SUMMED * np.abs(found), is_fine and is_computed)
-        reach_s = _SINGLE * (np.abs(found) + abs(found[0])) + _PRINTED_S
+        reach_s = _SINGLE * (np.abs(found) + abs(found[0])) + _PRINTED_S + shifted_s
         found = _on_ticks(found, rate_hz, reach_s, is_fine and decimals is not None)
     return found[places] if (np.diff(found) > 0).all() else times_s
 
@@ -46,13 +51,14 @@ def _harmless_s(times_s: _Floats) -> _Floats:
     return np.asarray(4 * np.spacing(np.abs(times_s))).clip(min=_HARMLESS_S)
 
 
-def _is_exact(times_s: _Floats) -> bool:
-    """Whether many times keep one period, however odd, as well as doubles can. Rows may be missing."""
+def _exact_ticks(times_s: _Floats) -> _Floats | None:
+    """If many times keep one period, however odd, as well as doubles can. Rows may be missing."""
     if len(times_s) < _NO_CHANCE:
-        return False
+        return None
     since_s = times_s - times_s[0]
     ticks = np.rint(since_s / max(np.diff(times_s).min(), _HARMLESS_S))
-    return bool(np.abs(since_s - ticks * since_s[-1] / max(ticks[-1], 1)).max() <= _harmless_s(times_s).max())
+    off_s = np.abs(since_s - ticks * since_s[-1] / max(ticks[-1], 1))
+    return ticks if off_s.max() <= _harmless_s(times_s).max() else None
 
 
 def _without_drift(times_s: _Floats) -> _Floats:
@@ -62,21 +68,27 @@ def _without_drift(times_s: _Floats) -> _Floats:
     terms = np.full(len(times_s), times_s[1] - times_s[0], np.float32)
     terms[0] = times_s[0]
     even = float(terms[0]) + np.arange(len(terms)) * float(terms[1])
-    reach_s = _SINGLE * np.abs(times_s) + _PRINTED_S
+    reach_s = _SEVEN_DIGITS * np.abs(times_s) + _PRINTED_S
     is_sum = (np.abs(times_s - terms.cumsum()) <= reach_s).all() and (np.abs(times_s - even) > reach_s).any()
     return even.astype(np.float32).astype(np.float64) if is_sum else times_s
 
 
-def _as_decimals(times_s: _Floats) -> _Floats | None:
+def _as_decimals(times_s: _Floats, units_s: tuple[float, ...] = _UNITS_S) -> _Floats | None:
     """If all are singles, and some were rounded to be: the shortest decimals that round to those."""
-    for unit_s in _UNITS_S:
+    for unit_s in units_s:
         singles = (times_s / unit_s).astype(np.float32)
         if np.allclose(singles, times_s / unit_s, rtol=1e-14, atol=0):  # a workbook keeps 15 digits
             fractions = singles[singles % 1 != 0]
-            if (fractions * 2**16 % 1).any() or (fractions.view(np.uint32) % 16).any():  # unlike 1 / 1024
+            short = fractions[fractions.view(np.uint32) % 16 == 0]  # as the early ticks of 1,024 Hz are
+            if _binary_grid(fractions) < max(_binary_grid(short), 2.0**-16):
                 return singles.astype(bytes).astype(np.float64) * unit_s
             break
     return None
+
+
+def _binary_grid(numbers: NDArray[np.floating]) -> float:
+    """The largest power of two, up to 1, that divides them all. It is 0 if that is tiny."""
+    return next((2.0**-bits for bits in range(24) if not (numbers * 2**bits % 1).any()), 0.0)
 
 
 def _on_ticks(times_s: _Floats, rate_hz: int, reach_s: _Floats, is_rounded: bool) -> _Floats:

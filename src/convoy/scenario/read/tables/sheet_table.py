@@ -80,6 +80,10 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
     sheet, place = whole._replace(rows=block.rows), block.time
     heading, stated = sheet.header.cells[place], block.units[place]
     clocks_s = [time_columns.clock_s(row.cells[place]) for row in sheet.rows]
+    fine_s = [cell.fine_s if isinstance(cell := row.cells[place], Clock) else None for row in sheet.rows]
+    pairs = list(zip(fine_s, clocks_s, strict=True))
+    if any(fine and each and abs(each - round(each, 3)) > 1e-6 for fine, each in pairs):
+        clocks_s = [fine or each for fine, each in pairs]
     clocks = [row.cells[place] for row, each in zip(sheet.rows, clocks_s, strict=True) if each is not None]
     texts = [*(cell for row in sheet.above for cell in row.cells), *(text for _, text in sheet.notes)]
     formats = (text for text in texts if ":s" in text)

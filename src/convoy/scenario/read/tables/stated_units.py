@@ -86,7 +86,7 @@ def mentioned(sheet: Sheet, used: Container[int]) -> tuple[str, ...]:
     return unit_words.among(
         itertools.chain(
             (cell for row in itertools.chain(sheet.above, comments) for cell in row.cells),
-            (row.cells[place] for place in places for row in sheet.rows),
+            (f"[{row.cells[place]}]" for place in places for row in sheet.rows),
             (text for _, text in sheet.notes),
         )
     )
