@@ -22,6 +22,11 @@ class RecentUse:
         kept = 0.5 ** (elapsed_s / self._half_life_s)
         self._use = {who: use * kept for who, use in self._use.items() if use * kept > _NEGLIGIBLE}
 
+    def is_below(self, owner: Owner, fraction: float) -> bool:
+        """Whether it has had less than this part of what all have had."""
+        total = sum(use for who, use in self._use.items() if isinstance(who, str))
+        return self._use.get(owner, 0.0) < fraction * total
+
     def turn(self, owner: Owner, share: float, priority: int = 0) -> tuple[float, int, float]:
         """The lowest goes first: by the company's use for its share, by priority, and by the person's use."""
         return self._use.get(owner[0], 0.0) / share, -priority, self._use.get(owner, 0.0)

@@ -47,6 +47,7 @@ class Hosting:
         self.places = Places(config.cores, config.memory_bytes, self._refusal)
         self.seats = Seats(config, shell)
         self.turns = Turns(config.cores, lambda place: share_of(place, self.config.shares), shell.now_s)
+        self.places.cpu_use = self.turns.use
         self.draining = self.disk_failed = self.disk_hangs = False
         self.on_hold: set[str] = set()  # models and builds, after an accepted loss. Their copies are paused
         self.unfaithful: set[str] = set()  # builds whose snapshots have given wrong rows

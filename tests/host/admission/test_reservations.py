@@ -45,11 +45,12 @@ class Host:
         self.places, self.weights = Places(1.0, 1000, lambda *_: None), weights
         self.asked, self.granted = {}, {}
 
-    def ask(self, customer, count, cores=0.002, memory_bytes=0, person=0, priority=0, groups=1):
+    def ask(self, customer, count, cores=0.002, memory_bytes=0, person=0, priority=0, groups=1, **flags):
         for _ in range(count):
             run = f"{customer}{person or ''}-{len(self.asked):05}"
             for group in range(groups):
                 each = replace(place(f"{run}.{group}", cores), run=run, customer=customer, person=person)
+                each = replace(each, **flags)
                 each.rank, each.memory_bytes = (-priority, 0.0, run.partition("-")[2]), memory_bytes
                 self.asked[each.copy] = each
                 self.places.enqueue(each)
@@ -192,3 +193,54 @@ def test_hosts_that_each_hold_a_part_of_every_run_never_deadlock(seed):
             host.start()
             host.granted = waiting
     assert begun == 40
+
+
+def busy_host(cause, priority=0):
+    """It lacks CPU for 24 long runs of `a`, and for this cause starts no more of them."""
+    (host := Host()).ask("a", 24, priority=priority)
+    host.fill()
+    host.ask("a", 600 if cause == "overflow" else 100, **{cause: True} if hasattr(Reserve, cause) else {})
+    host.places.cpu_use.add(("a", 0), 1.0)
+    if cause == "turnover":
+        host.end_oldest()
+    host.places.tick(0.5, True)
+    assert not host.review()
+    return host
+
+
+CAUSES = ["one_of_many", "is_short", "overflow", "turnover"]
+
+
+@pytest.mark.parametrize("cause", CAUSES)
+@pytest.mark.parametrize("account", [("b", 0), ("a", 1)])
+def test_cheap_runs_start_beside_a_backlog_until_they_have_their_share_of_cpu(cause, account):  # bug 2200
+    host, (customer, person) = busy_host(cause), account
+    before, name = host.fill(), f"{customer}{person or ''}"
+    host.places.cpu_use.add(account, 0.1)
+    host.ask(customer, 60, person=person, one_of_many=True)
+    assert host.fill() - before == {name: 60}
+    host.places.cpu_use.add(account, 0.9)
+    host.places.tick(0.5, True)
+    host.ask(customer, 1, person=person, one_of_many=True)
+    assert name not in host.review()
+
+
+@pytest.mark.parametrize("cause", CAUSES)
+@pytest.mark.parametrize("of_those_under_way", [0, 5])
+def test_a_backlog_holds_up_no_run_of_a_higher_priority(cause, of_those_under_way):  # bug 2201
+    host = busy_host(cause, of_those_under_way)
+    host.ask("a", 1, priority=5)
+    assert host.review() == {"a": 1} and [each.rank[0] for each in host.granted.values()] == [-5]
+
+
+def test_a_large_batch_does_not_wait_for_the_ends_of_runs_of_a_lower_priority():  # bug 2201
+    (host := Host()).ask("a", 24)
+    host.fill()
+    host.places.tick(0.5, True)
+    host.ask("a", 100, priority=5, one_of_many=True)
+    assert host.review() == {"a": 8}
+    host.start()
+    for _ in range(24):
+        host.end_oldest()
+    host.places.tick(0.5, True)
+    assert not host.review()

@@ -8,16 +8,19 @@ add grants. So the first run in the order always gets all its places in the end.
 from bisect import insort
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
+from math import inf
 from typing import NamedTuple
 
 from convoy.host.admission.shares import Account, account_of, fractions, share_of
 from convoy.host.admission.starts import Starts
+from convoy.shares import RecentUse
 from convoy.wire.messages.stepping import Reserve, Reserved
 
 Refusal = Callable[[Reserve, Counter[str], Counter[str]], str | None]
 """Why the owner's quotas forbid a group, given the instances in all and the customer's."""
 
 _BACKLOG_TURNS = 3  # fewer times what keeps a host busy end soonest if they all start at once
+_NEARLY = 0.9  # of its share of the CPU counts as all of it, as the measure wavers
 
 
 class _Taken(NamedTuple):
@@ -31,6 +34,10 @@ class _Taken(NamedTuple):
 _NOTHING = _Taken(0, 0.0, 0)
 
 
+def _priority(place: Reserve) -> int:
+    return -place.rank[0]
+
+
 class Usage:
     """What some places take together."""
 
@@ -42,6 +49,7 @@ class Usage:
         self.instances: Counter[str] = Counter()
         self.by_customer: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.by_account: dict[Account, _Taken] = {}
+        self.priorities: defaultdict[str, Counter[int]] = defaultdict(Counter)  # by customer
 
     def add(self, place: Reserve, times: int = 1) -> None:
         self.groups += times
@@ -51,6 +59,7 @@ class Usage:
             self.places.pop(place.copy, None)
         self.cores = max(self.cores + times * place.cores, 0.0) if self.groups else 0.0
         self.memory_bytes += times * place.memory_bytes
+        self.priorities[place.customer][_priority(place)] += times
         groups, cores, memory_bytes = self.by_account.pop(account := account_of(place), _NOTHING)
         if groups + times:
             taken = _Taken(
@@ -73,10 +82,12 @@ class Places:
         self.leaving = Usage()  # evicted, but their instances have yet to end
         self.idle: dict[str, Reserve] = {}  # the started copies that leave their cores to others
         self.starts = Starts(cores)
+        self.cpu_use = RecentUse(inf)  # whoever measures it puts its own here
         self.has_quotas = True  # or else only a change of policy forbids a place, and that dequeues it
         self._queue: list[Reserve] = []
         self._waiting: dict[str, Reserve] = {}  # the same, by copy
         self._queued: Counter[Account] = Counter()
+        self._queued_priorities: defaultdict[str, Counter[int]] = defaultdict(Counter)  # by customer
         self._latest: dict[str, Reserve] = {}  # by customer, for its share
         self._told: dict[str, Reserved] = {}  # by copy, unless it just waits its turn
         self.queued_cores = 0.0
@@ -119,6 +130,7 @@ class Places:
         self._of_many += place.one_of_many
         self._short += place.is_short
         self._queued[account_of(place)] += 1
+        self._queued_priorities[place.customer][_priority(place)] += 1
 
     def dequeue(self, place: Reserve) -> None:
         if self._waiting.pop(place.copy, None):
@@ -127,6 +139,7 @@ class Places:
             self._short -= place.is_short
             self._told.pop(place.copy, None)
             self._queued -= Counter([account_of(place)])
+            self._queued_priorities[place.customer][_priority(place)] -= 1
             self.starts.drop(place.copy)
             self.queued_cores = max(self.queued_cores - place.cores, 0.0) if self._queue else 0.0
 
@@ -167,6 +180,11 @@ class Places:
         """Whether some runs must wait anyway, or so many short ones have come that waiting loses nothing."""
         overflows = bool(self._queue) and self.started.cores + self.queued_cores > cores
         return overflows or self._of_many > 0 or self._short > _BACKLOG_TURNS * self.starts.enough_copies
+
+    def _goes_first(self, place: Reserve, part: float) -> bool:
+        """Whether it has a better claim than some other run here, by its share or by its priority."""
+        levels = self.started.priorities[place.customer] + self._queued_priorities[place.customer]
+        return _priority(place) > min(levels) or self.cpu_use.is_below(account_of(place), _NEARLY * part)
 
     def _grants(
         self, has_seats: Callable[[Reserve], bool], weights: Mapping[str, float]
@@ -227,8 +245,12 @@ class Places:
             usage.add(place)
             counted.append(place)
             if not (place.second or place.run in let_in):
-                if account in paced or not self.starts.allow(
-                    account, parts[account], at_work[account], at_work.total() - at_work[account], is_one
+                part, own = parts[account], at_work[account]
+                has_enough = self.starts.has_enough(account, part, own, at_work.total() - own)
+                if (
+                    account in paced
+                    or not self.starts.allow(account, part, is_one)
+                    or (has_enough and not self._goes_first(place, part))
                 ):
                     paced.add(account)  # it keeps its room, and its turn
                     continue

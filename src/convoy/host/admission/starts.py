@@ -36,18 +36,20 @@ class Starts:
     def _was_short(self) -> bool:
         return self._now_s < self._short_s + _WARY_S
 
-    def allow(self, account: Account, fraction: float, copies: int, others: int, waits_alone: bool) -> bool:
-        """Whether an account with this part of the host, and `copies` beside `others`, may have a run more.
+    def allow(self, account: Account, fraction: float, waits_alone: bool) -> bool:
+        """Whether an account with this part of the host may have one more start under way."""
+        has_spare = waits_alone and len(self.under_way) < self._most
+        return self._counts[account] < self._most * fraction or has_spare
+
+    def has_enough(self, account: Account, fraction: float, copies: int, others: int) -> bool:
+        """Whether an account with `copies` beside `others` has its part of those that keep the host busy.
 
         More than enough would only slow them all. Long runs are still all let in if they fit: one that waited
         for another's end would finish far later.
         """
-        most = self._most * fraction
         is_paced = self.has_backlog or (self._was_short and self._now_s < self._ended_s + _TURNOVER_S)
         enough = max(self.enough_copies * fraction, self.enough_copies - others)
-        is_full = is_paced and copies + self._grants[account] >= enough
-        has_spare = waits_alone and len(self.under_way) < self._most
-        return (self._counts[account] < most or has_spare) and not is_full
+        return is_paced and copies + self._grants[account] >= enough
 
     def note_granted(self, place: Reserve) -> None:
         self._add(place, is_grant=True)
