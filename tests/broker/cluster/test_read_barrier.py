@@ -4,6 +4,7 @@ import pytest
 from support import toys
 from support.front import CUSTOMER, OPERATOR, Cluster, batch_of, ring
 
+from convoy.broker.runs.status import Surveyor
 from convoy.wire.formats.packed_batch import pack_scenarios
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
@@ -114,3 +115,33 @@ def test_results_can_be_exported_once_all_the_directorys_members_are_written_off
         assert cluster.status([run], broker)[0].state == "finished"
         assert run in {each.id for each in cluster.demand(rq.GetStatus(current=True), broker).runs}
         assert cluster.rows(run, broker) == toys.lockstep(ring(2))
+
+
+def test_a_status_that_overlaps_a_cancellation_names_who_cancelled(monkeypatch):  # bug 2204
+    cluster = Cluster(brokers=5)
+    runs = cluster.submit([ring(4000)] * 5)
+    cluster.run(2)
+    run = next(each.id for each in cluster.status(runs) if each.master != "b5")
+    page, context, surveys = Surveyor.page, cluster["b5"].broker.cluster, []
+
+    async def late_page(surveyor, *arguments):
+        if surveyor._cluster is context:
+            surveys.append("begun")
+            await context.tasks.sleep(0.3)
+        found = await page(surveyor, *arguments)
+        if surveyor._cluster is context:
+            surveys.append("done")
+        return found
+
+    monkeypatch.setattr(Surveyor, "page", late_page)
+    reply = cluster.begin(rq.GetStatus([run]), "b5")
+    cluster.until(lambda: surveys)
+    for machine in cluster.machines.values():
+        machine.lets_out = lambda peer, message: peer != "b5" or type(message).__name__ != "Append"
+    cluster.demand(rq.Cancel(run), "b1")
+    cluster.until(lambda: "done" in surveys)
+    assert not context.directory.cancellation(run)
+    for machine in cluster.machines.values():
+        machine.lets_out = None
+    cluster.until(lambda: reply.done)
+    assert [(each.state, each.cancelled_by) for each in reply.value.runs] == [("cancelled", CUSTOMER.name)]

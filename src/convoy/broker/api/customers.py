@@ -85,7 +85,9 @@ class CustomerRequests:
 
     # Status
 
-    async def _gather(self, runs: list[str], cancel: bool = False, brief: bool = False) -> rq.Statuses:
+    async def _gather(
+        self, runs: list[str], cancel: bool = False, brief: bool = False, is_stale: bool = False
+    ) -> rq.Statuses:
         """The first page of the runs' statuses, with who submitted and who cancelled them."""
 
         def add_names(status: RunStatus) -> None:
@@ -95,6 +97,9 @@ class CustomerRequests:
                 status.cancelled_by, status.cancelled_at = act.by, act.at
 
         statuses, rest = await self.surveyor.page(runs, cancel, brief)
+        cancelled = (status.id for status in statuses if status.state == "cancelled")
+        if not is_stale and not all(map(self._directory.cancellation, cancelled)):
+            await self._cluster.directory_log.catch_up()  # a master has heard of it first
         await self._cluster.tasks.sliced(statuses, 2000, add_names)
         return rq.Statuses(statuses, rest=rest)
 
@@ -115,7 +120,7 @@ class CustomerRequests:
             runs, unlisted = self._summarise(runs)
         cancel = request.rest_of == "cancel" and all(map(self._directory.cancellation, runs))
         page = await self._gather(
-            runs, cancel, request.brief and (len(runs) > 1 or bool(request.rest_of or unlisted))
+            runs, cancel, request.brief and (len(runs) > 1 or bool(request.rest_of or unlisted)), bool(doubt)
         )
         statuses = page.runs
         if doubt:
