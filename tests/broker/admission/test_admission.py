@@ -5,10 +5,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, batch_of, ring
+from support.front import CUSTOMER, OPERATOR, RIVAL, SUPPLIERS, Cluster, Host, batch_of, ring
 from support.restores import back_up, cut, reboot, with_known_hosts
 
 from convoy.broker.admission.shares import Claim, Shares
+from convoy.broker.directory.backlog import Stage
 from convoy.broker.runs import memory_budget
 from convoy.log.model import DIRECTORY
 from convoy.scenario.model import limits
@@ -29,6 +30,10 @@ def small_limits(monkeypatch):
         "admission.admitter.QUEUE_RUNS": 1,
     }.items():
         monkeypatch.setattr(f"convoy.broker.{name}", value)
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def cases(count, steps=3):
@@ -311,3 +316,119 @@ def test_the_least_use_goes_first_then_priority_in_a_company_then_the_person():
     assert order(ada._replace(priority=1), cleo._replace(started=0)) == {"ada": 100, "cleo": 1}
     elsewhere = ada._replace(waiting=500, suppliers=frozenset(["birch"]))
     assert dict(shares.deal([elsewhere, bob._replace(asking={"ash": 100})], {}, 100)) == {"ada": 100}
+
+
+def test_builds_that_only_a_large_batchs_first_runs_use_stay_pinned_until_those_end():  # bug 2050
+    cluster = Cluster()
+    runs = cluster.submit([ring(4000), *[toys.ring(["ash"], 4000)] * 30])
+    cluster.demand(rq.Pause(batch_of(runs)))
+    cluster.run(5)
+    assert all("birch" in machine.broker._pinning.suppliers for machine in cluster.machines.values())
+    cluster.demand(rq.Cancel(runs[0]))
+    cluster.run(5)
+    assert all(machine.broker._pinning.suppliers == {"ash"} for machine in cluster.machines.values())
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_runs_that_have_lost_their_majority_hold_up_no_others(monkeypatch, reboots):  # bug 2203
+    monkeypatch.setattr("convoy.broker.submit.submission._MOST_AT_ONCE", 40)
+    cluster = Cluster(brokers=6)
+    runs = cluster.submit(cases(50))
+    stranded = [run for run in runs if run in cluster["b5"].runs() & cluster["b6"].runs()]
+    for name in "b5", "b6":
+        cluster[name].kill()
+    if reboots:
+        reboot(cluster, ["b5"])
+    cluster.run(10)
+    rivals = cluster.submit(cases(10, 4000), who=RIVAL)
+    cluster.run(10)
+    assert len(stranded) > 4
+    assert states(cluster, runs) == {"stalled": len(stranded), "finished": 50 - len(stranded)}
+    assert states(cluster, rivals, RIVAL) == {"running": 10}
+
+
+def test_a_run_with_costly_steps_takes_the_place_of_one_core(monkeypatch):  # bug 2058
+    offers = Host.offers
+    monkeypatch.setattr(
+        Host, "offers", lambda host: [replace(each, step_cost_s=0.2) for each in offers(host)]
+    )
+    cluster = Cluster(hosts=0)
+    for supplier in SUPPLIERS:
+        cluster.start_host(f"{supplier}-1", toys.interface(supplier), cores=4.0)
+    cluster.run(6)
+    runs = [run for _ in range(6) for run in cluster.submit(cases(1, 4000))]
+    cluster.run(5)
+    assert states(cluster, runs) == {"running": 4, "queued": 2}
+
+
+@open_bug("bug 2058: a queue for one model's seats counts against all its supplier's")
+def test_a_queue_for_one_models_seats_holds_up_no_batch_of_another_model():
+    cluster, free = Cluster(hosts=0), toys.ring(SUPPLIERS, 4000)
+    cluster.start_host("ash-1", toys.interface("ash"), seats=1)
+    cluster.start_host("ash-2", replace(toys.interface("ash"), name="free"))
+    cluster.start_host("birch-1", toys.interface("birch"))
+    free.units["u0"] = replace(free.units["u0"], model="ash/free")
+    cluster.run(6)
+    cluster.submit(cases(100, 20))
+    runs = cluster.submit([free] * 10)
+    cluster.run(15)
+    assert states(cluster, runs) == {"running": 10}
+
+
+@open_bug("bug 2202: runs that lack a host fill their batch's queue")
+def test_an_absent_supplier_holds_up_only_those_runs_of_a_batch_that_use_it():
+    cluster = Cluster()
+    cut(cluster, ["birch-1"])
+    runs = cluster.submit([*cases(10), *[toys.ring(["ash"], 3)] * 5])
+    cluster.run(60)
+    assert states(cluster, runs[10:]) == {"finished": 5}
+
+
+@open_bug("bug 2340: a new run fails as soon as all of a supplier's hosts refuse it")
+def test_a_short_closing_fails_no_waiting_run(monkeypatch):
+    cluster = Cluster()
+    runs = cluster.submit(cases(30))
+    cluster.finish(runs[:2])
+    with monkeypatch.context() as closing:
+        closing.setattr(cluster.hosts["birch-1"], "refusal", lambda *_, **__: "toy is closed to you")
+        cluster.run(3)
+    assert Counter(status.error for status in cluster.finish(runs)) == {None: 30}
+
+
+@open_bug("bug 2341: a run's members are final before it has any data")
+def test_a_run_whose_members_die_as_it_is_admitted_goes_to_other_brokers():
+    cluster = Cluster(brokers=6)
+    runs, directory = cluster.submit(cases(60)), cluster["b1"].broker.cluster.directory
+
+    def just_admitted():
+        admitted = (run for run in runs if directory.stage(run) is Stage.ADMITTED)
+        theirs = (run for run in admitted if {"b5", "b6"} <= set(directory.slot(run)[1].members))
+        return [run for run in theirs if not any(m.logs.saved_index(run) for m in cluster.machines.values())]
+
+    cluster.clock.run_until(just_admitted, 60, 0.001)
+    run = just_admitted()[0]
+    for name in "b5", "b6":
+        cluster[name].kill()
+    cluster.run(60)
+    assert [(each.state, each.notes) for each in cluster.status([run])] == [("finished", [])]
+
+
+@open_bug("bug 2342: waiting runs' room is reserved evenly, but a small site holds a copy of every run")
+def test_no_more_waiting_runs_are_accepted_than_the_smallest_site_has_room_for():
+    cluster = Cluster(brokers=9, sites="aaaabbbbc")
+    cluster["b9"].free_bytes = 50_000_000
+    cut(cluster, ["birch-1"])
+    cluster.run(6)
+    cluster.submit(cases(100, 10_000))  # 32 MB
+    cluster.run(2)
+    assert isinstance(cluster.ask(cluster.submission(cases(100, 10_000))), rq.Failure)
+
+
+@open_bug("bug 2343: each ended log has a head in memory")
+def test_a_broker_keeps_fewer_logs_in_memory_than_it_has_ended_runs():
+    cluster = Cluster()
+    cluster.finish(runs := cluster.submit(cases(30)))
+    cluster.run(10)
+    reboot(cluster, ["b1"])
+    cluster.run(10)
+    assert len(cluster["b1"].logs._state.replicas) < len(runs)

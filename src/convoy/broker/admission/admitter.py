@@ -177,14 +177,29 @@ class Admitter:
             who = batch.customer, batch.submitted_by or ""
             claim = Claim(batch.id, *who, batch.priority, started[batch.id], asking[batch.id])
             if (backlog := directory.backlogs.get(batch.id)) and batch.id not in directory.pauses:
+                able = len(backlog.live) - ended[batch.id] - self._count_stranded(batch.id)
                 claim = claim._replace(
-                    unstarted=max(len(backlog.live) - ended[batch.id] - claim.started, 0),
-                    coming=max(len(backlog.live) - ended[batch.id] - led[batch.id], 0),
+                    unstarted=max(able - claim.started, 0),
+                    coming=max(able - led[batch.id], 0),
                     waiting=backlog.waiting,
                     suppliers=frozenset(supplier for supplier, _, _ in batch.details.later.builds),
                 )
             claims.append(claim)
         return claims
+
+    def _count_stranded(self, batch: str) -> int:
+        """Its unended runs that have lost their majority. They ask no host for anything."""
+        directory = self._directory
+        if not (away := directory.brokers.keys() - self._cluster.peers.willing().keys()):
+            return 0
+        runs = (run_id(batch, index) for index in directory.backlogs[batch].live)
+        counts = Counter(directory.slot(run)[1].members for run in runs if run not in self._ended)
+        return sum(
+            count
+            for members, count in counts.items()
+            if not away.isdisjoint(members)
+            and (len(set(members) - away) < majority(members) or not self._would_work(members))
+        )
 
     def _admit(self, claims: list[Claim], moves: defaultdict[str, Moves]) -> None:
         cluster, directory, placer = self._cluster, self._directory, None

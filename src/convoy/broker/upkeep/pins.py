@@ -108,7 +108,7 @@ class Pinning:
             # Until its batch is committed, a log may be a run's or a table's.
             if directory.fate(run) == "undecided":
                 complete = False
-            elif not directory.is_table(run) and not self._pins_backlog(split(run)[0]):
+            elif not directory.is_table(run) and not self._is_pinned_by_batch(run):
                 if (pins := self._read(run)) is None:
                     complete = False
                 else:
@@ -126,8 +126,14 @@ class Pinning:
             self._by_supplier.setdefault(supplier, []).append(pin)
         self._tell(list(self._told))
 
+    def _is_pinned_by_batch(self, run: str) -> bool:
+        """A run that had to wait needs no look at its log, which may be empty yet."""
+        batch_id, index = split(run)
+        batch = self._cluster.directory.batches[batch_id]
+        return self._pins_backlog(batch_id) and (index or 0) >= batch.runs - batch.later
+
     def _pins_backlog(self, batch: str) -> bool:
-        """Whether all its builds stay pinned. So a run needs no look at its log, which may be empty yet."""
+        """Whether the builds stay pinned of all its runs that had to wait."""
         backlog = self._cluster.directory.backlogs.get(batch)
         return backlog is not None and not backlog.is_over
 

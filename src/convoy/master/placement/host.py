@@ -20,6 +20,7 @@ _TRIP_SAMPLES = 12  # six seconds
 _STEADY_S = 2.5
 
 PLACE_CORES = 0.002  # apart from its models
+_MOST_CORES = 1.0  # a group takes one step at a time, so costlier steps only lower its pace
 _WORKER_BYTES = 4 << 20
 
 
@@ -143,7 +144,8 @@ class Host:
 
     def demand(self, group: Group) -> tuple[float, int]:
         """The cores and the bytes of memory that the group would take here."""
-        return PLACE_CORES + PLACE_STEPS_PER_S * self.step_cost_s(group), self._memory_bytes(group)
+        cores = min(PLACE_CORES + PLACE_STEPS_PER_S * self.step_cost_s(group), _MOST_CORES)
+        return cores, self._memory_bytes(group)
 
     def _memory_bytes(self, group: Group) -> int:
         return _WORKER_BYTES + sum(self.models[u.model, u.sha256].memory_bytes for u in group.spec.units)
