@@ -124,3 +124,18 @@ def test_a_worker_that_sleeps_through_its_turn_keeps_the_core_idle_only_briefly(
         core.now_s += delay_s
         call()
     assert waiting.got and core.now_s < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1711: long runs' scouts take no turns")
+def test_one_copy_with_a_scout_gets_as_much_cpu_as_another_companys_nine():
+    class Scouting(Worker):
+        def work(self):
+            core.used[self.gate.place.customer] += 1
+            self.gate.note_answer([Scouted("copy", 0, 0, b"", SLICE_S)], SLICE_S, False, core.now_s)
+            self.gate.send(Guess("copy", 0, 1, 100, b""))
+
+    core = Core()
+    for customer in ["big"] * 9 + ["small"]:
+        Scouting(core, customer)
+    core.run(20)
+    assert 0.8 < core.used["small"] / core.used["big"] < 1.25
