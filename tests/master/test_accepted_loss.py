@@ -5,6 +5,7 @@ import re
 from support import toys
 from support.front import SUPPLIERS, Cluster
 from support.lab import Y
+from support.losses import await_saved_terms
 from support.waiting import until
 
 
@@ -34,6 +35,7 @@ def test_the_runs_of_a_model_that_is_not_reopened_yet_wait_and_do_not_fail(lab):
     for model in "first", "second":
         lab.fmu(model, [Y], step="R[2] = t;")
     lab.up(brokers=3)
+    await_saved_terms(lab.dir / "nodes/s-1/host.toml")
     lab.fleet("kill", *(gone := ("broker-2", "broker-3")))
     override = "broker", "override", *gone, "--accept-loss", "--profile", lab.dir / "operator.toml"
     until(lambda: not lab.convoy(*override).returncode)
@@ -51,6 +53,7 @@ def test_the_runs_of_a_model_that_is_not_reopened_yet_wait_and_do_not_fail(lab):
 def test_no_file_that_is_refused_or_lacks_a_seat_keeps_runs_on_hold(lab):  # bug 2227
     lab.fmu("lag", [Y], step="usleep(2000); R[2] = t;")
     lab.up(brokers=3, more="policy.lag.seats = 1")
+    await_saved_terms(lab.dir / "nodes/s-1/host.toml")
     run, log = lab.submit(lab.scenario("long", {"a": "lag"}, stop=50000)), lab.dir / "nodes/s-1/log.txt"
     lab.wait(run, lambda status: status["saved_step"] > 0)
     lab.fmu("lag", [Y], step="R[2] = 1;")
