@@ -56,7 +56,7 @@ Every file of a version is read before that version displaces anything. An index
 The index now holds the directory's record of the batch, with its key, so a repeated submission gives the same batch. One broker lists the archives' top folders each minute, and after each override.
 For an index of 7361b0ec, the record is rebuilt from the statuses. Such an index does not say whose it is, and two clusters could share a folder then. So that batch is marked as kept.
 
-The entry `TakenIn` needs the capability `archive-retrieval`. A `Batch` and then an `Archived` would have needed none, but between the two the directory has runs with no logs, which halts the brokers.
+`TakenIn` is a new entry. A `Batch` and then an `Archived` would have needed none, but between the two the directory has runs with no logs, which halts the brokers.
 
 ## Room, and damage
 
@@ -73,7 +73,6 @@ We rejected removing a shared file from the full archive first, as other runs wo
 - One broker lists `owner/` every 2 s, and all of them together about as often again: some 90,000 requests a day for each bucket. Each round of work and each delete add one.
 - After an override, nothing is archived or removed for about 12 s more.
 - Brokers that all change their machines, names or folders at once stop archiving until an operator claims. So does the second of two clusters that shared an archive.
-- Once all brokers have the capability, none can go back to 7361b0ec.
 
 ## What is left
 

@@ -4,7 +4,7 @@ An offer may have 256 MiB of interfaces, and changes with every file and every e
 
 ## The design
 
-- A broker opens each host's connection with `OfferHeard`, and sends another for each `Offer` and `Interfaces`. A host that gets none sends whole offers, as before. An older host skips the message.
+- A broker sends `OfferHeard` for each `Offer` and `Interfaces`. Whole offers in parts, which older peers needed, went with [protocol 6](bugs/2223-messages-changed-under-one-protocol-number.md).
 - An `Offer` still lists every build, so it stays one atomic replacement, and nothing can drift. But an interface that this connection has carried is only named, in about 250 bytes.
 - New interfaces of under 1 MiB go in the offer. More go ahead of it, encoded, one message at a time. They wait at the broker in a line of their supplier's, which shares time with the runs' lines.
 - The broker looks the bytes up among those that it holds of that supplier, so a second host's copy is not decoded. The directory shares the same object.

@@ -8,6 +8,6 @@
 
 **Fix.** `upkeep/intake.py` [takes such batches in](../archive-and-restores.md#batches-that-the-directory-never-had), from whichever archives answer. They are listed by their age, so that `last` stays the newest.
 
-**Cost.** New fields in the index, an entry with a capability, and a listing of each archive's top folder a minute. A batch that 7361b0ec archived comes back without its submitter and its key.
+**Cost.** New fields in the index, a new entry, and a listing of each archive's top folder a minute. A batch that 7361b0ec archived comes back without its submitter and its key.
 
 **Tests.** The last two of `tests/broker/archive/test_restored_brokers.py`, and `sim.histories`.

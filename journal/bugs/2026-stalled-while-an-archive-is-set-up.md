@@ -8,6 +8,6 @@
 
 **Fix.** Such a broker fetches each file from a peer. Waiting for every broker was rejected, as one that is down would stop all archiving.
 
-**Cost.** A new question between brokers, under the capability `archive-retrieval`.
+**Cost.** A new question between brokers.
 
 **Test.** `test_a_broker_that_has_no_archive_yet_serves_archived_runs` in `tests/broker/archive/test_failing_archives.py`.

@@ -16,5 +16,6 @@
 Capabilities for the four changes were the other option. They would have covered only the changes that someone had noticed, and kept old masters that trust images, and old hosts that save wrong rows, in the cluster.
 
 **Cost.** Users of 7361b0ec upgrade all at once, as those of 0.5.0 do. Stored data is untouched.
+The capability `archive-retrieval` and offers in whole parts served only peers of 7361b0ec, and were taken out. What other entries say of such peers can no longer happen.
 
 **Test.** `test_another_protocol_is_refused_with_both_numbers[6]` in `tests/wire/trust/test_identity.py`.

@@ -15,8 +15,7 @@ from convoy.errors import Refused
 from convoy.text import listed
 
 VERSION = "0.6.0"
-ARCHIVE_RETRIEVAL = "archive-retrieval"  # of brokers: they take in archived batches, and lend their files
-CAPABILITIES: frozenset[str] = frozenset({ARCHIVE_RETRIEVAL})  # none may ever be taken out
+CAPABILITIES: frozenset[str] = frozenset()  # none may ever be taken out
 
 _Word = Annotated[str, Meta(pattern=r"\A[\w.+-]{0,32}\Z")]
 Needs = tuple[_Word, ...]

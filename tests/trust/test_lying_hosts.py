@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 from support import fmus
 from support.net import on_uvloop, until
@@ -21,7 +22,7 @@ from convoy.client.api import Client
 from convoy.errors import Refused
 from convoy.scenario.model.interface import Variable
 from convoy.wire.messages import stepping as st
-from convoy.wire.messages.hosting import Load, Offer, Offered, OfferPart
+from convoy.wire.messages.hosting import Interfaces, Load, Offer, Offered
 
 HUGE = (1 << 63) - 1
 
@@ -197,7 +198,8 @@ async def test_as_does_an_offer_of_many_parts(night):
     before = peak_bytes(night)
     async with playing(night, "elm") as host:
         for n in range(6):
-            host.say(OfferPart([Offered(still_model("elm", name=f"m{n}", outputs=outputs), 1e-6, 1)]))
-        host.say(Offer([Offered(still_model("elm", name="last"), 1e-6, 1)], 4.0, 1 << 30))
+            host.say(Interfaces([msgpack.encode(still_model("elm", name=f"m{n}", outputs=outputs))]))
+        named = [Offered(still_model("elm", name=f"m{n}"), 1e-6, 1, sent_ahead=True) for n in range(6)]
+        host.say(Offer([*named, Offered(still_model("elm", name="last"), 1e-6, 1)], 4.0, 1 << 30))
         await offered(night, "elm/last")
     assert peak_bytes(night) - before < INBOX_BYTES

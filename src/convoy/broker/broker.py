@@ -51,7 +51,7 @@ from convoy.master.masters import Masters
 from convoy.master.placement import seat_owners
 from convoy.master.placement.host import REST_S
 from convoy.wire.messages import peers as peer_wire
-from convoy.wire.messages.hosting import Load, Offer, OfferPart
+from convoy.wire.messages.hosting import Load, Offer
 from convoy.wire.messages.leaving import Leave
 from convoy.wire.messages.peers import Beat, PeerMessage, Question, State
 from convoy.wire.messages.receipts import Receipts
@@ -496,9 +496,6 @@ class Broker:
             return
         if type(message) is AskInputs:
             self._tasks.spawn(self._inputs.serve(host, message)).then(partial(self._shell.to_host, host.name))
-            return
-        if type(message) is OfferPart:
-            self.cluster.catalogue.offers.gather(host.company, host.name, message.models)
             return
         if type(message) is Offer:
             message = self.cluster.catalogue.hear(host.company, host.name, message)

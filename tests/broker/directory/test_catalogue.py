@@ -10,12 +10,13 @@ from convoy.broker.directory import catalogue as catalogue_module
 from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.state import Directory
 from convoy.broker.submit.resolving import Order, pieces
+from convoy.host.links.offer_sender import OfferSender
 from convoy.scenario.model import patterns
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire.formats.packed_batch import pack_scenarios
 from convoy.wire.messages.access_policy import Statement, Terms
 from convoy.wire.messages.hosting import Offer, Offered
-from convoy.wire.messages.offers import Kept, Output, in_parts, outputs_of
+from convoy.wire.messages.offers import Kept, Output, outputs_of
 
 
 def test_hosts_are_counted_by_build_and_platform():  # bug 728
@@ -46,10 +47,13 @@ def model(name, **changes):
 def test_an_oversized_model_is_left_out_of_an_offer_which_counts_only_once_it_is_whole():
     large = [model(f"large{n}", description="x" * 700_000) for n in range(5)]
     bad = [model("huge", description="x" * (5 << 20))]
-    *parts, last = in_parts(Offer([*bad, *large], 1.0, 1))
+    sender, parts = OfferSender(), []
+    sender.offer(Offer([*bad, *large], 1.0, 1))
     catalogue = Catalogue(Directory({}))
-    for part in parts:
-        catalogue.offers.gather("ash", "ash-1", part.models)
+    while not isinstance(last := next(sender.due()), Offer):
+        parts.append(last)
+        catalogue.offers.take_ahead("ash", "ash-1", last.encoded)
+        sender.hear(catalogue.offers.answer("ash", "ash-1"))
     assert len(parts) == 3 and not catalogue.visible(None)
     outputs = msgpack.encode([(each.name, each.shape, each.cells) for each in toys.interface("ash").outputs])
     dropped = {"inputs": (), "outputs": (), "parameters": (), "customers": ()}

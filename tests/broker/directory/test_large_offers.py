@@ -20,7 +20,7 @@ from convoy.scenario.model.interface import Variable
 from convoy.wire.formats.packed_batch import pack_scenarios
 from convoy.wire.messages import offers
 from convoy.wire.messages import requests as rq
-from convoy.wire.messages.hosting import Interfaces, Offer, Offered, OfferHeard, OfferPart
+from convoy.wire.messages.hosting import Interfaces, Offer, Offered
 
 SIZE = 600_000
 
@@ -35,7 +35,6 @@ class Line:
 
     def __init__(self, catalogue, host):
         self.catalogue, self.who, self.sender = catalogue, (host.partition("-")[0], host), OfferSender()
-        self.sender.hear(OfferHeard())
         self.under_way, self.sent_bytes, self.placed = [], 0, []
 
     def send(self):
@@ -149,13 +148,6 @@ def test_changes_in_any_order_leave_what_one_whole_offer_would(catalogue, seed, 
             assert catalogue.offers.answer(*line.who) == whole.offers.answer(*line.who)
     catalogue.offer("ash-1", [])
     assert catalogue.offers.answer(*line.who).room_bytes == offer_store.SUPPLIER_BYTES
-
-
-def test_a_broker_that_does_not_answer_gets_whole_offers():
-    sender, models = OfferSender(), [model(name) for name in "abc"]
-    for _ in range(2):
-        sender.offer(Offer(models, 1.0, 1))
-        assert list(sender.due()) == [OfferPart(models[:2]), Offer(models[2:], 1.0, 1)] and sender.is_settled
 
 
 @pytest.mark.parametrize(

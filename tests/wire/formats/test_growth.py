@@ -8,12 +8,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
+from convoy.host.links.offer_sender import OfferSender
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire._native import decoded_bytes
 from convoy.wire.link import channel, parcels
 from convoy.wire.messages import offers
 from convoy.wire.messages.access_policy import Statement, Terms
-from convoy.wire.messages.hosting import Offer, Offered
+from convoy.wire.messages.hosting import Offer, Offered, OfferHeard
 from convoy.wire.messages.stepping import Outputs, Strays
 
 SCALARS = (
@@ -64,7 +65,9 @@ DENSEST = {
 @pytest.mark.parametrize("kind", DENSEST)
 def test_the_largest_offer_of_a_sound_host_fits(kind):
     def offered(size_bytes):
-        interface = Interface("s", "m", "0", "", "3.0", parameters=tuple(DENSEST[kind](size_bytes - 400)))
+        interface = Interface(
+            "s", "m", str(size_bytes), "", "3.0", parameters=tuple(DENSEST[kind](size_bytes - 400))
+        )
         assert offers.weigh(interface) > size_bytes - 400
         return Offered(interface, 1e-6, 1)
 
@@ -73,7 +76,11 @@ def test_the_largest_offer_of_a_sound_host_fits(kind):
     small, large, builds = offered(1 << 20), offered(offers.MAX_INTERFACE_BYTES), ["0" * 64] * 10_000
     neighbours = msgpack.encode([Strays({})] * (parcels.PIECE_BYTES // 9))
     for models in [small, large], [large, small]:
-        for part in offers.in_parts(Offer(models, 1.0, 1, Statement(1, terms), builds, builds, builds)):
+        sender = OfferSender()
+        sender.offer(Offer(models, 1.0, 1, Statement(1, terms), builds, builds, builds))
+        while not sender.is_settled:
+            (part,) = sender.due()
+            sender.hear(OfferHeard())
             parcel = neighbours + msgpack.encode(part)
             assert len(parcel) + decoded_bytes(parcel) < parcels.DECODED_LIMIT_BYTES
 

@@ -63,9 +63,9 @@ class Archive:
 
     async def _borrow(self, batch: str, file: str) -> bytes:
         """Brokers get their archive one at a time, and batches move once most have it."""
-        for peer, software in sorted(self._peers.software.items()):
+        for peer in sorted(self._peers.software):
             beat = self._peers.beats.get(peer)
-            is_able = beat and beat.has_archive and ReadArchived.capability in software.capabilities
+            is_able = beat and beat.has_archive
             if is_able and (data := await self._peers.ask(peer, ReadArchived(batch, file), bytes, _READ_S)):
                 return bytes(data)
         raise Unavailable(NO_ARCHIVE)

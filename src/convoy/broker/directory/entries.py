@@ -12,7 +12,6 @@ from convoy.broker.base.topology import Topology
 from convoy.broker.directory.backlog import Moves
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.outcomes import Claim, Outcome
-from convoy.capabilities import ARCHIVE_RETRIEVAL
 from convoy.log.model import Generation
 from convoy.wire.messages.access_policy import GenerationId, Statement
 from convoy.wire.messages.requests import Act
@@ -135,8 +134,6 @@ class Archived(Entry, frozen=True):
 
 class TakenIn(Entry, frozen=True):
     """An archived batch that the directory lacks, as it was restored from before the batch's submission."""
-
-    capability = ARCHIVE_RETRIEVAL
 
     batch: Batch
     seal: Archived

@@ -91,8 +91,6 @@ class Intake:
             return
         if index.batch != folder.batch:
             raise Unavailable(f"its folder holds the files of {index.batch}")
-        if TakenIn.capability not in self._directory.adopted:
-            raise Unavailable("it can be taken in only once every broker is up and upgraded")
         batch = (
             msgpack.decode(index.record, type=Batch) if index.record else await self._rebuild(folder, index)
         )

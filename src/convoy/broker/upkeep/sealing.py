@@ -20,7 +20,6 @@ from convoy.broker.runs.reading import ask_replicas
 from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
-from convoy.capabilities import ARCHIVE_RETRIEVAL
 from convoy.errors import Refused, Unavailable
 from convoy.text import listed
 from convoy.wire.formats import blocks
@@ -180,8 +179,6 @@ class Sealer:
                     await self._add_run(writer, status, *await start)
         if index.rowless == numbers:
             index.has_rows, index.rowless = False, []
-        if index.rowless and ARCHIVE_RETRIEVAL not in self._cluster.directory.adopted:
-            raise Unavailable("only some of its runs have rows, for which every broker must be upgraded")
         return await writer.finish()
 
     async def _table(self, batch: Batch, number: int, sources: list[Index]) -> bytes:

@@ -7,7 +7,7 @@ from msgspec import msgpack, structs
 
 from convoy.scenario.model.interface import Interface
 from convoy.wire.messages import offers
-from convoy.wire.messages.hosting import Build, Interfaces, Offer, Offered, OfferHeard, OfferPart
+from convoy.wire.messages.hosting import Build, Interfaces, Offer, Offered, OfferHeard
 from convoy.wire.messages.offers import build_of
 
 NO_ROOM = (
@@ -21,7 +21,6 @@ class OfferSender:
 
     def __init__(self) -> None:
         self.lacking: list[Build] = []  # what the broker has left out
-        self._is_answered = False  # or else the broker takes only whole offers
         self._newest: Offer | None = None
         self._is_due = self._asks_for_room = False
         self._sent: dict[Build, tuple[Interface, int]] = {}  # each with its size
@@ -37,7 +36,6 @@ class OfferSender:
         self._newest, self._is_due = offers.with_needs(offer), True
 
     def hear(self, answer: OfferHeard) -> None:
-        self._is_answered = True
         if self._unanswered and self._unanswered.popleft() is Offer:
             self.lacking = answer.lacking
         if self._asks_for_room:
@@ -54,17 +52,13 @@ class OfferSender:
                 room_bytes, self._is_due = room_bytes - cost_bytes, True
                 del self._sent[build]
 
-    def due(self) -> Iterator[Interfaces | OfferPart | Offer]:
+    def due(self) -> Iterator[Interfaces | Offer]:
         """Only one message of interfaces is under way at a time, so that none pile up at the broker."""
         if not (self._newest and (self._is_due or self._asks_for_room)) or Interfaces in self._unanswered:
             return
-        if self._is_answered:
-            message = self._next(self._newest) if self._is_due else Interfaces([])
-            self._unanswered.append(type(message))
-            yield message
-        else:
-            self._is_due = False
-            yield from offers.in_parts(self._newest)
+        message = self._next(self._newest) if self._is_due else Interfaces([])
+        self._unanswered.append(type(message))
+        yield message
 
     def _next(self, offer: Offer) -> Interfaces | Offer:
         fresh, size_bytes = dict[Build, bytes](), 0

@@ -65,19 +65,10 @@ class Interfaces(Message):
 
 
 class OfferHeard(Message):
-    """Broker to host: first on every connection, and then once it has taken in each Interfaces and Offer.
-
-    A broker that sends none must be given only whole offers, with nothing sent ahead.
-    """
+    """Broker to host: once it has taken in each Interfaces and Offer."""
 
     lacking: list[Build] = []  # what it has left out of that Offer
     room_bytes: Count = 0  # for more offers of the supplier
-
-
-class OfferPart(Message):
-    """Host to broker: more models of the next Offer. They count only once that has come."""
-
-    models: list[Offered]
 
 
 class Offer(Message):

@@ -4,7 +4,7 @@ The host judges each model, so that its owner is told what is left out. The brok
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
@@ -14,7 +14,7 @@ from convoy.scenario.model import limits
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.text import quoted
 from convoy.wire.messages.access_policy import Statement, Terms
-from convoy.wire.messages.hosting import Build, Offer, Offered, OfferPart
+from convoy.wire.messages.hosting import Build, Offer, Offered
 
 MAX_MODELS = 5000  # that one host offers
 MAX_INTERFACE_BYTES = 4 << 20
@@ -142,16 +142,3 @@ def with_needs(offer: Offer) -> Offer:
         return msgspec.structs.replace(offered, interface=interface) if interface.needs else offered
 
     return msgspec.structs.replace(offer, models=list(map(marked, offer.models)))
-
-
-def in_parts(offer: Offer) -> Iterator[OfferPart | Offer]:
-    """The whole offer, in messages that are each quick to decode and to judge."""
-    models: list[Offered] = []
-    size_bytes = 0
-    for offered in offer.models:
-        models.append(offered)
-        size_bytes += len(msgspec.msgpack.encode(offered))
-        if size_bytes >= PART_BYTES:
-            yield OfferPart(models)
-            models, size_bytes = [], 0
-    yield msgspec.structs.replace(offer, models=models)

@@ -4,7 +4,6 @@ from typing import Literal
 
 from msgspec import Raw, Struct
 
-from convoy.capabilities import ARCHIVE_RETRIEVAL
 from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.messages.seating import SeatNews
 from convoy.wire.messages.verdicts import Case
@@ -264,8 +263,6 @@ class ReadBack(Part):
 
 class ReadArchived(Part):
     """From a broker that has no archive. Answer: the file's contents, or None."""
-
-    capability = ARCHIVE_RETRIEVAL
 
     batch: str
     file: str

@@ -27,7 +27,6 @@ from convoy.wire.messages.hosting import (
     Message,
     Offer,
     OfferHeard,
-    OfferPart,
     Pins,
     Pulse,
     Remark,
@@ -364,4 +363,4 @@ ToHost = (
     | OfferHeard
 )
 FromCopy = Reserved | Declined | Reading | Resumed | Attached | Outputs | Scouted | Failed | Lost | Outlook
-FromHost = Offer | OfferPart | Interfaces | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy
+FromHost = Offer | Interfaces | Load | Receipts | Ledger | Strays | Leave | AskInputs | FromCopy
