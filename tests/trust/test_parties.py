@@ -20,7 +20,7 @@ from convoy.log.messages import Envelope
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages import stepping as st
-from convoy.wire.messages.hosting import Brokers, Elsewhere, Offer, Offered, Pins, Pulse
+from convoy.wire.messages.hosting import Brokers, Elsewhere, Offer, Offered, OfferHeard, Pins, Pulse
 from convoy.wire.messages.peers import Ask, Propose, ReadJob
 from convoy.wire.messages.receipts import Receipt
 from convoy.wire.trust.identity import CA_FILE, Denied, Identity
@@ -102,7 +102,7 @@ async def test_a_supplier_gets_only_its_own_signals_and_cannot_speak_for_other_u
     heard = [message for message in player.messages if not isinstance(message, Pulse | Brokers)]
     everything = msgspec.msgpack.encode([m.saved if type(m) is Receipt else m for m in heard])
     assert [word for word in (b"hidden", b"ash", b"birch", b"plain", b"slow") if word in everything] == []
-    kinds = {Elsewhere, Pins, Receipt, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
+    kinds = {Elsewhere, OfferHeard, Pins, Receipt, st.Reserve, st.Start, st.Exchange, st.Inputs, st.Release}
     assert {type(m) for m in heard} <= kinds
     fed = b"".join(
         player.inputs_of(message) for message in heard if type(message) in (st.Inputs, st.Exchange)
