@@ -172,6 +172,20 @@ def test_workers_that_keep_vanishing_stall_their_run_with_the_reason(under_way):
     finishes(world, log, scenario)
 
 
+def test_a_host_whose_workers_all_die_does_not_deadlock_the_runs_that_fill_the_other():  # bug 2260
+    def on_message(worker, message):
+        if worker.host.name == "ash-2":
+            worker.events.ended(None)
+
+    world = world_with(on_message, memory_bytes=9 << 20)  # for two groups
+    scenario = replace(toys.ring(["ash", "ash"], 300), connections=())
+    logs = [world.submit(scenario, scouts=False, first_hosts=["ash-1", "ash-2"]) for _ in range(2)]
+    world.run(3)
+    assert sorted(copy.place.run for copy in world.hosts["ash-1"].agent.copies.values()) == ["run0", "run1"]
+    for log in logs:
+        finishes(world, log, scenario)
+
+
 def test_a_search_for_one_units_treatment_starts_no_other_again():
     def on_message(worker, message):
         if worker.supplier == "birch" and leaves(message) and not worker.create.start.care.told_stop:
@@ -258,3 +272,17 @@ def test_a_model_that_no_host_has_ever_loaded_fails_its_run_in_the_end(own_proce
     log = world.submit(toys.ring(SUPPLIERS, 20))
     assert world.until(lambda: log.last(Kind.END), patience_s + 60) >= patience_s
     assert "could not be loaded" in log.status().error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 438: those count as the host's trouble")
+def test_a_model_that_crashes_between_calls_late_once_and_then_at_every_start_fails_its_run():
+    def on_message(worker, message):
+        if crashes and worker.supplier == "birch":
+            worker.events.ended(-6)
+
+    crashes, world = False, world_with(on_message)
+    log = world.submit(toys.ring(SUPPLIERS, 300), scouts=False)
+    world.until(lambda: log.status().saved_step > 0)
+    crashes = True
+    world.run(120)
+    assert log.status().state == "failed"

@@ -15,6 +15,7 @@ _RETIRED_S = 600.0  # after so long a silence, no run is accepted in the hope th
 _FORGOTTEN_S = 86_400.0  # ...and after this its name is free
 _WATCH_S = 20.0  # for so long after the last need of a supplier, its links do not rest
 _DIALLING_S = 20.0  # from the first host's dialling a new or cut-off broker, until the last one's
+_FULL_AS_LOSSES = 4
 
 
 def crowding(hosts: list[Host]) -> dict[Host, float]:
@@ -227,15 +228,16 @@ class Hosts:
         """The one that would be least crowded. A little chance keeps masters from all picking the same.
 
         The group's recent `losses` count first, since a host whose workers die is always the emptiest.
+        A full host counts as a few: it must be asked in the end, as only its refusals end a deadlock.
         For an `orphan` it draws two hosts and takes the emptier, so that masters who place a dead host's
         groups in the same instant do not all pick one. A `dealt` host comes before emptier ones.
         """
         taken_cores = crowding(candidates)
 
-        def cost(host: Host) -> tuple[bool, int, bool, bool, float]:
+        def cost(host: Host) -> tuple[int, bool, bool, float]:
             cores, full = host.demand(group)[0], host.lacks_room(group)
             share = (taken_cores[host] + cores) / host.offer.cores * self.random.uniform(1.0, 1.05)
-            return full, losses[host], host.slow_until_s > now_s, host.name != dealt, share
+            return losses[host] + _FULL_AS_LOSSES * full, host.slow_until_s > now_s, host.name != dealt, share
 
         costs = {host: cost(host) for host in [h for h in candidates if h.could_hold(group)] or candidates}
         best = min(costs, key=costs.__getitem__)
