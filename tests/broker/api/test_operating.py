@@ -216,6 +216,21 @@ def test_a_run_that_a_full_disk_and_a_dead_broker_have_stalled_can_be_deleted():
     cluster.until(lambda: not cluster["b2"].runs(), 10)
 
 
+def test_a_run_beside_a_full_disk_is_not_deleted_while_a_broker_restarts():  # bug 2261
+    cluster = Cluster(brokers=5)
+    runs = cluster.submit([ring(1000)] * 10)
+    cluster.run(2)
+    run = next(run for run in runs if run in cluster["b4"].runs() & cluster["b5"].runs())
+    cluster["b4"].disk.nearly_full = True
+    cluster.run(3)
+    cluster["b5"].kill()
+    cluster.run(0.6)
+    cluster.after(1.0, cluster["b5"].boot)
+    assert "nothing was deleted" in cluster.ask(rq.Delete(run), "b1").text
+    cluster.finish([run])
+    assert cluster.rows(run) == toys.lockstep(ring(1000))
+
+
 def test_an_override_says_what_may_be_lost_and_then_ends_the_stall():
     cluster = Cluster()
     runs = cluster.submit([ring(100)])

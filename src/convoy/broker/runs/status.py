@@ -25,6 +25,7 @@ PAGE_BYTES = 8 << 20  # of statuses or models in one reply, apart from the last
 _GRACE_S = 1.0  # for brokers that have only just started, or whose links are being redialled
 _SURVEY_S = 4.0
 _RETRY_S = 0.05
+_STALLED_S = 3
 _FINAL_STATUSES, _FINAL_BYTES = 4096, 32 << 20
 _DECODES_A_SLICE = 500
 _decode = msgspec.msgpack.Decoder(RunStatus).decode
@@ -186,6 +187,15 @@ class Surveyor:
         return runs, latest
 
     async def stalled_by_full_disks(self, runs: list[str]) -> set[str]:
+        """Those that stay so for a while, as a broker that was away for a moment may let a run go on."""
+        stalled = await self._stalled_now(runs)
+        for _ in range(_STALLED_S):
+            if stalled:
+                await self._tasks.sleep(1.0)
+                stalled = await self._stalled_now(sorted(stalled))
+        return stalled
+
+    async def _stalled_now(self, runs: list[str]) -> set[str]:
         """Those that can have no working master: most replicas are full, or wait for one that is."""
         found: dict[str, bytes] = {}
         latest = await self._survey(Survey(self._directory.version, runs, False, True), found)
