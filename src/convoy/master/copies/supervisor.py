@@ -381,10 +381,13 @@ class CopySupervisor:
         return self._has_work(slot) and losses.is_deadlocked(slot, self._clock.now_s)
 
     def relaunch(self) -> None:
-        """Rebuild every group in the place that it has just been granted."""
+        """Rebuild every group in the place that it has just been granted, unless all its rows are here."""
         self._changed = True
         for slot in self._roster.slots:
             assert slot.working
+            if slot.marks.real >= self._exact.end_step and not self._needs_copy(slot):
+                self._roster.release(slot.working)
+                continue
             slot.history.lost_at, slot.history.refused_since_s = (
                 slot.history.lost_at or self._clock.unix_s,
                 None,

@@ -1,0 +1,56 @@
+"""A group is started twice, as it is computed twice. Only a copy that was cut short is replaced."""
+
+import pytest
+from support import toys
+from support.front import Cluster, batch_of
+
+from convoy.wire.messages import requests as rq
+from convoy.wire.messages.stepping import Outputs, Start
+
+SCENARIO = toys.ring(["ash"], 100)
+
+
+def with_one_host():
+    cluster, starts = Cluster(hosts=0), []
+    cluster.start_host("ash-1", toys.interface("ash", scouts=False, exact_state=False))
+    host = cluster.hosts["ash-1"]
+    make_group = host.make_group
+    host.make_group = lambda spec: starts.append(cluster.now_s) or make_group(spec)
+    cluster.run(6)
+    return cluster, host, starts
+
+
+def test_a_resumed_run_does_not_start_a_group_whose_rows_are_all_saved():  # bug 2262
+    def hold_up_the_second_copy(broker, message):
+        if not (len(starts) == 2 and isinstance(message, Outputs)):
+            send(broker, message)
+
+    cluster, host, starts = with_one_host()
+    send, host.send = host.send, hold_up_the_second_copy
+    [run] = cluster.submit([SCENARIO])
+    cluster.until(lambda: len(starts) == 2 and cluster.status([run])[0].saved_step == 100)
+    cluster.demand(rq.Pause(batch_of([run])))
+    cluster.until(lambda: not host.agent.copies)
+    assert cluster.status([run])[0].state == "queued"
+    cluster.demand(rq.Pause(batch_of([run]), resumes=True))
+    cluster.finish([run])
+    assert len(starts) == 3 and cluster.rows(run) == toys.lockstep(SCENARIO)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2263: a copy starts before its place is saved"
+)
+@pytest.mark.parametrize("nth", [1, 2], ids=["first copy", "second copy"])
+def test_a_master_that_dies_as_it_starts_a_copy_costs_no_further_start(nth):
+    def tap(broker, message):
+        deliver(broker, message)
+        if isinstance(message, Start):
+            sent.append(message)
+            if len(sent) == nth:
+                cluster.network.cut([broker], list(cluster.machines))
+                cluster.after(0.1, cluster[broker].kill)
+
+    (cluster, host, starts), sent = with_one_host(), []
+    deliver, host.from_broker = host.from_broker, tap
+    cluster.finish(cluster.submit([SCENARIO]))
+    assert len(starts) == 2
