@@ -1,12 +1,15 @@
 """What the rule "others go on" counts as progress, and whom a worker's fault excuses."""
 
 from collections import Counter
+from itertools import chain, combinations, product
+from random import Random
 
 import pytest
 
 from convoy.checker import outages
 from convoy.checker.events import Fault, Rebuild, Run, Setup, Status, Submit, UnitOnHost
 from convoy.checker.record import Record
+from convoy.checker.victims import Victims
 
 SCENARIO = 'step = 1\nstop = 100\n[units.u]\nmodel = "ash/toy"\n'
 RESTORED, REPLAYED = Rebuild("u", 3, 5, number=1), Rebuild("u", 0, 5, number=2)
@@ -32,9 +35,9 @@ def halted(tmp_path, hosts, faults=(), computes=False, **fields):
     return [text.partition(":")[0] for text in found]
 
 
-def paused_worker(shared=False):
-    times = {"began_s": 0, "held_s": 0, "lifted_s": 100, "ended_s": 100}
-    return Fault(effect="worker", what="pause", nodes=["ash-1"], shared=shared, **times)
+def paused_worker(shared=False, copies=None, began_s=0):
+    times = {"began_s": began_s, "held_s": began_s, "lifted_s": 100, "ended_s": 100}
+    return Fault(effect="worker", what="pause", nodes=["ash-1"], shared=shared, copies=copies, **times)
 
 
 @pytest.mark.parametrize(
@@ -57,6 +60,48 @@ def test_a_paused_worker_excuses_one_run_of_its_host(tmp_path):
 
 def test_a_paused_fork_server_excuses_the_runs_of_its_host(tmp_path):
     assert halted(tmp_path, ["ash-2", "ash-1", "ash-1"], [paused_worker(shared=True)]) == ["run0"]
+
+
+@pytest.mark.parametrize(("copies", "unexcused"), [(1, ["run1", "run2"]), (2, ["run2"]), (3, [])])
+def test_a_paused_driver_excuses_only_as_many_runs_as_it_had(tmp_path, copies, unexcused):
+    assert halted(tmp_path, ["ash-1"] * 3, [paused_worker(True, copies, began_s=2)]) == unexcused
+
+
+@pytest.mark.parametrize(
+    ("faults", "unexcused"),
+    [
+        ([paused_worker()], 2),
+        ([paused_worker()] * 2, 1),
+        ([paused_worker(True, 2)], 1),
+        ([paused_worker(), paused_worker(True, 2)], 0),
+        ([paused_worker(True)], 0),
+    ],
+)
+def test_a_workers_fault_excuses_rebuilds_in_only_as_many_runs_as_it_served(tmp_path, faults, unexcused):
+    setup = Setup(tag="t", brokers=["b"], hosts={"ash-1": "ash"}, replicas=1, all_faults_recorded=True)
+    fields = {"units": {"u": UnitOnHost("ash/toy", "ash-1")}, "recoveries": [REPLAYED]}
+    runs = [Run(name, name, "b", "finished", 100, 100, **fields) for name in "abc"]
+    events = [
+        Submit(asked_s=0, answered_s=0, key="k", scenarios=dict.fromkeys("abc", "s.toml")),
+        Status(asked_s=200, answered_s=200, targets=[], runs=runs, final=True),
+    ]
+    record = Record(tmp_path, [setup, *faults, *events])
+    assert len(list(outages.only_lost_units_are_rebuilt(record))) == unexcused
+
+
+def test_runs_are_shared_out_among_faults_whenever_they_can_be():
+    random = Random(1)
+    for _ in range(300):
+        most = {fault: random.randint(1, 2) for fault in range(3)}
+        runs = {
+            run: (random.sample(range(3), random.randint(1, 3)), random.choice([1, 1, 2])) for run in "abc"
+        }
+        ways = product(*(combinations(*each) for each in runs.values()))
+        victims = Victims(most)
+        found = all(
+            victims.add(run, {*faults}) for run, (faults, count) in runs.items() for _ in range(count)
+        )
+        assert found == any(Counter(chain(*way)) <= Counter(most) for way in ways)
 
 
 def slow_start(tmp_path, model, until_s, lost=None, saved_step=-1):

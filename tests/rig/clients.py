@@ -144,7 +144,9 @@ class Clients:
             for run in runs if full else ():
                 seen = {
                     "hosts": {name: unit.host for name, unit in run.units.items()},
-                    "recoveries": [[r.unit, r.from_step, r.to_step, r.seconds] for r in run.recoveries],
+                    "recoveries": [
+                        [r.unit, r.from_step, r.to_step, r.seconds, r.from_image] for r in run.recoveries
+                    ],
                     "moves": len(run.moves),
                     "moves from snapshots": sum(r.from_step > 0 for r in run.moves),
                     "reused": any(loop.reused_steps for loop in run.loops),
@@ -155,7 +157,7 @@ class Clients:
                     details[run.id] = self._details[run.id] = seen
             return self.note(runs) | {"details": details}
 
-        return self.call("status", via, who, work, ids=ids)
+        return self.call("status", via, who, work, ids=ids, full=full)
 
     def submit(
         self, via, who, tag, scenarios, key, scouts=True, priority=0, timeout_s=4.0, bad=None, cold=None

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from rig import oracle
+from rig import excuses, oracle
 from rig.more_rules import ENDED, RULES, SETTLE_S, batch_of
 
 WAITS = re.compile("It waits (until|for) earlier runs|has paused its batch")  # a run that has no log yet
@@ -176,13 +176,9 @@ class Judge:
         end = next((s for s in seen if s[2] in ENDED), None)
         if (state == "finished" and not has_all_rows) or (state != "finished" and not event["partial"]):
             return "it passed for a whole result"
-        if event["given"] not in (None, state) or state not in ENDED | {"queued", "running", "stalled"}:
+        if event["given"] in ENDED - {state} or state not in ENDED | {"queued", "running", "stalled"}:
             return f"its status said {event['given']}"
-        if (
-            end
-            and (state in ENDED or (end[1] < event["t0"] and not event["given"]))
-            and (state, event["error"]) != (end[2], end[6])
-        ):
+        if end and (state in ENDED or end[1] < event["t0"]) and (state, event["error"]) != (end[2], end[6]):
             return f"it ended {end[2]}, with the error {end[6]}"
         if state in ENDED and any(
             s[0] > event["t1"] and s[2] not in ENDED and s[3] is not None for s in seen
@@ -243,11 +239,7 @@ class Judge:
             if outcome != "ok":
                 unfinished = not event["partial"] and "--partial" in event["text"]
                 gone = self.tried("delete", run, event["t1"])
-                if (
-                    unfinished
-                    and event["upto"] is None
-                    and any(s[2] == "finished" and s[1] < t0 for s in self.seen[run])
-                ):
+                if unfinished and any(s[2] == "finished" and s[1] < t0 for s in self.seen[run]):
                     self.broke("ends are final", t0, f"{run}: {event['text']}")
                 if not (unfinished or gone) and (outcome != "unavailable" or event["op"] == "final rows"):
                     self.broke(
@@ -267,7 +259,7 @@ class Judge:
                 cache[key] = hashlib.sha256(right.tobytes()).hexdigest()
             if event["sha"] != cache[key] or not event["columns"] or not event["times"]:
                 self.broke("rows are exact", t0, f"{run} ({event['base']}), {count} rows via {event['via']}")
-            least = 1 + (self.served[run].at(t0) if event["upto"] is None else event["upto"])
+            least = 1 + max(self.served[run].at(t0), -1 if event["upto"] is None else event["upto"])
             if count < least or (not event["partial"] and count != steps + 1):
                 self.broke("results hold the saved rows", t0, f"{run}: {count} rows after {least} were shown")
             whole = count == planned + 1 or (count == steps + 1 and bool(event["stopped_by"]))
@@ -499,6 +491,14 @@ class Judge:
         for event in self.ops["models"]:
             for t, number in map(str.split, event.get("starts", ())):
                 noted[int(number)].append(float(t))
+        copies = defaultdict(list)
+        for copy in (copy for event in self.ops["audit"] for copy in event["copies"]):
+            copies[copy["run"]] += [copy] * ("marked" in copy["models"])
+        faults = [
+            f
+            for f in self.faults
+            if f["effect"] != "harmless" and any(n.startswith("osprey") for n in f["nodes"])
+        ]
         for run, seen in self.seen.items():
             ends = [s for s in seen if s[2] in ENDED]
             if len({(s[8].get("started_at"), s[8].get("ended_at")) for s in ends}) > 1:
@@ -514,31 +514,11 @@ class Judge:
             ]
             self.counts["runs that waited without a log"] += bool(waits)
             self.counts["such runs that finished"] += bool(waits and ends and ends[0][2] == "finished")
-            lost = (
-                any(
-                    f["effect"] != "harmless"
-                    and not f["nodes"][-1].startswith("rotorwerk")
-                    and f["began"] < max(starts)
-                    and f["ended"] + SETTLE_S > min(starts)
-                    for f in self.faults
-                )
-                if starts
-                else False
-            )
-            pauses = sum(  # each ends the copies that it has then
-                each["target"] == batch_of(run)
-                and each["outcome"] != "refused"
-                and not any(each["t1"] < s[0] for s in waits)
-                and each["t0"] < max(starts)
-                and min(starts) < each["t1"] + SETTLE_S
-                for each in (self.ops["pause"] if starts else ())
-            )
-            # Each may begin a copy again, if the last had not saved its place.
-            new_masters = max(len({s[5] for s in seen if s[5] and s[2] not in ENDED}) - 1, 0)
+            most = excuses.most_starts(starts, copies[run], excuses.pauses_of(self.ops, run), faults)
             if ends and (
                 any(t > ends[0][1] + 2 * SETTLE_S for t in starts)
                 or (ends[0][2] == "finished" and not starts)
-                or (len(starts) > 2 * (1 + pauses) + new_masters and not lost)  # it is computed twice
+                or len(starts) > most
             ):
                 self.broke(
                     "a run starts and ends once",
@@ -788,8 +768,9 @@ class Judge:
         for event in sorted(self.ops["status"], key=lambda e: e["t1"]):
             for run, details in event.get("details", {}).items():
                 known = last.get(run, {}).get("recoveries", [])
-                rebuilt += [(run, r[0], event["t1"]) for r in details["recoveries"] if r not in known]
-                last[run] = details
+                new = [r for r in details["recoveries"] if r not in known]
+                rebuilt += [(run, r[0], event["t1"]) for r in new]
+                last[run] = details | {"recoveries": known + new}
                 reused.update([run] if details.get("reused") else [])
                 self.placed[run].append((event["t1"], set(details["hosts"].values())))
                 for unit, host in details["hosts"].items():
@@ -804,6 +785,7 @@ class Judge:
                 "only lost units are rebuilt", self.zero, f"{len(self.faults)} runners cost {len(hit)} runs"
             )
         asked = {e["batch"]: e["t0"] for e in sorted(self.acks, key=lambda e: -e["t0"])}
+        unused = {}  # by run and unit: each pause explains one rebuild
         for run, unit, shown in rebuilt:  # a loss may be found long after it, as when no master was there
             supplier = self.scenario(run)["units"][unit].split("/")[0]
             born = asked.get(batch_of(run), self.zero) - SETTLE_S
@@ -817,7 +799,12 @@ class Judge:
             crashes = (
                 supplier == "petrel" and self.scenario(run)["units"].get("failing") == "petrel/crashing"
             )  # its own worker
-            if not blamed and not crashes and not self.tried("pause", run, shown):
+            if blamed or crashes:
+                continue
+            pauses = unused.setdefault((run, unit), excuses.pauses_of(self.ops, run))
+            if fit := [p for p in pauses if p[0] < shown and not excuses.is_spent(p, self.seen[run], shown)]:
+                pauses.remove(fit[0])
+            else:
                 self.broke(
                     "only lost units are rebuilt",
                     shown,
@@ -827,6 +814,9 @@ class Judge:
             seen = self.seen[run]
             self.counts["recoveries"] += len(details["recoveries"])
             self.counts["recoveries from snapshots"] += sum(r[1] > 0 for r in details["recoveries"])
+            self.counts["finished after a recovery from an image"] += any(
+                s[2] == "finished" for s in seen
+            ) and any(r[4:] == [True] for r in details["recoveries"])
             self.counts["moves"] += details["moves"]
             self.counts["moves from snapshots"] += details.get("moves from snapshots", 0)
             restored = [self.scenario(run)["units"][r[0]] for r in details["recoveries"] if r[1] > 0]
@@ -875,6 +865,12 @@ class Judge:
                     self.broke(rule, event["t0"], text)
         if not self.ops["inspection"] or not self.counts["results"]:
             self.broke("the record is whole", self.zero, "it was cut short")
+        if not self.counts["runs finished"]:
+            self.broke("the record shows something", self.zero, "no run finished")
+        if self.plan.get("restores_images") and not self.counts["finished after a recovery from an image"]:
+            self.broke(
+                "the record shows something", self.zero, "no run finished after a recovery from an image"
+            )
         for event in self.ops["harness"]:
             self.broke("the record is whole", event["t0"], event["text"])
 

@@ -35,6 +35,7 @@ class Plan:
     burst_gap_s: float = 0.0  # submissions come only this often, so that links rest between
     archives: bool = False  # two folders
     pauses: bool = False  # of batches under way
+    restores_images: bool = False  # or its record fails
     competitor: bool = False  # a second company, which runs the same scenarios
 
 
@@ -234,6 +235,7 @@ PLANS = {
             "images",
             {"open": (10, 8000)},
             ("costly", "hosts+stores", "brokers"),
+            restores_images=True,
             gap_s=7,
             tuned=False,
             settings=IMAGES,
@@ -280,6 +282,7 @@ PLANS = {
             "deltas",
             {"open": (8, 6000)},
             ("costly+moves", "moves+stores", "brokers"),
+            restores_images=True,
             gap_s=5,
             tuned=False,
             settings=IMAGES,

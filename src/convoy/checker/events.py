@@ -199,6 +199,12 @@ class Fault(Event, kw_only=True):
     lifted_s: float
     ended_s: float
     shared: bool = False  # of a worker's fault: it hit a driver, the workers' parent or the preparer
+    copies: int | None = None  # the most that a driver had then
+
+    @property
+    def most_runs(self) -> int | None:
+        """How many had a copy in what it hit. None if all on its hosts may have."""
+        return self.copies if self.shared or self.effect != "worker" else 1
 
 
 class Inspection(Event, kw_only=True):

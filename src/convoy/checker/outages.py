@@ -10,6 +10,7 @@ from typing import NamedTuple
 from convoy.checker.events import ENDED, Call, End, Exit, Fault, Run, Status, told
 from convoy.checker.record import Record
 from convoy.checker.slow_starts import Starts
+from convoy.checker.victims import Victims
 
 SETTLE_S = 10.0  # twice the target for noticing a fault and for going on after it
 _PROGRESS_S = 5.0
@@ -118,12 +119,20 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
     suppliers, every = _suppliers(record), list(spells(record))
     lacking = {spell.from_s for spell in every if _may_lack_majority(record, spell)}
     absent = {spell.from_s: spell.out | record.leavers(spell.to_s) for spell in every}
-    sightings, victims = record.sightings(), dict[float, str]()
+    sightings, victims = record.sightings(), defaultdict[float, set[str]](set)
 
     def may_wait(spell: Spell, name: str) -> bool:
         partial = any(fault.effect == "partial" for fault in spell.faults)
         lost = _unreachable(record, spell.unusable) & suppliers[name]
         return partial or bool(lost) or spell.from_s in lacking
+
+    def is_victim(id: str, fault: Fault) -> bool:
+        """A worker serves one run. A driver serves those it had, and any that begins a copy meanwhile."""
+        if fault.most_runs is None or (fault.shared and _may_begin_a_copy(fault, sightings[id])):
+            return True
+        if len(victims[fault.began_s]) < fault.most_runs:
+            victims[fault.began_s].add(id)
+        return id in victims[fault.began_s]
 
     @cache
     def starts(id: str) -> Starts:
@@ -137,9 +146,9 @@ def others_go_on(record: Record, tally: Counter[str]) -> Iterator[str]:
         seen = [(call, run) for call, run in seen if call.broker not in absent[spell.from_s]]
         tally["statuses that had to go on"] += len(seen)
         if halt := _halt(seen, starts(id)):
-            # A paused worker looks like a slow step, and is given a minute. But it serves only one run.
+            # A paused worker looks like a slow step, and is given a minute.
             near = (f for f in spell.faults if f.effect == "worker" and _may_have_hit(f, sightings[id]))
-            if not any(f.shared or victims.setdefault(f.began_s, id) == id for f in near):
+            if not any(is_victim(id, fault) for fault in near):
                 yield f"{id}: {halt}, with only {sorted(spell.unusable)} out since {spell.from_s:.2f}"
 
 
@@ -165,6 +174,16 @@ def _may_have_hit(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
     during = [run for call, run in seen if fault.began_s <= call.answered_s and call.asked_s <= fault.ended_s]
     hosts = {unit.host for run in during for unit in run.units.values()}
     return not hosts.isdisjoint(fault.nodes) or any(run.restored_units for run in during)
+
+
+def _may_begin_a_copy(fault: Fault, seen: list[tuple[Call, Run]]) -> bool:
+    """To start, to be computed again, or to have a unit rebuilt, which shows only once that has caught up."""
+    before = [run for call, run in seen if call.answered_s < fault.began_s and run.units][-1:]
+    later = [(call, run) for call, run in seen if call.answered_s >= fault.began_s and run.units]
+    during = before + [run for call, run in later if call.asked_s <= fault.ended_s]
+    if not before or any(run.saved_step in (-1, run.steps) or run.restored_units for run in during):
+        return True
+    return any((run.recoveries, run.moves) != (before[0].recoveries, before[0].moves) for _, run in later)
 
 
 def _standstills(seen: list[tuple[Call, Run]]) -> Iterable[list[tuple[Call, Run]]]:
@@ -227,23 +246,34 @@ def _share_a_spare_site(record: Record, brokers: set[str]) -> bool:
 
 
 def only_lost_units_are_rebuilt(record: Record) -> Iterator[str]:
-    """A unit has at most one recovery for each fault of a host on which it may then have been."""
+    """A unit has at most one recovery for each fault of a host on which it may then have been.
+
+    A worker's fault explains those of only as many runs as it served.
+    """
     faults = [fault for fault in record.all(Fault) if fault.effect in ("outage", "partial", "worker")]
     sightings, submits = record.sightings(), record.submits()
+    victims = Victims({at: fault.most_runs for at, fault in enumerate(faults) if fault.most_runs})
     for run in record.final_runs():
+        needed, possible = 0, set[int]()  # workers' faults
         for unit, count in Counter(recovery.unit for recovery in run.recoveries).items():
             supplier = run.units[unit].model.split("/")[0]
             trail = [(c, r.units[unit].host) for c, r in sightings[run.id] if unit in r.units]
-            causes = sum(
-                _may_have_been_on(host, fault, trail)
-                for fault in faults
+            causes = [
+                at
+                for at, fault in enumerate(faults)
                 if fault.ended_s > submits[run.name].asked_s - SETTLE_S
                 for host in fault.nodes
-                if record.setup.hosts.get(host) == supplier
-            )
-            if count > causes:
+                if record.setup.hosts.get(host) == supplier and _may_have_been_on(host, fault, trail)
+            ]
+            limited = [at for at in causes if faults[at].most_runs]
+            if count > len(causes):
                 hosts = [host for host, _ in itertools.groupby(host for _, host in trail if host)]
-                yield f"{run.id}: {unit} was rebuilt {count} times for {causes} faults, on {hosts}"
+                yield f"{run.id}: {unit} was rebuilt {count} times for {len(causes)} faults, on {hosts}"
+            elif (left := count - len(causes) + len(limited)) > 0:
+                needed, possible = max(needed, left), possible.union(limited)
+        if not all(victims.add(run.id, possible) for _ in range(needed)):
+            told_faults = [faults[at].what for at in sorted(possible)]
+            yield f"{run.id} had units rebuilt, as did all the runs that {told_faults} can have hit"
 
 
 def _may_have_been_on(host: str, fault: Fault, trail: list[tuple[Call, str | None]]) -> bool:

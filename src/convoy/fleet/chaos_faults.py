@@ -382,8 +382,9 @@ class Faults:
                 return
             process, pause = dice.choice(found), dice.random() < 0.3
             what = f"{'pause' if pause else 'kill'} {'scout' if scout else 'worker'} {process.pid}"
-            shared = process.ppid() == pids[0] or process.name() == "convoy-driver"
-            with self._recorded(effect, what, names, shared=shared) as hold:
+            copies = process.num_threads() if process.name() == "convoy-driver" else None
+            shared = process.ppid() == pids[0] or copies is not None
+            with self._recorded(effect, what, names, shared, copies) as hold:
                 process.send_signal(signal.SIGSTOP if pause else signal.SIGKILL)
                 hold(seconds if pause else 0.0)
                 if pause:
@@ -411,7 +412,7 @@ class Faults:
 
     @contextlib.contextmanager
     def _recorded(
-        self, effect: Effect, what: str, names: list[str], shared: bool = False
+        self, effect: Effect, what: str, names: list[str], shared: bool = False, copies: int | None = None
     ) -> Iterator[Callable[[Lasting], None]]:
         """Gives the function that waits while the fault is surely in force."""
         began_s = held_s = lifted_s = self._writer.now_s()
@@ -432,7 +433,9 @@ class Faults:
                 "ended_s": self._writer.now_s(),
             }
             if names:
-                self._writer.add(Fault(effect=effect, what=what, nodes=names, shared=shared, **times))
+                self._writer.add(
+                    Fault(effect=effect, what=what, nodes=names, shared=shared, copies=copies, **times)
+                )
 
 
 Kinds = dict[Callable[[Faults, Random, float], None], int]  # and how often each is drawn

@@ -1,0 +1,53 @@
+"""What the rig's judge lets a pause or a fault explain, and which records show nothing."""
+
+import json
+
+import pytest
+
+from rig import excuses
+from rig.judge import Judge
+
+
+def copies(*spans):
+    return [{"host": "osprey-1", "started": started, "ended": ended} for started, ended in spans]
+
+
+@pytest.mark.parametrize(
+    ("pauses", "hit", "most"),
+    [([], None, 2), ([(1.5, 3)], None, 3), ([(2.5, 3)], None, 2), ([], "osprey-1", 3), ([], "osprey-2", 2)],
+)
+def test_only_a_copy_that_was_cut_short_may_be_started_again(pauses, hit, most):
+    faults = [{"began": 1.5, "ended": 1.6, "nodes": [hit]}] if hit else []
+    assert excuses.most_starts([1, 4, 6], copies((1, 2), (4, 5), (6, 7)), pauses, faults) == most
+
+
+def judge_of(tmp_path, events):
+    plan = {"lanes": [], "settings": {}, "tuned": True}
+    facts = {"op": "facts", "t0": 0, "plan": plan, "scenarios": {"s": {"units": {"u": "ash/m"}}}}
+    (tmp_path / "record.jsonl").write_text("".join(json.dumps(each) + "\n" for each in [facts, *events]))
+    return Judge(tmp_path)
+
+
+def status(t, rebuilds):
+    details = {"hosts": {}, "recoveries": [["u", 0, n, 1] for n in range(rebuilds)], "moves": 0, "scouts": []}
+    run = ["b-1", "s", "running", t, [], "broker-1", None, {}]
+    return {"op": "status", "t0": t, "t1": t, "full": True, "runs": [run], "details": {"b-1": details}}
+
+
+@pytest.mark.parametrize(("rebuilds", "violations"), [((1, 1, 1), 0), ((1, 2, 2), 1), ((0, 0, 1), 1)])
+def test_a_pause_explains_one_rebuild_until_its_run_goes_on(tmp_path, rebuilds, violations):
+    pause = [
+        {"op": op, "t0": t, "t1": t, "target": "b", "outcome": "ok"}
+        for op, t in [("pause", 1), ("resume", 2)]
+    ]
+    judge = judge_of(tmp_path, [*pause, *map(status, (20, 30, 40), rebuilds)])
+    judge.rebuilds()
+    assert [each["rule"] for each in judge.violations] == ["only lost units are rebuilt"] * violations
+
+
+@pytest.mark.parametrize("finished", [0, 1])
+def test_a_record_in_which_no_run_finished_fails(tmp_path, finished):
+    judge = judge_of(tmp_path, [])
+    judge.counts["runs finished"] = finished
+    judge.aftermath()
+    assert any(each["text"] == "no run finished" for each in judge.violations) == (not finished)
