@@ -129,8 +129,7 @@ def test_brokers_keep_their_stores_and_serve_beside_an_undone_one_with_a_higher_
     assert all({each.state for each in cluster.status(runs, at)} == {"finished"} for at in cluster.machines)
 
 
-@pytest.mark.parametrize("at", ["b1", "b2", "b3"])
-def test_an_emptied_broker_that_hears_the_undone_store_first_costs_no_sound_one(at):
+def with_an_emptied_broker_that_heard_the_undone_store_first():
     cluster, runs, undone = with_an_undone_time_of_a_higher_number()
     cluster.network.cut(["b1"], ["b2", "b3"])
     reboot(cluster, ["b3"], undone)
@@ -140,6 +139,19 @@ def test_an_emptied_broker_that_hears_the_undone_store_first_costs_no_sound_one(
     cluster.run(5)
     cluster.network.heal()
     cluster.run(10)
+    return cluster, runs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 761: the operator must choose a history")
+def test_brokers_serve_again_by_themselves_though_an_emptied_one_heard_the_undone_store_first():
+    cluster, runs = with_an_emptied_broker_that_heard_the_undone_store_first()
+    cluster.run(30)
+    assert {each.state for each in cluster.status(runs, "b1")} == {"finished"}
+
+
+@pytest.mark.parametrize("at", ["b1", "b2", "b3"])
+def test_an_emptied_broker_that_hears_the_undone_store_first_costs_no_sound_one(at):
+    cluster, runs = with_an_emptied_broker_that_heard_the_undone_store_first()
     assert not set_aside(cluster)
     choose(cluster, "b1", at)
     cluster.ask(admin.Override([]), at, OPERATOR)

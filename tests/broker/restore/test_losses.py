@@ -160,7 +160,9 @@ def test_a_master_that_is_cut_off_from_a_supplier_names_itself_and_hands_all_its
     host, began_s, blamed = cluster.hosts["ash-1"], cluster.now_s, set()
     host.links["b2"] = None  # the link stays open, and carries nothing
     while cluster.now_s < began_s + 9.5:
-        blamed.update(name for status in cluster.status(runs) for name in status.waiting_for)
+        for status in (status for status in cluster.status(runs) if status.waiting_for):
+            blamed.update(status.waiting_for)
+            assert status.state == "stalled" and "b2 is cut off from ash" in " ".join(status.notes)
         cluster.run(0.25)
     assert before and blamed == {"b2"}
     for status in cluster.status(list(before)):

@@ -198,6 +198,16 @@ def test_a_second_founding_displaces_nothing_and_the_operator_must_choose(at, re
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 760: the site founds a second cluster")
+def test_brokers_serve_again_by_themselves_once_a_rebuilt_site_of_all_founders_is_heard():
+    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3)
+    cluster.network.heal()
+    for host in cluster.hosts.values():
+        host.blocked = set()
+    cluster.run(30)
+    assert all(cluster.rows(run, "b1") for run in runs)
+
+
 def test_a_new_cluster_names_the_founder_that_it_waits_for(monkeypatch):
     start = Cluster.start_machine
     monkeypatch.setattr(Cluster, "start_machine", lambda cluster, name: name == "b4" or start(cluster, name))

@@ -71,6 +71,14 @@ def test_a_host_that_starts_again_with_no_room_for_runners_does_without(lab):  #
     assert lab.run({"a": "m"}) == lab.reference()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1644: all runners have the same addresses")
+def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab):
+    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
+    assert lab.wait(run)["state"] == "failed" or lab.columns(run) == lab.reference()
+
+
 def test_the_reference_names_a_unit_whose_late_rows_follow_addresses_or_unset_memory(lab):  # bug 1644
     habits = {
         "heap": "R[2] = (long)m;",
@@ -141,3 +149,10 @@ def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_it
     assert sample_s < first_s / 3
     late = lab.scenario("late", {"a": ("m", "parameters = { gain = 2 }")}, step=0.01, stop=30.1)
     assert "does not repeat itself" in lab.wait(lab.submit(late))["error"]
+
+
+@WATCHED
+def test_a_pure_unit_that_is_too_cheap_to_wait_for_its_image_gives_the_references_rows(lab):
+    lab.fmu("m", [Y], step="R[2] += h; for (volatile int i = 0; i < 100000; i++) {}")
+    lab.up(hosts=2, more="defaults.compute_once = true")
+    assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()

@@ -349,6 +349,11 @@ def test_only_a_run_that_gets_something_from_such_a_row_is_refused(tmp_path, row
     assert "if it is a summary" in refusal(tmp_path, text) if is_reached else plans(tmp_path, text)
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 370: a duration has the form of a unit")
+def test_a_duration_needs_no_line(tmp_path):
+    assert read(tmp_path, "Duration: 30 min\ntime,v" + ROWS) == ([0, 2], [1, 3])
+
+
 def test_a_plain_time_is_refused_above_a_text_that_may_be_its_unit(tmp_path):  # bug 800
     with pytest.raises(Refused, match='"ticks" in line 2 may be its unit; add time_unit'):
         read(tmp_path, "time,v\nticks,km/h" + ROWS)
