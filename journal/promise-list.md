@@ -231,6 +231,8 @@ They were a new fleet's first starts, at a load average near 240. Starved cores 
 At V, the chaos's word `shared` was read for a driver. It acts only while a driver is stopped for over 10 s, and then excuses the standstill of every run on that host, as status does not say which copies a driver has.
 A driver's death excuses nothing by it. As in 0.5.0, any worker's fault excuses one rebuild of each unit on its host, so the chaos would not see one runner take others with it. The rig's plan `runners` would.
 
+These excuses for pauses, new masters, drivers and workers [have since been narrowed](strict-checks.md), and a record with no finished run counts for nothing.
+
 At R, the chaos's rules were read against those of 0.5.0. A lost site now excuses less, and a failed or cancelled run's manifest must say `partial`. One with every row may now say so until its run is seen to have finished, as R18 requires. Nothing else is excused.
 
 In `audits` at N, three runs saved nothing for 9 to 10 s while a unit whose snapshots restore wrongly was replayed, on full cores. Status named that replay, which is bug 113.

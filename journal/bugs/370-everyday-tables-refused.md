@@ -23,3 +23,5 @@ The test is now in `tests/scenario/read/tables/test_column_units.py`.
 **Closed by rule.** A title such as "Duration: 30 min" above a plain `time` needs `time_unit`. It has the form of "Time: 10 ms", which 0.5.0 refused, and must not be misread. The test asserts that refusal.
 
 That leaves two of 0.5.0's three examples refused, `Cycle time [ms],10` and `Light: day`. So the known issues list it as a limit.
+
+**Open again.** A refusal of a sound file is no fix, so `test_a_duration_needs_no_line` is expected to fail once more.

@@ -17,3 +17,5 @@ So the fix took snapshots from slow models that have them today, to mend a count
 The fixture's own hang was not reproduced.
 
 **What failed.** The first guess was a lost offer or statement of terms. The directory had every statement of both hosts.
+
+**Later.** `test_a_model_is_counted_on_a_busy_host_and_on_an_idle_one` reproduces the hang on a fleet if the fix is taken out. What a busy probe misses is bug 2264.
