@@ -114,7 +114,9 @@ class Faults:
             if not free or self.customers.leavers or not (names := self._add_broker(site)):
                 return
             times = {"held_s": self._writer.now_s(), "lifted_s": NEVER_S, "ended_s": NEVER_S}
-            guest = Fault(effect="guest", what="added", nodes=names, shared=False, began_s=began_s, **times)
+            guest = Fault(
+                effect="guest", what="added", nodes=names, shared=False, began_s=began_s, copies=None, **times
+            )
             self._writer.add(guest)
             with self._lock:
                 self._nodes |= {node.name: node for node in self.fleet.status(*names)}
