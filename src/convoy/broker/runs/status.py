@@ -18,7 +18,7 @@ from convoy.broker.directory.state import Directory
 from convoy.text import listed
 from convoy.wire.messages.peers import Findings, Survey
 from convoy.wire.messages.requests import PAGE_RUNS, Act
-from convoy.wire.messages.status import ENDED, RunStatus, UnitStatus
+from convoy.wire.messages.status import ENDED, THE_ARCHIVE, RunStatus, UnitStatus
 
 RIDE_OUT_S = 6.0  # longer than the worst failover
 PAGE_BYTES = 8 << 20  # of statuses or models in one reply, apart from the last
@@ -148,7 +148,7 @@ class Surveyor:
                 status = self._unopened(run, notes)
             elif self._directory.fate(run) == "committed" and latest and self._directory.seal_of(run):
                 status = outline(self._directory, run)
-                status.waiting_for = ["the archive"]
+                status.waiting_for = [THE_ARCHIVE]
                 status.notes = ["It has ended, but its archive cannot be read now."]
             elif self._directory.fate(run) == "committed":
                 status = self._doubt(run, latest) if latest else self._halted(run)
