@@ -34,3 +34,14 @@ Release 0.5.0 had no sites, so nothing that it stored says which machines burn t
 | Infer sites from round trips or addresses | Two data centres in one city can be closer than a busy broker's own delays, and one network can span both. A wrong guess would move every log, and make `broker list` claim a safety that is not there. |
 | Refuse to serve until told | Stops every cluster that is in one data centre, for no gain. |
 | **Claim nothing that is not known** | `broker list` says only how many machines may be lost until the cluster is told, and the changelog has the step. |
+
+## A second reading
+
+A review checked these arguments on paper. The pairs of histories hold. What a fix would cost is overstated in three places, and none of the cheaper ways has been tried.
+
+| Case | What holds | What is not shown |
+| --- | --- | --- |
+| K11, with memory | All of it. | |
+| K11, the last second | Nobody can tell, with today's receipts. | That it takes all suppliers' hosts. A step could count as saved once one of its *own* run's hosts has fsynced a receipt. The run needs those anyway, and the loss would show when that host dials. It costs a round trip to a host for each save. |
+| K12 ([bug 2348](bugs/2348-a-written-off-majority-acts-as-a-second-cluster.md)) | No fix is whole while an override must work without hosts. | That reads must stop. If only *changes* needed most hosts or all brokers, and an override waited for most hosts unless told that they are lost too, batches would be swallowed only after two false words. Answers could still be stale, and no batch would be taken while a broker and half the hosts are out. |
+| K43 | Convoy cannot know the sites, and claims nothing. | That no fix is possible. Refusing to serve until told is one, at one command for each cluster. Not doing so is a choice. |

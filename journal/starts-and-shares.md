@@ -55,6 +55,7 @@ It binds only where waiting cannot make the batch much longer:
 | Runs of up to 5,000 steps are queued, over three times enough | The last of them still start together. |
 
 It also binds under the second rule. A night's 400 long runs meet none of these, and all start at once.
+It holds nobody who is [below its share of the CPU](bugs/2200-a-large-batch-kept-out-a-customer-below-its-share.md), and no run of [a higher priority](bugs/2201-a-run-with-priority-waited-for-long-runs.md).
 
 The directory's queue had 32 admitted runs for each broker. With 63 brokers that is half a minute of a campaign, which every host reads at each review, but for tiny runs it capped the pace.
 It is now two seconds of starts, from 8 to 96 a broker. That was not measured by itself. Tiny runs on four cores made 43 and 43 a second with the hosts' new rule, and 50 and 42 with the old.

@@ -7,4 +7,4 @@ What is left is a batch of up to 1,000 runs of over 5,000 steps, all of which ha
 
 **A fix would** weigh accounts in the kernel, with a cgroup for each.
 
-**Test.** `test_on_a_host_with_a_backlog_scouts_go_one_at_a_time_and_a_newcomers_waits_for_none`. None for the rest, which is a matter of speed: `python -m bench fair --runs 100 --steps 5001`.
+**Test.** `test_on_a_host_with_a_backlog_scouts_go_one_at_a_time_and_a_newcomers_waits_for_none`. For the rest, `test_one_copy_with_a_scout_gets_as_much_cpu_as_another_companys_nine` is expected to fail: the one gets a tenth. On a fleet: `python -m bench fair --runs 100 --steps 5001`.

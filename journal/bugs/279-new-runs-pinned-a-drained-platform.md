@@ -15,3 +15,6 @@ Units whose scenario names a platform keep it. A finished run's rerun may move, 
 **Cost.** A batch can have runs on two platforms. Each status and manifest says which. For a run that has begun, see [bug 352](352-a-begun-run-outlived-its-platform.md).
 
 **Test.** `tests/host/models/test_platform_changes_fleet.py`.
+
+**Open.** A platform that is missing for only a few seconds is given up too, and a rerun then fails if its bits differ. A longer wait would only move that limit.
+`test_a_run_that_has_not_begun_keeps_its_platform_through_a_short_absence` in `tests/master/test_needless_changes.py` is expected to fail.
