@@ -12,3 +12,5 @@ a refused licence stops a model half way through its libraries, and would set it
 [compared with its original's](../checking-reruns.md), and it fails if they differ. Such a library is still in no platform.
 
 **Test.** `tests/host/models/test_platform_changes_fleet.py` and `tests/broker/runs/test_reruns_fleet.py`.
+
+**Open.** So such a rerun fails, where it could have waited for a host with the old library. `test_an_update_of_a_library_that_no_probe_saw_changes_the_platform` is expected to fail.

@@ -25,3 +25,6 @@ For the others, as in [343](343-a-timer-interrupted-a-watched-call.md), a signal
 and so is a local port above 32767 once the instance has bound one by chance.
 
 **Tests.** `test_each_use_of_a_socket_that_is_not_declared_is_named` and `test_a_missed_server_is_named_beside_one_that_answers` in `tests/host/sandbox/test_fixed_ports.py`.
+
+**Open.** With `network = "own"` and no `forward`, a model that calls a server on the host finishes with 0 in place of 1, and nothing is said.
+`test_a_model_with_its_own_network_does_not_finish_without_its_server` is expected to fail. Watching those models too was not tried.

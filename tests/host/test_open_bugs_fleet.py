@@ -1,0 +1,96 @@
+"""Habits of models that hosts do not yet deal with. Each has a file in journal/bugs."""
+
+import socket
+
+import psutil
+import pytest
+from broker.runs.test_reruns_fleet import install
+from broker.runs.test_reruns_fleet import start as start
+from host.sandbox.test_child_programs import START
+from host.sandbox.test_child_programs import solvers as solvers
+from support import windows
+from support.lab import GAIN, Y, source
+from support.solvers import needs_namespaces
+from support.waiting import until
+
+from convoy.client.api import Client
+
+DIAL = """#include <arpa/inet.h>
+static int answers(void) {
+    struct sockaddr_in to = {AF_INET, htons(%d), {htonl(INADDR_LOOPBACK)}};
+    int s = socket(AF_INET, SOCK_STREAM, 0), failed = connect(s, (void *)&to, sizeof to);
+    return close(s), !failed;
+}"""
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def dial():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        yield DIAL % server.getsockname()[1]
+
+
+@needs_namespaces
+@still_open("bug 821: with its own network and no `forward`, its calls are not watched")
+def test_a_model_with_its_own_network_does_not_finish_without_its_server(lab, dial):
+    lab.fmu("m", [Y, GAIN], top=dial, step="R[2] = R[3] > 1 && answers();")
+    lab.up(more='defaults.network = "own"')
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
+    assert lab.wait(run)["state"] == "failed" or lab.columns(run)["a.y"][-1] == 1
+
+
+@needs_namespaces
+@still_open("bug 2060: a missed server is laid on the first step of its slice")
+def test_a_call_of_an_unlisted_server_after_the_stop_does_not_count(lab, dial):
+    lab.fmu("m", [Y], top=dial, step="if (++R[2] > 101) answers();")
+    lab.up()
+    stop = '[stops.full]\nsignal = "a.y"\nmax = 100'
+    file = lab.scenario("run", {"a": "m"}, step=1, stop=1000, more=stop)
+    for _ in range(3):  # a slice may end at the stop by chance
+        assert lab.wait(lab.submit(file))["error"] is None
+
+
+@still_open("bug 274: a library that no probe loaded is in no platform")
+def test_an_update_of_a_library_that_no_probe_saw_changes_the_platform(lab, start):
+    before = start("t")
+    lab.fleet("kill", "s-1").check_returncode()
+    install(lab, "2 * t")
+    lab.fleet("start", "s-1").check_returncode()
+    after = lab.wait(lab.submit("run.toml"))
+    with Client(lab.dir / "profile.toml") as client:
+        old, new = (client.job(each["id"]).plan.groups[0].spec.units[0].platform for each in (before, after))
+    assert old != new
+
+
+@windows.needs_wine
+@still_open("bug 2070: sources that compile are taken for the whole model")
+def test_a_windows_model_whose_sources_lack_its_solver_runs_under_wine(lab):
+    code = source([Y], top="double solve(double);", step="R[2] = solve(R[2]);")
+    library = windows.dll(lab, code + "double solve(double x) { return x + 2; }")
+    files = {"binaries/win64/m.dll": library, "sources/m.c": code}
+    listed = {"inside": '<SourceFiles><File name="m.c"/></SourceFiles>'}
+    lab.fmu("m", [Y], binary=False, files=files, xml=listed)
+    lab.scenario("run", {"a": "m"}, step=1, stop=3)
+    assert lab.reference()["a.y"] == [0, 2, 4, 6]
+
+
+@still_open("bug 2424: a model's programs are known only by one of their limits")
+def test_a_program_that_resets_its_limits_ends_with_its_model(lab, solvers):
+    reset = "setsid(); setrlimit(RLIMIT_LOCKS, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY});"
+    leave = (START % (lab.folder / "solvers")).replace("setsid();", reset)
+    lab.fmu("m", [Y], top="#include <sys/resource.h>", leave=leave)
+    lab.scenario("run", {"a": "m"})
+    lab.reference()
+    until(lambda: solvers.alive() or not any(psutil.pid_exists(pid) for _, pid in solvers.started()))
+    assert not solvers.alive()
+
+
+@still_open("bug 2428: the reference kills its models once it has their last row")
+def test_the_reference_shows_what_a_model_logs_as_it_ends(lab):
+    lab.fmu("m", [Y], end='sleep(20); fputs("closing words", stderr);')
+    done = lab.convoy("reference", lab.scenario("run", {"a": "m"}), "-o", "out.csv", "--once")
+    done.check_returncode()
+    assert "closing words" in done.stderr

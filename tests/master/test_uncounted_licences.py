@@ -1,0 +1,36 @@
+"""Licences that a model draws though its policy has no `seats`."""
+
+from functools import partial
+
+import pytest
+from master.test_repeats import LONG, seconds, using_the_system, world_of
+from msgspec.structs import replace
+from support import toys
+
+from convoy.scenario.model.definition import Unit
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2427: only a run's own copies yield")
+
+
+@pytest.mark.parametrize("exact_state", [False, pytest.param(True, marks=OPEN)])
+def test_an_early_copy_gives_up_its_licence_for_another_run(exact_state):
+    world = using_the_system(world_of(exact_state=exact_state))
+
+    def make_group(usual, spec):
+        def draw_licence(what, step):
+            copies = [t for host in seconds(world) for t in host.agent.copies.values() if t.burden.second]
+            if step == 4 and any(each.place.spec.units[0].name == "u1" for each in copies):
+                group.toys[0].parameters = {**group.toys[0].parameters, "error_at": 5}
+            return False
+
+        group = toys.ToyGroup(spec, {}, draw_licence) if spec.units[0].name == "other" else usual(spec)
+        return group
+
+    for host in world.hosts.values():
+        host.make_group = partial(make_group, host.make_group)
+    first = world.submit(LONG, scouts=False)
+    world.until(lambda: first.status().saved_step > 700)
+    other = replace(toys.ring(["birch"], 10), units={"other": Unit("birch/toy")}, connections=())
+    log = world.submit(other, scouts=False)
+    world.finish()
+    assert log.status().error is None
