@@ -11,6 +11,7 @@ from support.stepping import Host
 from convoy.errors import Refused
 from convoy.host.owner.config import Policy
 from convoy.scenario.model.definition import Scenario, Unit
+from convoy.wire.formats.records import Kind
 
 pytestmark = pytest.mark.usefixtures("late_second_copies")
 
@@ -29,9 +30,10 @@ def story(monkeypatch):
 
 @pytest.mark.parametrize("failovers", [0, 3])
 @pytest.mark.parametrize("shape", SHAPES)
-def test_an_image_that_goes_wrong_late_costs_only_time(monkeypatch, shape, failovers):  # bug 884
+@pytest.mark.parametrize("seats", [None, 1])
+def test_an_image_that_goes_wrong_late_costs_only_time(monkeypatch, seats, shape, failovers):  # bug 884
     """Something of its new host reaches it, so one that was pure until then is so no more."""
-    story = Story(monkeypatch, shape)
+    story = Story(monkeypatch, shape, hosts=2 if seats else 3, seats=seats)
 
     def advance(group, inputs, count, budget_s, what="step", advance=toys.ToyGroup.advance):
         late_step = getattr(story, "new_step", 10**9) if group.spec.units[0].name == "u1" else 10**9
@@ -48,8 +50,18 @@ def test_an_image_that_goes_wrong_late_costs_only_time(monkeypatch, shape, failo
     for _ in range(failovers):
         story.world.run(1)
         story.world.fail_over()
-    story.finish()
-    assert not story.misled
+    status = story.finish()
+    assert not story.misled and not any("disagreed" in (loop.scouts_off or "") for loop in status.loops)
+    if not failovers:
+        assert status.notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
+        assert all(host.agent.unfaithful for host in story.birch if host.agent)
+
+
+def test_an_image_that_goes_wrong_unseen_by_any_watch_is_its_builds_last(story):  # bug 2400
+    story.lose_host(flawed=True)
+    story.world.until(lambda: story.log.last(Kind.END), 2000)
+    story.world.run(5)
+    assert all(host.agent.unfaithful for host in story.birch if host.agent)
 
 
 @pytest.mark.parametrize("hangs", [False, True])  # bug 886

@@ -424,5 +424,6 @@ class Fleet:
                 for home in gone:
                     # The brokers have all restarted, and would otherwise wait for these very hosts.
                     operator.request(Revoke(home.name.rpartition("-")[0], home.name, in_doubt=True))
-                    shutil.rmtree(home / "credentials", ignore_errors=True)  # it gets new ones if it returns
+                    for file in filter(Path.is_file, home.glob("credentials/*")):  # its audit log stays
+                        file.unlink()  # it gets new ones if it returns
                     (home / "host.toml").unlink()

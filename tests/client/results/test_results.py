@@ -247,3 +247,10 @@ def test_a_failed_run_that_has_all_its_rows_says_so_everywhere(tmp_path, suffix,
             texts.append(file.header.description)
     assert all("has failed" in text and "u warned in 1 step" in text for text in texts)
     assert "has failed" in repr(result)
+
+
+def test_a_result_whose_rows_have_gone_says_so():  # bug 2401
+    result = result_of([variable("x")], rows := [[float(k)] for k in range(9)])
+    del rows[3:]
+    with pytest.raises(Unavailable, match="doubt"):
+        result.table()

@@ -48,6 +48,9 @@ def watched(model, contained):
         "lseek(table, 0, SEEK_HOLE) == 1",
         "(big = malloc(300 << 20))",  # another host might refuse it
         "(sbrk(5L << 30), 1)",
+        "(madvise(mmap(0, 8192, 3, 0x22, -1, 0), 4096, 14), 1)",  # bug 2400: no image holds these
+        "!fcntl(1, F_SETFD, FD_CLOEXEC)",
+        "(fsync(1), 1)",
         "syscall(218, &fd) > 1",  # set_tid_address
         "mmap(0, 1, PROT_READ | PROT_EXEC, 0x22, -1, 0) != MAP_FAILED",
         "!mprotect(mmap(0, 1, 3, 0x22, -1, 0), 1, PROT_EXEC)",

@@ -205,3 +205,11 @@ def test_a_killed_host_bills_what_it_had_used_even_inside_one_long_step(lab):
     lab.fleet("start", "s-1")
     assert lab.run({"a": "m"})
     assert entries("ended") == [noted | {"event": "ended", "host_killed": True}] and not entries("running")
+
+
+def test_a_smaller_fleet_keeps_its_former_hosts_log(lab):  # bug 2364
+    lab.fmu("m", [Y])
+    lab.up(hosts=2), lab.down()
+    log = lab.write("fleet/nodes/s-2/credentials/audit/2020-01-01-s-2.jsonl", "{}\n")
+    lab.up(hosts=1)
+    assert log.exists() and not log.parent.with_name("key.pem").exists()

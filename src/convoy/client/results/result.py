@@ -16,7 +16,7 @@ from convoy.client.results import columns, export
 from convoy.client.results.columns import Cells
 from convoy.client.results.manifest import MANIFEST_KEY, Digest, Manifest, describe
 from convoy.client.results.selection import Selection
-from convoy.errors import ConvoyError
+from convoy.errors import ConvoyError, Unavailable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.scenario.semantics.table_sampling import all_rows
@@ -182,4 +182,7 @@ class Result:
             yield piece
             if not wanted:
                 return
-        raise ConvoyError(f"{self.plan.name}: the row of step {wanted.start} did not arrive; try again")
+        raise Unavailable(
+            f"{self.plan.name}: the row of step {wanted.start} did not arrive, and may have fallen into "
+            "doubt; ask for the result again"
+        )

@@ -119,7 +119,7 @@ bool rewind_begin(const Scout *scout, void *live_stack) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
     tracker = (void *)OWN_CALL(SYS_mmap, NULL, sizeof *tracker, PROT_READ | PROT_WRITE, flags, -1);
     if (tracker == MAP_FAILED) return false;
-    madvise(tracker, sizeof *tracker, MADV_NOHUGEPAGE);
+    OWN_CALL(SYS_madvise, tracker, sizeof *tracker, MADV_NOHUGEPAGE);
     tracker->page_bytes = (size_t)sysconf(_SC_PAGESIZE);
     tracker->live_stack = (uintptr_t)live_stack;
     stack_t stack = {.ss_sp = tracker->signal_stack, .ss_size = sizeof tracker->signal_stack};

@@ -1,5 +1,8 @@
 """The numbers of Linux's system calls on x86-64, as far as a runner's scripts and its guard name them."""
 
+import fcntl
+import mmap
+
 from convoy.errors import ConvoyError
 
 _TABLE = """
@@ -22,12 +25,37 @@ _TABLE = """
 NUMBERS = {name: int(number) for name, number in (entry.split("=") for entry in _TABLE.split())}
 _NAMES = {number: name for name, number in NUMBERS.items()}
 
+# These never leave the kernel. A descriptor was judged when it was made, and native/trouble.c sees errors.
+ALLOWED = """
+    read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
+    mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
+    futex set_robust_list set_tid_address exit exit_group
+    gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
+    getrandom sysinfo sched_getaffinity getcpu umask sendfile copy_file_range fadvise64
+"""
+_MAPPING_KINDS = 0x4014F  # shared or private, of huge pages, growing, or at a low address
+# So with these, if an argument has one of some values under a mask.
+ALLOWED_IF = {
+    "mmap": (3, _MAPPING_KINDS, [mmap.MAP_PRIVATE]),
+    "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
+    "fcntl": (1, 0xFFFFFFFF, [fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL]),
+    "ioctl": (1, 0xFFFFFFFF, [0x5401, 0x802C542A]),  # "is this a terminal?"
+    "arch_prctl": (0, 0xFFFFFFFF, [0x1002, 0x3001]),  # ARCH_SET_FS, and a question about CET
+}
+
 OWN_CALL_MARK = 0x5C0A0000  # in a call's sixth argument; see native/own_call.h
 THROUGH_LIBC = 0x5C0B0000  # likewise, in some of a model's calls; see native/libc_calls.c
 
 
 class Uncontained(ConvoyError):
     """An instance was about to do what no image could hold. It names files, so is for the model's owner."""
+
+
+def is_allowed(name: str, *arguments: int) -> bool:
+    if name in ALLOWED_IF:
+        index, bits, values = ALLOWED_IF[name]
+        return arguments[index] & bits in values
+    return name in ALLOWED.split()
 
 
 def name_of(number: int) -> str:

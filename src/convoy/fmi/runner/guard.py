@@ -23,29 +23,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from convoy.fmi.runner import bpf, faults, purity, script
-from convoy.fmi.runner.calls import THROUGH_LIBC, name_of
+from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, THROUGH_LIBC, is_allowed, name_of
 from convoy.fmi.runner.calls import Uncontained as Uncontained
 from convoy.fmi.runner.continuity import Broken, Continuity, Readings
 from convoy.fmi.runner.file_numbers import FileNumbers, SavedNumbers
 from convoy.fmi.sandbox import trouble
 
-# These never leave the kernel. A descriptor was judged when it was made, and native/trouble.c sees errors.
-_ALLOWED = """
-    read write writev clock_gettime fchdir readv pread64 pwrite64 lseek fsync fdatasync ftruncate
-    mprotect munmap mremap brk rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack restart_syscall
-    futex set_robust_list set_tid_address exit exit_group
-    gettimeofday time clock_getres getrusage times nanosleep clock_nanosleep sched_yield
-    getrandom sysinfo sched_getaffinity getcpu umask sendfile copy_file_range fadvise64
-"""
-_MAPPING_KINDS = 0x4014F  # shared or private, of huge pages, growing, or at a low address
-# So with these, if an argument has one of some values under a mask.
-_ALLOWED_IF = {
-    "mmap": (3, _MAPPING_KINDS, [mmap.MAP_PRIVATE]),
-    "madvise": (2, 0xFFFFFFFF, [0, 3, 4, 14, 15]),  # MADV_DONTNEED, and hints
-    "fcntl": (1, 0xFFFFFFFF, [fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_SETFL]),
-    "ioctl": (1, 0xFFFFFFFF, [0x5401, 0x802C542A]),  # "is this a terminal?"
-    "arch_prctl": (0, 0xFFFFFFFF, [0x1002, 0x3001]),  # ARCH_SET_FS, and a question about CET
-}
 _DEVICES = ("/dev/null", "/dev/zero", "/dev/random", "/dev/urandom")
 _NOT_THE_HOSTS = ("/proc/", "/dev/")  # what lies here tells of this process, or is no plain file
 _ABOVE_ITS_FOLDER = {str(each) for each in Path(script.FOLDER).parents[:-1]}  # `realpath` must find no link
@@ -103,10 +86,10 @@ def _filter() -> bytes:
     allow, notify, low = bpf.give(bpf.ALLOW), bpf.give(bpf.NOTIFY), bpf.LOW_HALVES
     rules = [
         bpf.unless(bpf.equals(bpf.ARCHITECTURE, _X86_64), notify),
-        bpf.on(_ALLOWED.split(), allow),
+        bpf.on(ALLOWED.split(), allow),
         bpf.when(bpf.IS_OURS, allow),
     ]
-    for name, (index, bits, values) in _ALLOWED_IF.items():
+    for name, (index, bits, values) in ALLOWED_IF.items():
         rules += [bpf.on([name], *(bpf.when(bpf.equals(low[index], each, bits), allow) for each in values))]
     # With restartable sequences the kernel writes into the process. glibc does without, as on an old kernel.
     # So do those who would rather call `statx`.
@@ -255,11 +238,11 @@ class Guard:
             case "tgkill" if (a, b, c) == (self._identity.pid, self._identity.pid, signal.SIGABRT):
                 os.kill(self._pid, signal.SIGABRT)
                 return 0
-            case _ if name in _ALLOWED.split():  # it came only to be noted
+            case _ if is_allowed(name, a, b, c, d):  # it came only to be noted
                 pass
             case "prlimit64" if a == c == 0:  # it only asks
                 pass
-            case "mmap" if self.shares_memory or d & _MAPPING_KINDS == mmap.MAP_PRIVATE:
+            case "mmap" if self.shares_memory:
                 pass
             case "mmap" if d % (1 << 32) == mmap.MAP_SHARED and self._is_read_only(e % (1 << 32)):
                 pass  # that is as good as private. glibc maps its table of character sets so

@@ -5,6 +5,7 @@ true answers, and it is pure no more. All else that it can learn is in `image.me
 same on two hosts. See journal/pure.md.
 """
 
+import mmap
 import os
 import re
 import resource
@@ -18,17 +19,20 @@ import xxhash
 from convoy.fmi.package import checksums, elf
 from convoy.fmi.package.model import Model
 from convoy.fmi.runner import bpf, continuity, faults, script, variables
-from convoy.fmi.runner.calls import Uncontained
+from convoy.fmi.runner.calls import ALLOWED, ALLOWED_IF, Uncontained
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 
 THREAD_ID = 1 << 22  # as libc has it in every watched runner. No true one is so high
 _THREADS_CLOCK = (~THREAD_ID << 3 | 6) % (1 << 32)
 
-# The guard's own filter lets these pass.
-_TELLING = (
-    "clock_gettime", "gettimeofday", "time", "clock_getres", "getrusage", "times", "getrandom", "sysinfo",
-    "sched_getaffinity", "getcpu", "umask", "set_tid_address", "sendfile", "copy_file_range",
-)  # fmt: skip
+# Of the calls that the guard's own filter lets pass, only these tell nothing, and change nothing that an
+# image lacks. `_filter` narrows some.
+_SILENT = """
+    read readv pread64 write writev lseek fcntl ioctl mmap mprotect munmap mremap madvise brk futex
+    rt_sigaction rt_sigprocmask rt_sigreturn restart_syscall nanosleep clock_nanosleep sched_yield
+    sigaltstack set_robust_list fchdir exit exit_group
+"""
+_TELLING = sorted({*ALLOWED.split(), *ALLOWED_IF} - {*_SILENT.split()})
 # These bring nothing as long as they only read the FMU's own files, which the guard tells apart.
 _HARMLESS = re.compile(
     r"open(at)?|(l|f|newf)?stat(at)?|f?access(at2?)?|readlink(at)?|getcwd|chdir|close|rt_sigaction"
@@ -60,7 +64,8 @@ def _filter() -> bytes:
         bpf.on(["mremap"], bpf.from_size(2, _SURE_BYTES)),
         bpf.on(["brk"], bpf.when(bpf.at_least(bpf.TOP_HALVES[0], (script.HEAP_AT >> 32) + 1), notify)),
         bpf.on(["futex"], bpf.unless(bpf.equals(low[1], _FUTEX_WAKE, _FUTEX_COMMAND), notify)),
-        bpf.on(["lseek"], bpf.unless(bpf.at_least(low[0], script.FIRST_FREE_FD), notify)),
+        bpf.on(["madvise"], bpf.unless(bpf.equals(low[2], mmap.MADV_DONTNEED), notify)),
+        bpf.on(["lseek", "fcntl"], bpf.unless(bpf.at_least(low[0], script.FIRST_FREE_FD), notify)),
         bpf.on(["lseek"], bpf.when(bpf.at_least(low[2], os.SEEK_DATA), notify)),
         faults.FILTER,
     )
@@ -115,7 +120,8 @@ def obstacle(model: Model) -> str | None:
         if not symbols:
             return f"the symbols of {file.path} cannot be read"
         for name in (symbol.name for symbol in symbols if not symbol.is_defined):
-            if _READS_VARIABLES.fullmatch(name) or _UNHEARD.fullmatch(name):
+            # A restore may join two mappings, and libc's own calls of `mremap` never span two.
+            if _READS_VARIABLES.fullmatch(name) or _UNHEARD.fullmatch(name) or name == b"mremap":
                 return f"it uses {name.decode()}"
         if any(elf.code_has(content, each) for each in _UNSEEN_CODE):
             return "its code may ask the CPU for random numbers"

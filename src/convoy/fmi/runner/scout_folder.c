@@ -144,7 +144,7 @@ bool logs_note(int fd) {
         view.is_whole = list(".", OWN_CALL(SYS_time)) && !OWN_CALL(SYS_stat, ".", &found) && (view.working = with_inode(found));
         view.is_whole &= note_numbers_and_mappings();
     } else if (fd < MOST_OPEN && !OWN_CALL(SYS_fstat, fd, &found) && !S_ISFIFO(found.st_mode)) { /* pipes are ours */
-        int flags = fcntl(fd, F_GETFL);
+        int flags = OWN_CALL(SYS_fcntl, fd, F_GETFL);
         File *file = S_ISREG(found.st_mode) && !(flags & O_PATH) ? with_inode(found) : NULL;
         bool is_small_and_deleted = file && !found.st_nlink && found.st_size <= SMALL_BYTES;
         if (is_small_and_deleted && hold(file) && pread(fd, file->bytes, found.st_size, 0) != found.st_size) file->bytes = NULL;

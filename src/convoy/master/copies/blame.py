@@ -133,7 +133,11 @@ class Blame:
 
     def _condemn(self, slot: Slot, mishap: Mishap) -> None:
         sentence = failure.describe(slot.marks, mishap._replace(kind="differs")).sentence
-        self._fail_now(sentence + (self._other_cause or failure.MODEL_OR_HOST))
+        sentence += self._other_cause or failure.MODEL_OR_HOST
+        if self._supervisor.has_trusted_an_image(slot, mishap.step):
+            self._supervisor.distrust_snapshots(slot, failure.culprit(slot.marks, mishap))
+            sentence += " It had been restored from an image, so its build gets no more of those."
+        self._fail_now(sentence)
 
     def _note_contradiction(self, copy: Copy, mishap: Mishap) -> None:
         """Keeps both rows, if they came from the same inputs. The rebuilt group then gives a third."""

@@ -395,6 +395,12 @@ class CopySupervisor:
             slot.history.shunned.clear()
             self._launch(slot.working)
 
+    def has_trusted_an_image(self, slot: Slot, before_step: int) -> bool:
+        rebuilds = self._record.recoveries + self._record.moves
+        return any(
+            each.is_pure and each.unit in slot.marks.units and each.to_step < before_step for each in rebuilds
+        )
+
     def distrust_snapshots(self, slot: Slot, unit: int | None = None) -> None:
         """For the rest of this run. The build of a `unit` that gave wrong rows gets no more in any run."""
         marks, slot.history.suspicion = slot.marks, None
