@@ -6,6 +6,7 @@ are others in the plain loop, which alone gives the result. See bug 1644 in jour
 
 import math
 import os
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -15,29 +16,40 @@ from typing import Any, cast
 
 from convoy.errors import ConvoyError
 from convoy.fmi.package.model import Model
-from convoy.fmi.run import contained
+from convoy.fmi.run import contained, progress
 from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.unit_process import Remote
+from convoy.fmi.runner.calls import Uncontained
 from convoy.fmi.runner.owner import CURRENT, Owner
 from convoy.reference.plain_loop import Make
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
+from convoy.text import printable
 
 _DIFFERS = (
     "it does not repeat itself: a second computation gave other outputs from the same inputs. "
     "It may use an address, an unset variable, a clock or its folder's name. "
     "--once gives the rows of the first"
 )
+_FAILS = (
+    "its rows from here on were not repeated: only its second computation failed, at step {step} ({cause}). "
+    "--once gives the rows of the first"
+)
+_UNCHECKED = "note: {unit} was computed only once, as its second computation did not start: {cause}"
 
 
 class _Repeated:
     """Stands for the group of one unit, and notes its calls until `catch_up` makes them again."""
 
-    def __init__(self, name: str, first: Group | Remote, make_second: Callable[[], Group]) -> None:
+    def __init__(
+        self, name: str, first: Group | Remote, make_second: Callable[[], Group], progress_fd: int
+    ) -> None:
         self.difference: ModelError | None = None
         self._name, self._first, self._make_second = name, first, make_second
         self._second: Group | None = None
+        self._progress_fd = progress_fd  # of both
         self._is_followed = True
+        self._alike_rows = 0
         self._initialising: list[Callable[[Group], object]] = []
         self._inputs: list[bytes] = []
         self._rows: list[bytes] = []  # not yet compared; at first they begin with row 0
@@ -67,40 +79,50 @@ class _Repeated:
         return done, row
 
     def catch_up(self) -> None:
-        """A unit that fails in a runner, or reaches outside it, finishes in no host's runner either."""
         if not self._is_followed:
             return
         rows, inputs, self._rows, self._inputs = self._rows, self._inputs, [], []
         try:
-            first_step, again = self._repeat(inputs)
-        except (ConvoyError, OSError):
-            self._let_go()
-            return
-        if not b"".join(rows).startswith(again):
-            at = next(at for at, row in enumerate(rows) if not again.startswith(row, at * len(row)))
-            self.difference = ModelError(self._name, first_step + at, "drifted", _DIFFERS)
-        if self.difference or (self._second and self._second.failure):
-            self._let_go()
+            for row, again in zip(rows, self._repeat(inputs), strict=True):
+                if row != again:
+                    self.difference = ModelError(self._name, self._alike_rows, "drifted", _DIFFERS)
+                    break
+                self._alike_rows += 1
+            else:
+                return
+        except Uncontained:
+            pass  # an open model, which the cluster checks
+        except (ConvoyError, OSError) as error:
+            self._note_failure(error.detail if isinstance(error, ModelError) else str(error))
+        self._let_go()
 
-    def _repeat(self, inputs: list[bytes]) -> tuple[int, bytes]:
-        """The second computation's next rows, after the step of the first of them."""
-        if second := self._second:
-            first_step, rows = second.step + 1, b""
-        else:
+    def _note_failure(self, cause: str) -> None:
+        if self._alike_rows:
+            detail = _FAILS.format(step=progress.read(self._progress_fd).step, cause=cause)
+            self.difference = ModelError(self._name, self._alike_rows, "drifted", detail)
+        else:  # hosts run a model that starts in no runner as an open one
+            print(printable(_UNCHECKED.format(unit=self._name, cause=cause)), file=sys.stderr)
+
+    def _repeat(self, inputs: list[bytes]) -> Iterator[bytes]:
+        """The second computation's next rows."""
+        if not (second := self._second):
             self._second = second = self._make_second()
             for call in self._initialising:
                 call(second)
-            first_step, rows = 0, second.start()
-        while inputs and not second.failure:
-            done, more = second.advance(b"".join(inputs), len(inputs), math.inf)
-            inputs, rows = inputs[done:], rows + more
-        return first_step, rows
+            yield second.start()
+        while inputs:
+            done, rows = second.advance(b"".join(inputs), len(inputs), math.inf)
+            inputs, row_bytes = inputs[done:], len(rows) // max(done, 1)
+            yield from (rows[at * row_bytes : (at + 1) * row_bytes] for at in range(done))
+            if second.failure:
+                raise second.failure
 
     def _let_go(self) -> None:
         second, self._second, self._is_followed = self._second, None, False
         if second:
             with suppress(ConvoyError, OSError):
                 second.close()
+        progress.leave_call(self._progress_fd)
 
     def close(self) -> None:
         self._first.close()
@@ -122,7 +144,7 @@ class SecondComputation:
         if name not in self._progress_fds:
             self._progress_fds[name] = os.dup(fd)
         second = partial(contained.ContainedGroup, spec, models, folder, self._progress_fds[name], care)
-        self._units[name] = _Repeated(name, first, second)
+        self._units[name] = _Repeated(name, first, second, self._progress_fds[name])
         return cast(Group, self._units[name])
 
     def first_difference(self) -> ModelError | None:
@@ -134,8 +156,11 @@ class SecondComputation:
 
 @contextmanager
 def second_computation(make: Make) -> Iterator[SecondComputation]:
-    """Its runners end with the threads that started them. What they print is dropped."""
-    owner, cores = Owner(), len(os.sched_getaffinity(0))
-    with open(os.devnull, "wb") as nowhere, ThreadPoolExecutor(cores, "", CURRENT.set, (owner,)) as threads:
+    """Its runners take turns, as a scenario has one core, and end with the thread that started them.
+
+    What they print is dropped.
+    """
+    owner = Owner()
+    with open(os.devnull, "wb") as nowhere, ThreadPoolExecutor(1, "", CURRENT.set, (owner,)) as threads:
         owner.output_fds = nowhere.fileno(), nowhere.fileno()
         yield SecondComputation(make, threads)

@@ -35,6 +35,11 @@ def read(fd: int) -> Progress:
     return Progress(*_LAYOUT.unpack(os.pread(fd, _LAYOUT.size, 0)))
 
 
+def leave_call(fd: int) -> None:
+    """For a process that has ended in one."""
+    os.pwrite(fd, _LAYOUT.pack(*read(fd)._replace(unit_index=-1)), 0)
+
+
 def sign(fd: int, pid: int = 0) -> None:
     """Notes that process, or else the calling thread, as the one that is at work."""
     os.pwrite(fd, (pid or threading.get_native_id()).to_bytes(8), _LAYOUT.size)
