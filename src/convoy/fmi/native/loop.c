@@ -82,8 +82,6 @@ static bool get_outputs(Loop *loop, Unit *unit) {
     return true;
 }
 
-enum { STACK_PART_BYTES = (64 << 10) + 256, STACK_PARTS = 16 }; /* the 256 spreads them over the cache */
-
 /* Each unit has a part of the stack to itself, or one that reads an unset variable would get what its neighbour left. */
 static __attribute__((noinline)) bool as_unit(Loop *loop, Unit *unit, bool (*action)(Loop *, Unit *)) {
     char *skipped = __builtin_alloca(unit->index % STACK_PARTS * STACK_PART_BYTES);

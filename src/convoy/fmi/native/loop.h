@@ -15,6 +15,9 @@
 #include "../../wire/native/convert.h"
 #include "../../wire/native/schedule.h"
 
+/* See as_unit in loop.c. */
+enum { STACK_PART_BYTES = (64 << 10) + 256, STACK_PARTS = 16 }; /* the 256 spreads them over the cache */
+
 typedef uint64_t Cell; /* see scenario/model/interface.py */
 
 /* In the order of layout.TYPES. */

@@ -4,8 +4,10 @@
 #include "trouble.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
-enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20, HUGE_PAGE_BYTES = 2 << 20 };
+enum { SPARE_REPLY_BYTES = 256, SHIFTS = 251, LARGEST_GAP_BYTES = 64 << 20, HUGE_PAGE_BYTES = 2 << 20, LARGEST_GROWN_STACK_BYTES = 64 << 20 };
 
 static size_t shift; /* see shift_addresses */
 
@@ -60,18 +62,38 @@ static PyObject *follow_units(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-/* A mapping gets the highest gap that fits. So this makes one below all others, and fills the gaps above it. */
+static char *reserve(char *hint, size_t size) { return mmap(hint, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+
+/* A mapping gets the first gap that fits, usually from above. So this fills the gaps, and takes `shift` pages beyond them.
+   Large mappings are aligned to huge pages. To move those too at little cost in `ulimit -v`, it takes one page in each of `shift` such. */
 static PyObject *shift_addresses(PyObject *module, PyObject *number) {
     size_t page_bytes = getpagesize();
-    int flags = MAP_PRIVATE | MAP_ANONYMOUS;
     shift = PyLong_AsSize_t(number) % SHIFTS;
     if (PyErr_Occurred()) return NULL;
-    char *lowest = mmap(NULL, LARGEST_GAP_BYTES + shift * (HUGE_PAGE_BYTES + page_bytes), PROT_NONE, flags, -1, 0), *taken;
-    for (size_t size = LARGEST_GAP_BYTES / 2; lowest != MAP_FAILED && size >= page_bytes; size /= 2) {
-        do taken = mmap(NULL, size, PROT_NONE, flags, -1, 0);
-        while (taken != MAP_FAILED && taken > lowest);
+    char *beyond = reserve(NULL, LARGEST_GAP_BYTES), *taken = reserve(NULL, LARGEST_GAP_BYTES);
+    bool has_room = beyond != MAP_FAILED && taken != MAP_FAILED, downwards = taken < beyond;
+    munmap(taken, LARGEST_GAP_BYTES);
+    for (size_t size = LARGEST_GAP_BYTES / 2; has_room && size >= page_bytes; size /= 2) {
+        do taken = reserve(NULL, size);
+        while (taken != MAP_FAILED && (taken > beyond) == downwards);
         munmap(taken, size);
     }
+    munmap(beyond, LARGEST_GAP_BYTES);
+    for (size_t i = 0; has_room && i <= shift; i++) {
+        size_t end = (shift + 1) * page_bytes + i * HUGE_PAGE_BYTES, size = i ? page_bytes : end;
+        reserve(downwards ? beyond + LARGEST_GAP_BYTES - end : beyond + end - size, size);
+    }
+    Py_RETURN_NONE;
+}
+
+/* A stack keeps the size that it has had, so models and runners see the limit as it was.
+   The kernel leaves it at least 128 MiB of room. It makes the write too, which then cannot crash. */
+static PyObject *grow_stack(PyObject *module, PyObject *unused) {
+    struct rlimit usual;
+    if (getrlimit(RLIMIT_STACK, &usual) || usual.rlim_cur > LARGEST_GROWN_STACK_BYTES) Py_RETURN_NONE;
+    setrlimit(RLIMIT_STACK, &(struct rlimit){usual.rlim_max, usual.rlim_max});
+    syscall(SYS_getcpu, (uintptr_t)&usual - usual.rlim_cur - STACK_PARTS * STACK_PART_BYTES, NULL, NULL);
+    setrlimit(RLIMIT_STACK, &usual);
     Py_RETURN_NONE;
 }
 
@@ -95,6 +117,7 @@ static PyObject *watch_trouble(PyObject *module, PyObject *arguments) {
 static PyMethodDef FUNCTIONS[] = {
     METHOD("watch_trouble", watch_trouble, METH_VARARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
+    METHOD("grow_stack", grow_stack, METH_NOARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),
     METHOD("watch_addresses", watch_addresses, METH_NOARGS), METHOD("noted_addresses", noted_addresses, METH_NOARGS),
     METHOD("cpuid", cpuid, METH_VARARGS), METHOD("shift_addresses", shift_addresses, METH_O),

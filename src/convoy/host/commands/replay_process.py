@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from convoy.errors import ConvoyError
+from convoy.fmi import _native
 from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.input_files import RecordingProcesses
@@ -67,6 +68,7 @@ def main() -> None:
     progress_fd, status = progress.create(folder / PROGRESS), 0
     os.environ[_LOGGING] = "1"
     isolate.dedicate_process()
+    _native.grow_stack()
     try:
         verdict = _replay(folder, progress_fd)
     except (ConvoyError, OSError) as error:
