@@ -36,11 +36,12 @@ A backup has the cluster's keys and all its history up to some point. So no id o
 A mark is an empty file whose name says it all. So it needs no room, cannot be half read, and takes one listing to check. The greatest counts, so a late write of the last owner undoes no claim.
 It is renewed only after a seal, a deletion, a `keep` or a change of the retention. The marks are listed again just before each delete.
 
-An archive with no mark is taken, as those of 7361b0ec must be. It is not if another archive is a stranger's, or if no archive has any sealed batch, as under a missing mount.
+An archive with no mark is taken beside one that the cluster owns, or if neither it nor the directory has an archived batch. Otherwise it needs a claim: we first took those of 7361b0ec unasked ([2366](bugs/2366-a-trial-of-the-upgrade-deleted-batches.md)).
+A claim suspends the retention, which also waits while the brokers own no archive ([2363](bugs/2363-a-claim-revived-the-retention.md)).
 
 ## Which version of a run counts
 
-A run has a version in its log, and one in each index of its batch's folder. A finished one beats an unfinished one, then more steps win, then rows beat figures. On a tie the archive wins, as it was shown first.
+A run has a version in its log, and one in each index of its batch's folder. A finished one beats an unfinished one, then [a failure that withholds rows](bugs/2360-a-restore-served-disputed-rows.md) wins, then more steps, then rows beat figures. On a tie the archive wins, as it was shown first.
 
 | Option | Why not, or why |
 | --- | --- |
@@ -76,8 +77,8 @@ We rejected removing a shared file from the full archive first, as other runs wo
 
 ## What is left
 
-- Brokers of 7361b0ec heed no mark. An archive that only they have used has none, so a drill with this release takes it.
+- Brokers of 7361b0ec heed no mark. A drill with that build can still delete.
 - A clone with the same machine id, name and folder passes for the owner if its operator overrides while the real cluster is down. So does one that needs no override, as its hosts or its memory were cloned too, until the real one next marks. Nothing tells it from a restore in place, or a restart.
 - Between an override and the first look at an archive, a few seconds if it is up, a run shows its older state. A cancellation then shows it as `cancelled` until the archive's end returns.
-  The dashboard follows within a minute, but its tally of a large batch counts each run once, until that broker restarts.
+  The dashboard follows within a minute.
 - A deletion whose rewriting takes more than the reserve and the rows that it frees still waits for room.

@@ -129,6 +129,16 @@ def test_a_large_batch_lists_some_runs_and_counts_each_once(monkeypatch):
     assert look()[0].counts == {"passed": 600, "broke a limit": 99}
 
 
+def test_a_large_batch_is_counted_again_once_an_archive_has_given_it_other_ends(monkeypatch):
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
+    client, nights = Campaign(140), Nights()
+    client.runs = {each.id: each for each in (run(n, "cancelled") for n in range(140))}
+    assert nights.to_judge(client, "b")[1].verdicts == {"did not finish": 140}
+    client.go_to(140)
+    client.session.ask = lambda *_: RunIds(list(client.runs), "index-1")
+    assert nights.to_judge(client, "b")[1].verdicts == {"passed": 120, "broke a limit": 20}
+
+
 def test_a_large_batchs_forecast_leaves_out_its_pause(monkeypatch):
     monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
 

@@ -154,10 +154,10 @@ class Broker:
         self._dispatcher = dispatcher = Dispatcher(
             cluster, startup_check, held, self.verdicts, random, shell.resolve
         )
-        self._retention = Retention(cluster, dispatcher.customers.surveyor)
+        self.ownership = ownership.Ownership(cluster, Random(seed))
+        self._retention = Retention(cluster, dispatcher.customers.surveyor, self.ownership)
         sealer = sealing.Sealer(cluster, dispatcher.customers.surveyor, held.tables, self.verdicts)
         retriever = Retriever(cluster, dispatcher.customers.surveyor, sealer)
-        self.ownership = ownership.Ownership(cluster, Random(seed))
         self._archivist = archivist.Archivist(
             cluster, self.ownership, sealer, retriever, self._retention, Random(seed)
         )

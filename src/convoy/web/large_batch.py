@@ -19,8 +19,9 @@ _LOOK_S = 3.0  # for so long one request goes on to further pages
 class Tally:
     """What the ended runs of one batch have come to, as far as they have been looked at."""
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, edition: str) -> None:
         self.size = size  # the batch's runs. Once one is deleted, the tally is begun again
+        self.edition = edition  # likewise once this changes: see `RunIds`
         self.verdicts: Counter[Verdict] = Counter()
         self.unchecked = self.recoveries = 0
         self.ended_at = 0.0

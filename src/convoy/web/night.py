@@ -97,8 +97,8 @@ class Nights:
         self._tallies: Cache[str, Tally] = Cache(_TALLIES << 20)
 
     def night(self, client: Client, batch: str) -> Night:
-        ids = _ids(client, batch)
-        if not (tally := self._tally(batch, ids)):
+        ids, tally = self._tally(client, batch)
+        if not tally:
             return self._night(client, ids)
         summary = client.statuses([batch], brief=True, summary=True)
         night = self._night(client, _listed(ids, summary.runs, tally))
@@ -115,12 +115,14 @@ class Nights:
         night.others_remaining_s, night.left_out = None, len(ids) - len(night.runs)
         return night
 
-    def _tally(self, batch: str, ids: list[str]) -> Tally | None:
-        if len(ids) <= large_batch.LISTED_RUNS:
-            return None
-        if (tally := self._tallies.get(batch)) is None or tally.size != len(ids):
-            self._tallies.put(batch, tally := Tally(len(ids)), 1 << 20)
-        return tally
+    def _tally(self, client: Client, batch: str) -> tuple[list[str], Tally | None]:
+        """The batch's runs and, if it is large, their tally."""
+        runs = _runs(client, batch)
+        if (size := len(runs.ids)) <= large_batch.LISTED_RUNS:
+            return runs.ids, None
+        if (tally := self._tallies.get(batch)) is None or (tally.size, tally.edition) != (size, runs.edition):
+            self._tallies.put(batch, tally := Tally(size, runs.edition), 1 << 20)
+        return runs.ids, tally
 
     def _night(self, client: Client, ids: list[str]) -> Night:
         seen = self._gather(client, ids)
@@ -139,14 +141,14 @@ class Nights:
 
     def statuses(self, client: Client, batch: str) -> list[RunStatus]:
         """Of a large batch, those under way."""
-        if len(ids := _ids(client, batch)) > large_batch.LISTED_RUNS:
+        if len(ids := _runs(client, batch).ids) > large_batch.LISTED_RUNS:
             return client.statuses([batch], brief=True, summary=True).runs
         return [each.status for each in self._gather(client, ids)]
 
     def to_judge(self, client: Client, batch: str) -> tuple[list[RunStatus], Tally | None]:
         """The runs that the table lists. A large batch's tally is brought further."""
-        ids = _ids(client, batch)
-        if tally := self._tally(batch, ids):
+        ids, tally = self._tally(client, batch)
+        if tally:
             tally.advance(client, ids)
         return [each.status for each in self._gather(client, tally.kept if tally else ids)], tally
 
@@ -173,9 +175,9 @@ class Nights:
         return [seen[id] for id in ids if id in seen]
 
 
-def _ids(client: Client, batch: str) -> list[str]:
+def _runs(client: Client, batch: str) -> RunIds:
     """This also proves that they are the user's."""
-    return client.session.ask(GetRunIds(batch), RunIds).ids
+    return client.session.ask(GetRunIds(batch), RunIds)
 
 
 def _are_away(client: Client, ids: list[str], seen: dict[str, _Seen]) -> bool:

@@ -62,7 +62,8 @@ def test_a_file_that_vanishes_after_it_was_read_back_keeps_the_logs_too():
     [store] = cluster.stores
 
     def put(key, data):
-        store.objects = {key: data} | ({} if "/index-" in key else store.objects)
+        store.delete(store.files() if "/index-" in key else [])
+        store.objects[key] = data
 
     store.put = put
     cluster.finish(runs := cluster.submit([ring(5)]))

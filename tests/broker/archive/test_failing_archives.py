@@ -151,7 +151,10 @@ def test_a_report_keeps_its_plots_when_the_rows_expire():
 
 def test_a_broker_that_has_no_archive_yet_serves_archived_runs():
     cluster = ArchivingCluster()
+    cluster["b1"].kill()
+    cluster["b1"].boot()
     cluster["b1"].broker.cluster.archive.stores.all = {}
+    cluster.until(lambda: not isinstance(cluster.ask(rq.GetBatches(), "b1"), rq.Failure))
     [run] = cluster.submit([ring()])
     cluster.until(lambda: batches(cluster)[batch_of([run])].is_archived)
     assert cluster.status([run], "b1")[0].state == "finished" and cluster.rows(run, "b1") == ROWS

@@ -2,7 +2,9 @@
 
 import hashlib
 import json
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec import structs
 from sim.archive.world import ArchivingCluster
@@ -11,9 +13,15 @@ from support.archives import DAY_S, archived, await_archiving, batches, damage, 
 from support.front import OPERATOR, RIVAL, batch_of, ring
 from support.restores import back_up, cut, reboot
 
+from convoy.broker.archive import files
 from convoy.broker.base.tasks import Future
+from convoy.broker.directory.directory_log import DirectoryLog
+from convoy.broker.directory.entries import Cancelled, Paused
 from convoy.broker.upkeep.ownership import home
+from convoy.client.api.following import Following
+from convoy.errors import Refused
 from convoy.log.model import DIRECTORY
+from convoy.master.report import Report
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.verdicts import Judgement
@@ -59,6 +67,7 @@ def test_a_batch_that_was_under_way_in_the_backup_gets_its_archived_end_back(at_
     await_archiving(cluster)
     assert states(cluster, runs) == ["finished", "finished", "cancelled"]
     assert [cluster.rows(run) for run in runs[:2]] == [ROWS] * 2
+    assert cluster.demand(rq.GetRunIds(batch_of(runs))).edition
 
 
 @pytest.mark.parametrize("away", ["down", "unmounted"])
@@ -145,7 +154,146 @@ def test_a_restore_that_nobody_notices_does_not_undo_a_keep():
     cut(cluster, cluster.hosts)
     cluster.restore(backups)
     cluster.run(60)
-    assert not batches(cluster) and cluster.stores[0].files() == before
+    assert cluster.rows(runs[0]) == ROWS and cluster.stores[0].files() == before
+    assert "suspended" in cluster.demand(admin.ClaimArchive(), who=OPERATOR).text
+    cluster.run(60)
+    assert cluster.rows(runs[0]) == ROWS and cluster.stores[0].files() == before
+    cluster.demand(admin.SetRetention(30 / DAY_S), who=OPERATOR)
+    cluster.until(lambda: not cluster.stores[0].files())
+
+
+def test_an_archive_that_has_batches_and_no_mark_is_only_read_until_it_is_claimed():
+    cluster = ArchivingCluster()
+    [store] = cluster.stores
+    first, second = archived(cluster, [ring()]), archived(cluster, [ring()])
+    backups, before = back_up(cluster), store.files()
+    store.objects = dict(before)
+    trial = cluster.on_trial(backups)
+    trial.demand(rq.Delete(batch_of(second)))
+    trial.run(30)
+    assert store.objects == before and trial.rows(first[0]) == ROWS and "claim-archive" in trouble(trial)
+    trial.demand(admin.ClaimArchive(), who=OPERATOR)
+    trial.until(lambda: not store.list(batch_of(second)))
+
+
+def test_a_large_batch_is_paused_before_its_runs_are_cancelled_again(monkeypatch):
+    monkeypatch.setattr("convoy.broker.submit.submission._MOST_AT_ONCE", 2)
+    monkeypatch.setattr("convoy.broker.admission.admitter.QUEUE_RUNS", 1)
+    cluster, proposed = ArchivingCluster(), []
+    cut(cluster, cluster.hosts)
+    runs = cluster.submit([ring()] * 40)
+    cluster.run(3)
+    backups = back_up(cluster)
+    cluster.demand(rq.Cancel(batch_of(runs)))
+    cut(cluster, cluster.hosts, False)
+    archived(cluster, [ring(1)])
+    propose = DirectoryLog.propose
+    monkeypatch.setattr(
+        DirectoryLog,
+        "propose",
+        lambda log, entry, *rest: proposed.append(entry) or propose(log, entry, *rest),
+    )
+    cluster.restore(backups)
+    cluster.until(lambda: cluster["b1"].logs.losses)
+    cut(cluster, cluster.hosts)
+    cluster.accept_loss()
+    await_archiving(cluster)
+    stops = [type(each) for each in proposed if isinstance(each, Paused | Cancelled)]
+    assert stops[:2] == [Paused, Cancelled]
+
+
+def test_a_restored_log_does_not_bring_back_rows_that_the_archive_withholds_as_wrong(monkeypatch):
+    def disputed(*arguments):
+        return structs.replace(
+            final_status(*arguments), state="failed", error="they differ", confirmed_step=-1
+        )
+
+    cluster, final_status = ArchivingCluster(), Report.final_status
+    [run] = cluster.submit([ring(5000)])
+    cluster.until(lambda: cluster.status([run])[0].saved_step > 20)
+    backups = back_up(cluster)
+    with monkeypatch.context() as patched:
+        patched.setattr(Report, "final_status", disputed)
+        cluster.demand(rq.Cancel(run))
+        await_archiving(cluster)
+    cluster.restore(backups)
+    cluster.accept_loss()
+    await_archiving(cluster)
+    assert states(cluster, [run]) == ["failed"] and not cluster.demand(rq.GetRows(run)).blocks
+
+
+@pytest.mark.parametrize("fault", ["unreadable", "gone"])
+def test_rows_outlast_a_spell_without_their_index_beside_one_that_a_keep_made_void(fault):
+    cluster = ArchivingCluster()
+    [store], runs = cluster.stores, archived(cluster, [ring()] * 3)
+    [(key, data)] = [(key, data) for key, data in store.objects.items() if "/index-" in key]
+    others = {key: data for key, data in store.files().items() if "/rows-" not in key}
+    void = msgspec.json.decode(data, type=files.Index)
+    void.has_rows = False
+    del void.pieces["rows"]
+    file, void_data = files.pack_index(void)
+    store.objects[f"{void.batch}/{file}"] = void_data
+    store.unreadable.add(key) if fault == "unreadable" else store.delete([key])
+    reboot(cluster, cluster.live())
+    cluster.run(15)
+    assert batches(cluster)[void.batch].has_rows == (fault == "unreadable")
+    cluster.demand(rq.Delete(runs[2]))
+    cluster.run(20)
+    store.objects |= others
+    store.unreadable.clear()
+    reboot(cluster, cluster.live())
+    cluster.run(30)
+    assert cluster.rows(runs[0]) == ROWS
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_name_or_last_never_gives_an_older_night_after_a_restore(has_record):
+    cluster = ArchivingCluster()
+    archived(cluster, [ring(1)])
+    backups, [store] = back_up(cluster), cluster.stores
+    old, nights = store.files(), []
+    while len(nights) < 2 or nights[-1] == max(nights):
+        nights += archived(cluster, [ring(1)])
+    if not has_record:
+        as_first_written(store)
+        store.objects |= old
+    cluster.restore(backups)
+    cluster.accept_loss()
+    cluster.until(lambda: len(batches(cluster)) > len(nights))
+    client = SimpleNamespace(_page=cluster.demand, _completed=lambda page, *_, **__: page)
+    if has_record:
+        assert Following._id_of(client, "ring") == nights[-1]
+        assert cluster.status(["last"])[0].id == nights[-1]
+    else:
+        assert "not known who submitted" in cluster.refusal(rq.GetStatus(["last"]))
+        with pytest.raises(Refused, match=f"give its id, {nights[-1]}"):
+            Following._id_of(client, "ring")
+
+
+def test_a_run_that_is_taken_in_still_says_who_cancelled_it():
+    cluster = ArchivingCluster()
+    backups, runs = back_up(cluster), cluster.submit([ring(5000)])
+    cluster.run(2)
+    cluster.demand(rq.Cancel(runs[0]))
+    await_archiving(cluster)
+    before = cluster.status(runs)
+    cluster.restore(backups)
+    cluster.accept_loss()
+    cluster.until(lambda: batches(cluster))
+    assert before[0].cancelled_by and cluster.status(runs) == before
+
+
+def test_deleting_the_last_run_clears_a_folder_whose_index_does_not_say_who_deleted_the_others():
+    cluster = ArchivingCluster()
+    backups, runs = back_up(cluster), archived(cluster, [ring()] * 2)
+    cluster.demand(rq.Delete(runs[0]))
+    cluster.run(15)
+    as_first_written(cluster.stores[0])
+    cluster.restore(backups)
+    cluster.accept_loss()
+    cluster.run(20)
+    cluster.demand(rq.Delete(runs[1]))
+    cluster.until(lambda: not cluster.stores[0].files())
 
 
 def test_brokers_that_were_restored_elsewhere_claim_the_archive_and_shut_the_old_ones_out():
@@ -224,3 +372,36 @@ def test_another_clusters_archive_is_neither_taken_in_nor_written_to():
     other.run(10)
     assert list(batches(other)) == [batch_of(runs)] and "claim-archive" in trouble(other)
     assert cluster.stores[0].objects == before
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2110: nothing tells a whole clone from a restore in place")
+def test_a_trial_on_cloned_machines_deletes_nothing_while_the_real_brokers_are_down():
+    cluster = ArchivingCluster()
+    backups = back_up(cluster)
+    runs = archived(cluster, [ring()])
+    trial = cluster.on_trial(backups, "home")
+    trial.until(lambda: batches(trial))
+    trial.demand(rq.Delete(batch_of(runs)))
+    trial.run(30)
+    assert cluster.stores[0].files()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2111: restored brokers do not wait for the archive")
+def test_a_finished_run_is_never_shown_as_cancelled_while_restored_brokers_lack_the_archive():
+    runs = restored_under_way(cluster := ArchivingCluster())
+    cluster.stores[0].fault = "down"
+    cluster.accept_loss()
+    cluster.ask(rq.Cancel(runs[0]))
+    cluster.run(5)
+    assert states(cluster, runs[:1]) != ["cancelled"]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2112: a shared file is rewritten before the old one goes")
+def test_a_run_is_deleted_from_a_full_archive_whose_reserve_is_too_small(monkeypatch):
+    monkeypatch.setattr("convoy.broker.archive.stores._RESERVE_BYTES", 10)
+    cluster = ArchivingCluster()
+    runs, [store] = archived(cluster, [ring()] * 3), cluster.stores
+    store.room_bytes, shared = store.size_bytes, {key for key in store.objects if "/rows-" in key}
+    cluster.demand(rq.Delete(runs[0]))
+    cluster.run(30)
+    assert shared.isdisjoint(store.objects)

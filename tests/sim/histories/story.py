@@ -11,7 +11,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 from support import toys
 from support.front import CUSTOMER, OPERATOR, SUPPLIERS, batch_of
-from support.restores import back_up, reboot
+from support.restores import back_up, cut, reboot
 
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
@@ -37,6 +37,7 @@ class History(Operations):
         self.backups = []  # each with the runs that had finished
         acts = [self.work, self.cut_short, self.restore] * 2
         acts += [self.back_up, self.trial, self.delete_some, self.expire, self.replace_an_archive]
+        acts += [self.move_unnoticed, self.upgrade, self.misread]
         self.acts = [self.cut_short, *random.choices(acts, k=6)]
 
     def run(self):
@@ -131,6 +132,43 @@ class History(Operations):
         for run in self.some(sorted(self.scenarios), 1, 6):
             trial.ask(rq.Delete(self.random.choice([run, batch_of([run])])))
         trial.run(20)
+
+    def move_unnoticed(self):
+        """No host tells the brokers that they were restored, so they need no override."""
+        cluster = self.cluster
+        self.wait(lambda: all(each.is_archived for each in self.batches()), "every batch's move")
+        age_s = cluster.now_s + 30  # which no batch has yet
+        self.insist(admin.SetRetention(age_s / DAY_S))
+        disks = back_up(cluster)
+        self.insist(admin.SetRetention(None))
+        cluster.run(1)
+        cut(cluster, cluster.hosts)
+        cluster.place += "x"
+        cluster.restore(disks)
+        cluster.run(before_s := self.random.choice([0, age_s + 30]))
+        self.insist(admin.ClaimArchive())
+        cluster.run(age_s + 30 - before_s)
+        cut(cluster, cluster.hosts, False)
+        cluster.accept_loss()
+
+    def upgrade(self):
+        """It is tried out first, while the archives have no marks."""
+        for store in self.cluster.stores:
+            store.objects = store.files()
+        self.trial()
+        self.insist(admin.ClaimArchive())
+
+    def misread(self):
+        """Some indexes give read errors while the brokers start."""
+        cluster = self.cluster
+        indexes = sorted({key for store in cluster.stores for key in store.objects if "/index-" in key})
+        unreadable = {key for key in indexes if self.random.random() < 0.5}
+        for store in cluster.stores:
+            store.unreadable |= unreadable
+        reboot(cluster, self.names)
+        cluster.run(15)
+        for store in cluster.stores:
+            store.unreadable.clear()
 
     def delete_some(self):
         for run in self.some(sorted(self.owed), 0, 2):

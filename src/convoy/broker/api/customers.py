@@ -93,7 +93,8 @@ class CustomerRequests:
         def add_names(status: RunStatus) -> None:
             if batch := self._directory.batches.get(status.batch):
                 status.submitted_by = batch.submitted_by
-            if status.state == "cancelled" and (act := self._directory.cancellation(status.id)):
+            lacks_name = status.state == "cancelled" and not status.cancelled_by  # an archived one has it
+            if lacks_name and (act := self._directory.cancellation(status.id)):
                 status.cancelled_by, status.cancelled_at = act.by, act.at
 
         statuses, rest = await self.surveyor.page(runs, cancel, brief)
@@ -187,7 +188,7 @@ class CustomerRequests:
         for target in dict.fromkeys(targets):
             runs.update(dict.fromkeys(find(customer_of(who), target)))
             limits.require(len(runs), _MAX_STATUS_RUNS, "runs in one status")
-        order = {batch: number for number, batch in enumerate(self._directory.batches)}
+        order = {batch.id: number for number, batch in enumerate(self._directory.by_age())}
 
         def submitted(run: str) -> tuple[int, int | None]:
             batch, index = batches.split(run)
@@ -199,13 +200,19 @@ class CustomerRequests:
         """With the number of older runs."""
         older, runs = self._batches(customer_of(who)), list[str]()
         if only_last:
-            older = [b for b in older if (b.customer, b.submitted_by) == (who.company, who.name)][-1:]
+            older = [b for b in older if b.customer == who.company and b.submitted_by in (who.name, None)]
+            if any(b.submitted_by for b in older) and not older[-1].submitted_by:
+                raise Refused(
+                    f'it is not known who submitted {older[-1].id}, so give an id in place of "last"'
+                )
+            older = [b for b in older[-1:] if b.submitted_by]
         while older and (not runs or len(runs) + self._directory.count_runs(older[-1]) <= LISTED_RUNS):
             runs[:0] = self._directory.runs_of(older.pop())
         return runs, sum(map(self._directory.count_runs, older))
 
     def run_ids(self, customer: str | None, request: rq.GetRunIds) -> rq.RunIds:
-        return rq.RunIds(self._existing(customer, request.target))
+        ids, seal = self._existing(customer, request.target), self._directory.seal_of(request.target)
+        return rq.RunIds(ids, seal.index if seal and (seal.was_found or seal.replaces) else "")
 
     def batches(self, customer: str | None, request: rq.GetBatches) -> rq.Batches:
         directory = self._directory

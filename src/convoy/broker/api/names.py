@@ -22,7 +22,7 @@ async def runs_named(cluster: Cluster, who: Identity, name: str) -> list[str]:
 
     def search() -> Generator[int, None, list[str]]:
         newest: dict[str | None, list[str]] = {}
-        for batch in reversed(list(directory.batches.values())):
+        for batch in reversed(directory.by_age()):
             if newest.get(who.name):
                 break
             if (

@@ -223,14 +223,14 @@ class BatchRecords:
         if batch is None:
             return
         named = set(range(batch.runs)) if entry.index is None else {entry.index}
+        if entry.act and (batch.packed or named & self.seemingly_deleted(batch.id)):
+            self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
         if not entry.is_inferred:
             self.seemingly_deleted(batch.id).difference_update(named)
         if not batch.packed:
             return
         if entry.is_inferred:
             self._inferred.setdefault(batch.id, (batch, set()))[1].update(named - self.deleted_runs(batch.id))
-        if entry.act:
-            self.deletions.setdefault(batch.id, {}).setdefault(entry.index, entry.act)
         deleted = self._deleted.setdefault(batch.id, set())
         if entry.index is not None:
             deleted.add(entry.index)

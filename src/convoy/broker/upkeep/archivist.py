@@ -164,6 +164,12 @@ class Archivist:
             if None in acts or len(acts) == batch.runs:  # and was not merely inferred, after an override
                 await self._tidier.clear(folder)
             elif directory.seemingly_deleted(batch.id):
+                others = {index + 1 for index in range(batch.runs) if index not in acts}
+                if folder.error or not folder.indexes:
+                    await self._tidier.free_unindexed(folder)
+                elif all(others.issubset(index.without) for index in folder.indexes.values()):
+                    await self._tidier.clear(folder)
+                    return True
                 await self._retriever.retrieve(folder, access)
             return True
         await self._tidier.free(folder, rows_too=False)
@@ -203,7 +209,11 @@ class Archivist:
 
     async def _seal(self, file: str, index: Index, wanted: _Wanted) -> bool:
         replaces = wanted.seal.index if wanted.seal else None
-        entry = Archived(index.batch, file, index.ended_at, index.has_rows, replaces, wanted.rows_days)
+        # Rows that a found index merely lacks are not given up by deleting some other run.
+        was_found = bool(wanted.seal and wanted.seal.was_found and not (index.has_rows or wanted.rows_days))
+        entry = Archived(
+            index.batch, file, index.ended_at, index.has_rows, replaces, wanted.rows_days, was_found
+        )
         await self._cluster.directory_log.propose(entry)
         if self._directory.seals.get(index.batch) != entry:
             return False

@@ -16,6 +16,8 @@ from typing import Literal, NamedTuple
 from convoy.broker.archive import marks
 from convoy.broker.archive.marks import Mark
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.directory import batches
+from convoy.broker.directory.entries import Vouched
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY, START, Generation, Position
 from convoy.text import listed
@@ -26,13 +28,20 @@ PERIOD_S = 0.25  # so soon after a `keep`, a backup from before it is shut out
 _LOOK_S = 2.0
 _BID_S = 7.0  # in which an owner that is still running refuses a bid
 
-_Right = Literal["owner", "unmarked", "heir", "stranger", "empty"]
+_Right = Literal["owner", "unmarked", "heir", "stranger", "empty", "unclaimed", "unwritable"]
 _CLAIM = "`convoy broker claim-archive`"
+_SUSPENDED = (
+    "Open invitations are void, and the retention, if there is one, is suspended until `convoy broker "
+    "retention` sets it again. After a restore, first have customers repeat each `keep` since the backup."
+)
 _TROUBLES: dict[_Right, str] = {
     "heir": "is only read until the brokers have taken it over, in a few seconds",
     "stranger": "is only read, as these brokers were restored or moved, or are of another cluster than its "
     f"owner. If they are now the real ones, and not on trial, run {_CLAIM}",
     "empty": f"has none of the archived batches. Mount it or, if it is lost for good, run {_CLAIM}",
+    "unclaimed": "is only read, as it has batches but names no owner, as after an upgrade. If these brokers "
+    f"are the real ones, and not on trial, run {_CLAIM}",
+    "unwritable": "is only read until it takes its owner's mark",
 }
 
 
@@ -102,13 +111,17 @@ class Ownership:
         """On an operator's word. Gives the answer."""
         if not any(beat.has_archive for beat in self._cluster.peers.beats.values()):
             raise Refused("there is no archive to claim; set `archive` in broker.toml")
+        undone = ""
+        if any(right != "owner" for right, _ in (await self._look()).values()):
+            await self._cluster.directory_log.propose(Vouched(self._cluster.directory.version))
+            undone = f".\n{_SUSPENDED}"
         for name, (right, listing) in (await self._look()).items():
             if right != "owner":
                 await self._mark(name, listing, takes_over=True)
         if not (access := await self.survey()).owned:
             raise Unavailable(access.trouble)
         rest = f". Repeat this once the rest is back: {access.trouble}" if access.trouble else ""
-        return f"these brokers, and no others, may now change {listed(access.owned)}{rest}"
+        return f"these brokers, and no others, may now change {listed(access.owned)}{rest}{undone}"
 
     async def _look(self) -> dict[str, tuple[_Right, set[str]]]:
         listings, troubles = await self._stores.roll_call()
@@ -119,8 +132,8 @@ class Ownership:
         unmarked = [name for name, right in rights.items() if right == "unmarked"]
         if "stranger" in rights.values() and "owner" not in rights.values():
             rights.update((name, "stranger") for name in unmarked)
-        elif len(unmarked) == len(rights) and not await self._have_batches(unmarked):
-            rights.update((name, "empty") for name in unmarked)
+        elif unmarked and len(unmarked) == len(rights):
+            rights = await self._begin(listings, troubles)
         troubles += (f"{name} {_TROUBLES[right]}" for name, right in rights.items() if right in _TROUBLES)
         tops = {name: found[-1] for name, listing in listings.items() if (found := marks.among(listing))}
         self.access = Access(
@@ -131,14 +144,26 @@ class Ownership:
         )
         return {name: (rights[name], listing) for name, listing in listings.items()}
 
-    async def _have_batches(self, names: list[str]) -> bool:
-        """False for what looks like the empty folder under a missing mount."""
-        seals = self._cluster.directory.seals
-        for name in names if seals else ():
-            with suppress(Unavailable):
-                if not seals.keys().isdisjoint(await self._stores.folders(name)):
-                    return True
-        return not seals
+    async def _begin(self, listings: dict[str, set[str]], troubles: list[str]) -> dict[str, _Right]:
+        """Where no archive has a mark. Only new ones are taken, and get theirs before any batch."""
+        rights: dict[str, _Right] = dict.fromkeys(listings, "unwritable")
+        new = []
+        for name in listings:
+            try:
+                if any(batches.split(each) == (each, None) for each in await self._stores.folders(name)):
+                    return dict.fromkeys(listings, "unclaimed")
+                new.append(name)
+            except Unavailable as error:
+                troubles.append(str(error))
+        if self._cluster.directory.seals:  # as under a missing mount
+            return dict.fromkeys(listings, "empty")
+        for name in new:
+            try:
+                await self._keep(name, "unmarked", listings[name])
+                listings[name], rights[name] = await self._stores.listing(name, marks.FOLDER), "owner"
+            except Unavailable as error:
+                troubles.append(str(error))
+        return rights
 
     def _right(self, listing: set[str]) -> _Right:
         if not (found := marks.among(listing)):
@@ -185,6 +210,9 @@ class Ownership:
         new = Mark(old.term + takes_over, *position, digest, self.era, old.archive_id, homes)
         if new not in found:
             await self._put(name, new.file)
+            if len(listing) > len(found) and await self._stores.listing(name, marks.FOLDER) == {new.file}:
+                await self._stores.delete(name, marks.FOLDER, [new.file])
+                raise Unavailable(f"{name} has lost its files since the last look, as when a mount goes")
         outdated = [each.file for each in found if each.term == new.term and each != new]
         await self._stores.delete(name, marks.FOLDER, outdated)
         if takes_over:

@@ -13,6 +13,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.batches import Batch
 from convoy.broker.directory.entries import Counted, Deleted
 from convoy.broker.runs.status import Surveyor
+from convoy.broker.upkeep.ownership import Ownership
 from convoy.wire.messages.peers import ReadStopwatch, Stopwatch
 from convoy.wire.messages.requests import Act
 from convoy.wire.messages.status import ENDED
@@ -36,10 +37,11 @@ class _Lap(NamedTuple):
 class Retention:
     """Call `review` every EXPIRE_S. Only the directory's master does anything."""
 
-    def __init__(self, cluster: Cluster, surveyor: Surveyor) -> None:
+    def __init__(self, cluster: Cluster, surveyor: Surveyor, ownership: Ownership) -> None:
         self._cluster = cluster
         self._directory = cluster.directory
         self._surveyor = surveyor
+        self._ownership = ownership
         self._lap: _Lap | None = None
 
     async def review(self) -> None:
@@ -47,9 +49,10 @@ class Retention:
             return
         await self._count(epoch)
         directory = self._directory
-        for batch in [
-            batch for batch in directory.batches.values() if self._is_due(batch, directory.retention_days)
-        ]:
+        due = [batch for batch in directory.batches.values() if self._is_due(batch, directory.retention_days)]
+        if due and self._cluster.archive.stores.all and not (await self._ownership.survey()).owned:
+            return  # these brokers may be from a backup, which lacks a `keep` or a later setting
+        for batch in due:
             ended_unix_s = await self.ended_unix_s(batch)
             if self._is_due(batch, directory.retention_days, ended_unix_s):  # which may have changed
                 act = Act("the retention setting", self._cluster.unix_s())

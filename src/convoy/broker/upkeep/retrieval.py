@@ -45,6 +45,9 @@ _UNKNOWN = _Worth(True, math.inf)
 
 
 def _worth(status: RunStatus) -> _Worth:
+    """Of unfinished versions, one that withholds rows as wrong is the fullest: others have not noticed."""
+    if status.state == "failed" and status.confirmed_step is not None:
+        return _Worth(False, math.inf)
     return _Worth(status.state == "finished", -2 if status.served_step is None else status.served_step)
 
 
@@ -55,7 +58,7 @@ def _act(cluster: Cluster) -> Act:
 async def _versions(cluster: Cluster, folder: Folder, sound: set[str]) -> dict[str, _Versions]:
     """By index, the sealed one first: those of the runs that nobody has deleted."""
     seal, deleted = cluster.directory.seals.get(folder.batch), deleted_numbers(cluster, folder.batch)
-    sealed, rows_count = seal and seal.index, not seal or seal.has_rows
+    sealed, rows_count = seal and seal.index, not seal or seal.has_rows or seal.was_found
     # A piece that they all share cannot tell them apart, so a deletion from a large batch reads few.
     shared = set.intersection(*map(Index.files, folder.indexes.values())) if sealed in folder.indexes else ()
     found: dict[str, _Versions] = {}
@@ -137,6 +140,8 @@ class Retriever:
         if not folder.indexes.keys() - {seal and seal.index}:
             return False
         if seal and seal.index not in folder.indexes:
+            if folder.error:  # so it may still be there
+                return False
             await _adopt(cluster, file := await fullest(cluster, folder), folder.indexes[file], seal)
             return True
         return await self._choose(folder, access, seal, folder.present())
@@ -181,7 +186,7 @@ class Retriever:
         """
         cluster, directory = self._cluster, self._directory
         ends: _Versions = {}
-        is_open, propose = False, cluster.directory_log.propose
+        is_open, must_pause, to_cancel = False, False, list[int]()
         for status in await self._surveyor.outcomes(directory.runs_of(directory.batches[batch])):
             number, is_waiting = number_of(status.id), directory.stage(status.id) is Stage.WAITING
             if status.state in ENDED:
@@ -190,10 +195,15 @@ class Retriever:
                 is_open = True
             elif not archived[number].is_finished and not (is_waiting and batch in directory.pauses):
                 is_open = True
-                if is_waiting:  # one entry stops them all
-                    await propose(Paused(batch, _act(cluster)))
+                if is_waiting:
+                    must_pause = True
                 elif not directory.cancellation(status.id):
-                    await propose(Cancelled(batch, number - 1, _act(cluster)))
+                    to_cancel.append(number - 1)
+        propose, act = cluster.directory_log.propose, _act(cluster)
+        if must_pause:  # first, or each cancellation would let another run in
+            await propose(Paused(batch, act))
+        for proposal in [cluster.tasks.begin(propose(Cancelled(batch, index, act))) for index in to_cancel]:
+            await proposal
         if is_open:
             raise Unended
         return ends

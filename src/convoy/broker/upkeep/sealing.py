@@ -228,6 +228,8 @@ class Sealer:
     ) -> None:
         number, step = number_of(status.id), 0
         end_step = 0 if status.served_step is None else status.served_step + 1
+        if status.state == "cancelled" and (act := self._cluster.directory.cancellation(status.id)):
+            status = structs.replace(status, cancelled_by=act.by, cancelled_at=act.at)
         await writer.add("status", (number, 0), msgpack.encode(status))
         if job is not None:
             await writer.add("job", (number, 0), job)

@@ -53,6 +53,9 @@ class Tidier:
             deleted = deleted_numbers(self._cluster, folder.batch).intersection(
                 folder.indexes[sealed].without
             )
+            if not folder.indexes[sealed].has_rows:  # any rows that are left have only lost their index
+                await self.free_unindexed(folder)
+                needed |= _rows(folder)
             strays = sorted(folder.present() - needed)
             void = {file for file in strays if await self._is_void(folder, file, deleted, rows_too)}
             await self._delete(folder, void, complete)

@@ -143,7 +143,13 @@ class Following:
         newest = self._completed(first, "status", brief=True, current=True)
         named = [run for run in newest.runs if run.name == target]
         own = [run for run in named if run.submitted_by == newest.asker]
-        own = own or [run for run in named if run.submitted_by is None]  # from before that was recorded
+        unknown = [run for run in named if run.submitted_by is None]  # from before that was recorded
+        if own and unknown and named.index(unknown[-1]) > named.index(own[-1]):
+            raise Refused(
+                f"it is not known who submitted the newest run named {quoted(target)}; give its id, "
+                f"{unknown[-1].id}, or that of your earlier one, {own[-1].id}"
+            )
+        own = own or unknown
         if named and not own:
             raise Refused(
                 f"no run of yours is named {quoted(target)}; to take that of "
