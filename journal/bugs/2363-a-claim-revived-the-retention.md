@@ -11,3 +11,5 @@
 **Cost.** The retention waits while no archive answers. After a claim, it must be set again, and open invitations are void.
 
 **Tests.** `test_a_restore_that_nobody_notices_does_not_undo_a_keep` in `tests/broker/archive/test_restored_brokers.py`, which used to expect the deletion from the directory, and the act `move_unnoticed` of `sim.histories`.
+
+The directed test of [2003](2003-a-trial-restore-deleted-batches.md) waited for a trial's retention to delete, which it no longer does. To show that bug, the trial must now delete the batch itself.
