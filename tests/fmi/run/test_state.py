@@ -152,8 +152,7 @@ def test_a_pause_does_not_change_whether_a_model_may_have_snapshots(
     assert found.restores == restores and found.images_problem is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2264: a probe stops after 20 ms")
-@pytest.mark.parametrize("failing_step", [5, 19])
+@pytest.mark.parametrize("failing_step", [5, 19])  # bug 2264
 def test_a_pause_hides_no_early_failure_from_a_probe(tmp_path, failing_step):
     top = "#include <math.h>\n#include <unistd.h>\nint taken;"
     step = f"if (++taken == 2) usleep(50000); y = taken == {failing_step} ? NAN : 0;"

@@ -12,6 +12,7 @@ import shutil
 import time
 import zlib
 from pathlib import Path
+from statistics import median_low
 
 import msgspec
 from msgspec import Struct
@@ -33,6 +34,7 @@ from convoy.scenario.semantics.initialisation import Care
 MOST_VARIED_CELLS = 64
 MOST_RECORDED_CELLS = 1024
 SCOUTED_STEPS = 20  # in a window
+_EARLY_STEPS = 20  # a wait for a core does not keep a quick model from these
 SCOUTED_WINDOWS = 5
 PROGRESS = "progress"  # a file beside `task`, as are the next two
 PASS = "pass"  # for a task that came with none
@@ -180,7 +182,9 @@ class _Life:
         costs_s: list[float] = []
         windows = SCOUTED_WINDOWS if one.scouts else 0
         while group.step < steps and (
-            group.step < host_libraries.COMPARED_STEPS or time.monotonic() < deadline_s
+            group.step < host_libraries.COMPARED_STEPS
+            or time.monotonic() < deadline_s
+            or (0 < len(costs_s) < _EARLY_STEPS and len(costs_s) * median_low(costs_s) < one.budget_s)
         ):
             if group.step in save_at:
                 group.save(path := self._states / f"state-{group.step}")
