@@ -32,7 +32,8 @@ def most_starts(starts, copies, pauses, faults):
 
     known = sum(was_ended(each["host"], each["started"], each["ended"]) for each in copies)
     unknown = sum(was_ended(None, t, max(starts)) for t in starts)
-    return 2 + known + min(unknown, max(len(starts) - len(copies), 0))
+    excused = known + min(unknown, max(len(starts) - len(copies), 0))
+    return 2 + (excused if faults else min(excused, 2 * len(pauses)))
 
 
 def is_spent(pause, sightings, shown):
