@@ -12,8 +12,15 @@ CLIENT_ONLY = platform.system() != "Linux" or bool(os.environ.get("CONVOY_CLIENT
 SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
 NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c", "addresses.c"}
-PRELOADED = {"libc_calls.c", "trouble.c"}
-NOT_UNDER_WINE = {"brought.c", "libc_names.c", "loader.c", "object.c", "own_names.c", *PRELOADED}
+NOT_UNDER_WINE = {
+    "brought.c",
+    "libc_names.c",
+    "loader.c",
+    "object.c",
+    "own_names.c",
+    "libc_calls.c",
+    "trouble.c",
+}
 # A fused multiply-add would round `factor * x + offset` once, not twice.
 FLAGS = ["-O3", "-ffp-contract=off", "-fvisibility=hidden", "-Wall"]
 
@@ -62,10 +69,6 @@ def programs():
     sources = [SOURCE / "fmi/wine/serve.c", RUNNER / "channel.c", SOURCE / "fmi/native/logs.c", *shared]
     linking = "-shared -Wl,-z,now,-z,defs -lm"
     yield described(Program, "convoy.fmi.wine._loop", sources, ["-DWINE"], extra_link_args=linking.split())
-    sources, linking = [path for path in loop if path.name in PRELOADED], "-shared -Wl,-z,now,-z,defs -ldl"
-    yield described(
-        Program, "convoy.fmi.sandbox._preloaded", sources, ["-DPRELOADED"], extra_link_args=linking.split()
-    )
     linking = "-static -nostdlib -no-pie -Wl,-Ttext-segment=0x200000"
     sources, flags = [RUNNER / "loader.c"], ["-fno-stack-protector"]
     yield described(Program, "convoy.fmi.runner._loader", sources, flags, extra_link_args=linking.split())

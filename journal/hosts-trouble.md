@@ -15,10 +15,11 @@ A seccomp filter sees a call's arguments, and never its result. Only the last tw
 | `ptrace` | It sees everything. But a scout's rewinding lives on signals, each of which would stop it, and licence managers and Wine want `ptrace` for themselves. |
 | Patch each `syscall` instruction of libc | It depends on how one libc was compiled, and the call's number is gone by then. |
 | Look at the free space before rows leave | It misses a disk that fills and empties between two looks, quotas, and every other error. Kept as a second line for open models. |
-| **Replace libc's functions** | Taken. It misses calls that pass libc by (bug 2141). |
+| **Replace libc's functions** | Taken. It misses programs, Wine, and calls that pass libc by (bug 2141). |
 
-`native/libc_calls.c` writes a jump at the start of each function, as stdio and malloc call them directly. Its `execve` preloads the same code into each program, whatever environment that is given, and so into Wine.
-`native/trouble.c` judges the results. It ends the instance by a signal that names the error, and the caller never returns: a program that merely exited would be an answer too.
+`native/libc_calls.c` writes a jump at the start of each function, as stdio and malloc call them directly.
+At first its `execve` preloaded the same code into each program, and so into Wine. That gave wrong rows with no fault, and was taken out (bug 2450).
+`native/trouble.c` judges the results. It ends the instance by a signal that names the error, and the caller never returns: a forked child that merely exited would be an answer too.
 Probes are watched as well, and are tried again.
 
 ## What counts
@@ -27,13 +28,13 @@ Probes are watched as well, and are tried again.
 | --- | --- |
 | `ENOSPC`, `EDQUOT`, or a short write to a plain file | The host's. The run stalls with the reason if no other host takes it. |
 | The same, for what a model prints | The model is told that all was written. It cannot read that back, and a talkative model should not stall. |
-| `EIO`, `ESTALE`, `EUCLEAN`, `EMFILE`, `ENFILE`, `ENOMEM`; `EFBIG` under a limit | The host's. So a model that leaks all its descriptors stalls, where it used to fail. |
+| `EIO`, `ESTALE`, `EUCLEAN`, `EMFILE`, `ENFILE`, `ENOMEM`; `EFBIG` under a limit | The host's. So a model that leaks all its descriptors stalls, where it used to fail or even finish (bug 2452). |
 | A short read | The next byte is read too, as a bad block ends a read with no error. |
 | `ENOMEM` for more than the machine's memory and swap | An answer. No wait would help, and a wild parameter should fail its run. |
 | `ENOMEM` of `brk`, of a thread's arena or of `mremap` in place | An answer, as malloc then tries another way. |
 | An error in reading or writing a device, `/proc` or `/sys` | An answer: `/dev/full` and terminals give these on any host. |
 | `EROFS` | The host's in a runner, or on an open file. A confined instance gets it for the host's files, so there the second line looks at the disk. |
-| `EINTR` | The call is made again, with the time that is left. signal(7) lists the calls that a mere pause interrupts. An open model that handles signals gets it, as it may be waiting for one. |
+| `EINTR` | The call is made again, with the time that is left. signal(7) lists the calls that a mere pause interrupts. An open model that handles signals gets it, as it may be waiting for one (bug 2453). |
 | SIGBUS, with the disk full | The host's: a mapped file found no room. |
 
 ## Cost

@@ -36,7 +36,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | B4 | Every finished run has the same bits as a run with no fault and the same inputs. | AB: held | 661, 741, 1644, 2141 | Broken: 741. Their tests: a lock on a file of the host. 12, 301 and 303 are fixed. Held in records (A to N) and scripts 12 to 22 (H). Namespaces fixed 241, 347, 590, by the project's own tests only. No record broke it at R or S |
 | B5 | No unit ever advances on a stale or missing input, or on one from the wrong step. | AB: held | 24 | Broken: 24. Test 24: a scout that first differs after the probe. 464 is fixed. Held in records (A to N) and scripts 7 and 24 (B). Namespaces fixed 475, by the project's own tests only. No record broke it at R or S |
 | B6 | While a supplier is unreachable, its runs pause and report `stalled`. They do so after 3 s, with its name in `waiting_for`. | AB: held. At AA, 2032, since fixed, and 2202 broke it | 2202 | Held. Records (A to N); chaos (C, D, E). No record broke it at R or S |
-| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | AB: held. **Reported broken:** 2450, 2451 |  | Held in part. Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed. Namespaces fixed 461, 462, by the project's own tests only |
+| B7 | A run is refused at submission or runs as asked; it is never degraded in silence. | AB: held. **Reported broken:** 2450 (fixed), 2451 (now a refusal) |  | Held in part. Held in records (A to N), and scripts 19 and 21 (H). 711, 715, 717, 719 and 722 were shown at O, and are fixed. Namespaces fixed 461, 462, by the project's own tests only |
 | B8 | No model binary reaches a broker's or a customer's machine. | AB: held, for brokers' disks |  | Held in part. Records (A to N) and chaos (C, D, E): brokers' disks were searched, but not customers' or the wire. No record broke it at R or S |
 | B9 | No state snapshot or other internal state reaches a broker's or a customer's machine. | AB: held, for brokers' disks | 2423 | Held in part. As B8. Brokers do get [linear models](../docs/security.md) of scouted units |
 | B10 | No connection is ever opened into a supplier's host, and no host listens. | AB: held |  | Held. Test 234. No host listened in records (B to F, J, L, M, N) or chaos (C, D, E, M, N); scripts 81 (A, K) and 234 (D) pass. No record broke it at R or S |
@@ -51,7 +51,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | --- | --- | --- | --- | --- |
 | G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | AB: held | 2111 | Held. 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H). No record broke it at R or S |
 | G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | AB: held |  | Held. Records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469). No record broke it at R or S. In a halt, runs without a log named nobody (V), which is fixed (1200) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | AB: held. **Reported broken:** 2453, 2456 | 20, 2141 | Broken: 20. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
+| G3 | Every row of a partial result has the bits of a run with no fault. | AB: held. **Reported broken:** 2453, 2456 | 20, 2141, 2453, 2456 | Broken: 20. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | AB: held. At AA, 2024 broke it | 20 | Held. As G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | AB: held | 2111 | Held. As G1 |
 | G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | AB: held |  | Held. Records (A to N); chaos (C, D, E). No record broke it at R or S |
@@ -59,7 +59,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | AB: held | 2348 | Held. As G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | AB: held | 2036 | Held. Records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | AB: held |  | Held. Records (A to N); script 7 (A). No record broke it at R or S |
-| G11 | No fault of a node, link, disk or vault fails a run. | AB: held. **Reported broken:** 2453, 2456 | 158, 2141, 2283 | Broken: 158. Test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
+| G11 | No fault of a node, link, disk or vault fails a run. | AB: held. **Reported broken:** 2453, 2456 | 158, 2141, 2283, 2453, 2456 | Broken: 158. Test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
 | G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | AB: held. At AA it broke, with the marks of 712 | 712, 2346 | Broken: 712. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed. Three write-offs (Y) rebuilt no sound unit. A pause now rebuilds its batch's units, as the manual says. Twice (Y, Z), a takeover listed as rebuilt a unit whose own step had already failed |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | AB: held. At AA, 2028 broke it | 2329 | Held. Records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | AB: held | 2111 | Held. Records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
@@ -84,7 +84,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | AB: held. **Reported broken:** 2451, 2452, 2471 | 201, 245, 352, 438, 2347 | Broken: 201, 245, 352, 438. Their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | AB: held. **Reported broken:** 2451 (now a refusal), 2452, 2471 | 201, 245, 352, 438, 2347, 2452 | Broken: 201, 245, 352, 438. Their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | AB: held | 117, 118, 206, 239 | Broken: 117, 118, 206, 239. Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C). No record broke it at R or S |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | AB: held |  | Held. Records (A to N); chaos (C, D, E). No record broke it at R or S |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | AB: held | 117 | Held. Records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K). No record broke it at R or S |
@@ -128,7 +128,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | AB: held. **Reported broken:** 2450 | 1644, 2221 | Held. 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | AB: held. **Reported broken:** 2450 (fixed) | 1644, 2221 | Held. 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | AB: held |  | Held. Records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | AB: held |  | Held. Directed (G), through a replay; scripts 47 to 49 (A, B) |
 | R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | AB: held | 1662, 1930 | Broken: the rest of 1662 and of 1930. 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
@@ -190,7 +190,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | not checked |  | Held. `tests/host/test_windows_models.py`. A tester ran four loops with public FMUs through kills, and 60 instances, [on a fleet](checking-reach.md) |
 | S20 | An output that its owner does not publish may differ from run to run. | not checked |  | Held by its author's tests. `tests/host/models/test_why_not_on_offer_fleet.py` |
 | S21 | Where addresses or unset memory give a model other rows than the reference's, its run or `convoy reference` says that it does not repeat itself. | not checked | 1644, 1931 | Broken: 1931. `tests/host/snapshots/test_images_fleet.py`. [What remains](bugs/1644-addresses-repeat-in-runners.md). A tester broke it with a neighbour's leftovers (1931). Those of steps on the stack are fixed; those on the heap, and of instantiation, are not. Of 21 other runs through four kills, 18 had the reference's rows, and it refused the 3 that read unset memory. It raised no false alarm on 92 public FMUs and 24 sound models |
-| S22 | `images = false` keeps a model's memory and files out of the vault. No image holds an `AWS_` variable. | **Reported broken:** 2455 |  |  |
+| S22 | `images = false` keeps a model's memory and files out of the vault. No image holds an `AWS_` variable. | **Reported broken:** 2455 (fixed) |  |  |
 | S23 | A replaced or removed build stays on offer while a run uses it and for `keep_replaced_s`, with the limits that it had. A refused file leaves the previous build in use. | not checked |  |  |
 | S24 | `models`, `check` and `host check` say why a model has no scouts. | not checked | 115 |  |
 | S25 | Snapshots take at most 2% of a group's time, and all uploads keep within `upload_share`. Scouts keep within `scout_cores`. | not checked |  |  |
@@ -204,7 +204,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | AB: held, for brokers' disks. **Reported broken:** 2470 |  | Held. Tests 175 and 252. Searches of brokers' disks, and script 77 (B) |
 | T4 | A supplier gets only the signals wired to its own units, and learns no other supplier's model. | not checked |  | Held in part. Directed (G): the model saw only its wired input, and its host's files had nothing of the other supplier. Not the wire |
 | T5 | Where a supplier's hosts disagree, the strictest policy holds, also while that host is down. | not checked |  | Held. Directed (G): with the strict host down, and after all other nodes restarted |
-| T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. A file with an error changes nothing. | **Reported broken:** 2454 | 2340 | Held. Directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s. At J a refusal outlasted its policy, which is fixed (524) |
+| T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. A file with an error changes nothing. | **Reported broken:** 2454 | 2340, 2454 | Held. Directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s. At J a refusal outlasted its policy, which is fixed (524) |
 | T7 | Each party proves who it is and can do only what its role allows; a viewer changes nothing. | not checked |  | Held in part. Directed (G): a viewer is refused nine changes, and a customer five. A host's role was not tried |
 | T8 | A revocation closes the party's connections and lasts; an invitation works only as often and as long as it says. | not checked |  | Held. Scripts 6 and 74 (H). Test 726: a revoked name returns only by invitation |
 | T9 | No message makes a host give out a file, a binary or a state, or run code that its owner did not install. | not checked | 2422 | Held in part. Script 73 (B) only |
@@ -231,7 +231,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
-| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **Reported broken:** 2451, 2452, 2473 | 177 | Broken: 177. Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
+| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **Reported broken:** 2451 (now a refusal), 2452, 2473 | 177, 2452 | Broken: 177. Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | not checked |  | Held. `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | not checked |  | Held. `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed. Under eight loops, three short-lived hosts ended, four others left, and all brokers rebooted: they served after 2.6 s, and every row was right |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | not checked |  | Held. `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |

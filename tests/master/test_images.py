@@ -9,6 +9,7 @@ from support import toys
 from support.stepping import Host
 
 from convoy.errors import Refused
+from convoy.fmi.runner.guard import Uncontained
 from convoy.host.owner.config import Policy
 from convoy.scenario.model.definition import Scenario, Unit
 from convoy.wire.formats.records import Kind
@@ -255,3 +256,26 @@ def test_nor_does_it_on_a_host_that_has_been_upgraded(story, monkeypatch):
     story.world.hosts[story.log.status().units["u1"].host].kill()
     story.world.until(lambda: story.log.status().recoveries)
     assert 1 not in steps
+
+
+def test_images_false_deletes_those_of_a_unit_that_has_become_open(monkeypatch):  # bug 2455
+    world = world_of(hosts=1)
+    hosts = world.hosts.values()
+    world.submit(toys.ring(["ash", "birch"], 100_000), scouts=False)
+    world.until(lambda: world.vault, 2000)
+
+    def advance(group, *arguments, advance=toys.ToyGroup.advance):
+        if group.has_images:
+            raise Uncontained("it starts a thread")
+        return advance(group, *arguments)
+
+    def are_open(copies):
+        return copies and not any(each.has_images for each in copies.values())
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    world.until(lambda: all(are_open(host.agent.copies) for host in hosts))
+    assert world.vault
+    for host in hosts:
+        host.agent.config.defaults = Policy(images=False)
+        host.agent.policy_changed(host.agent.config)
+    assert not world.vault

@@ -50,8 +50,8 @@ def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -
     The second counts only for the definitions of a library that also defines `malloc`.
     """
 
-def watch_trouble(library: bytes, /) -> None:
-    """See sandbox/trouble.py. Programs that are started get that library preloaded. Raises OSError."""
+def watch_trouble() -> None:
+    """See sandbox/trouble.py. Raises OSError."""
 
 def watch_addresses() -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""

@@ -120,7 +120,8 @@ class Agent(Hosting):
             place, master = hosted.place, hosted.master
             hosted.follow_policy()
             policies = (self.config.policy_of(unit.model) for unit in place.spec.units)
-            if loses_images := hosted.has_images and any(each.images is False for each in policies):
+            # A group that has become open may have left images.
+            if loses_images := hosted.fits_runner and any(each.images is False for each in policies):
                 self._forget(place.run, place.group)
                 hosted.snapshotting.forget()
             refusal = self.library.refusal(place.customer, place.spec, Counter(), has_started=True)

@@ -103,9 +103,10 @@ class HostedCopy:
         self.epoch = place.epoch
         config = agent.config
         may_use_runner = not start.is_open and (start.beginning is None or start.beginning.may_use_runner)
-        may_use_runner &= not any(map(leave.runner_obstacle, models))  # their probes may be older than that
+        is_barred = any(map(leave.runner_obstacle, models))  # their probes may be older than that
+        self.fits_runner = not is_barred and all(model.is_contained for model in models)
         self.leaves = list(map(leave.of, place.spec.units, models))
-        self.has_images = may_use_runner and all(model.is_contained for model in models)
+        self.has_images = may_use_runner and self.fits_runner
         if not self.has_images:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)

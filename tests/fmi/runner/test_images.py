@@ -329,7 +329,8 @@ def test_an_image_is_refused_on_a_host_with_another_cpu_or_library(bench, contai
 def test_an_image_has_no_unchanged_file_and_no_key_of_the_vault(model, contained, tmp_path, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "open sesame")
     monkeypatch.setenv("LICENCE", "for the model")
-    contained(model(start='y = !getenv("LICENCE");', files=FILES)).save(tmp_path / "image")
+    reads_both = 'y = !getenv("LICENCE") + !getenv("AWS_SECRET_ACCESS_KEY");'  # what is unread is masked
+    contained(model(start=reads_both, files=FILES)).save(tmp_path / "image")
     content = (tmp_path / "image").read_bytes()
     assert b"for the model" in content and b"open sesame" not in content
     assert FILES["resources/large"][:64] not in content and len(content) < 400_000

@@ -89,6 +89,7 @@ def test_a_full_disk_ends_the_instance(model, contained, tmp_path):  # bug 2011
         "write(fd, text, 5000);",  # a part of each of these fits
         "pwrite(fd, text, 5000, 1);",
         "writev(fd, &(struct iovec){text, 5000}, 1);",
+        'write(open("old", O_WRONLY | O_APPEND | O_NOATIME), text, 5000);',  # the log's flags: bug 2456
         "syscall(1, fd, text, 5000);",
         'sendfile(fd, open(resource("a"), 0), 0L, 5000L);',
         'char name[9]; for (int i = 0; sprintf(name, "%d", i), !mkdir(name, 0700);) i++;',
@@ -143,6 +144,13 @@ def test_so_does_any_other_shortage(model, contained, limit, error, deed):  # bu
 )
 def test_an_error_that_a_sound_host_gives_too_is_an_answer(model, contained, truth):
     assert take(contained(model(step=f"y = {truth};")), [0]) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=Died, reason="bug 2452: a model's leak counts as its host's trouble")
+def test_so_is_the_end_of_the_descriptors_that_a_model_leaks(model, contained):
+    group = contained(model(step='open(resource("a"), 0); y++;', files=FILES))
+    resource.prlimit(group.pid, resource.RLIMIT_NOFILE, (64, 64))
+    assert take(group, [0] * 100)[-1] == 100
 
 
 def test_an_error_of_the_guards_own_is_neither_an_answer_nor_the_models_fault(model, contained, monkeypatch):

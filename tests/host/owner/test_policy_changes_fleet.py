@@ -144,6 +144,21 @@ def test_a_running_unit_loses_what_it_could_reach(lab, key):
         assert not was_reached()
 
 
+@needs_namespaces
+@pytest.mark.xfail(strict=True, reason="bug 2454: a model that misses what was withdrawn fails its run")
+def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab):
+    needs = f'while (t == 200) if (usleep(9999), access("{lab.write("table", "")}", W_OK)) return 3;'
+    lab.fmu(
+        "m", [Y, GAIN], step=f"if (R[3] > 1) {{ usleep(9999); {needs} }}"
+    )  # in a step that has no row yet
+    lab.up(more=f'defaults.hang_timeout_s = 600\ndefaults.shared_paths = ["{lab.folder}"]')
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=300))
+    lab.wait(run, lambda now: now["saved_step"])
+    change(lab, shared_paths=None)
+    status = lab.wait(run, lambda now: now["state"] == "stalled" and "shared_paths" in str(now), 60)
+    assert status["state"] == "stalled"
+
+
 def test_a_lower_hang_timeout_holds_for_a_step_under_way(lab):
     lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t == 5) pause(); else usleep(R[3] > 1 ? 30000 : 0);")
     lab.up(more="defaults.hang_timeout_s = 3600")

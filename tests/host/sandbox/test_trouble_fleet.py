@@ -5,6 +5,7 @@ so nothing that looks at the host between two steps could notice.
 """
 
 import subprocess
+import sys
 
 import pytest
 from support.disks import small_disk
@@ -40,7 +41,6 @@ asm(".globl _start; _start: mov %rsp,%rdi; call run");
 STEPS = {
     "itself": "fill(), store(0); R[2] += stored();",
     "thread": "pthread_t i; fill(), pthread_create(&i, 0, store, 0), pthread_join(i, 0); R[2] += stored();",
-    "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
     "descriptors": 'limit(RLIMIT_NOFILE); R[2] += !close(open("/", 0)); setrlimit(RLIMIT_NOFILE, &before);',
     "memory": "limit(RLIMIT_AS); void *volatile p = malloc(99 << 20); R[2] += !!p; free(p);"
     "setrlimit(RLIMIT_AS, &before);",
@@ -48,6 +48,12 @@ STEPS = {
     "for (int i = 0;; i++) i < 50 ? kill(me, SIGSTOP), usleep(2000), kill(me, SIGCONT), usleep(2000)"
     ": _exit(0);"
     "int fd = epoll_create(1); R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);",
+}
+UNWATCHED = {
+    "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
+    "call": """fill(); long call = 1, fd = creat("DISK/x", 0600);
+        asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
+        close(fd); R[2] += stored();""",
 }
 
 
@@ -98,11 +104,50 @@ def test_nor_does_a_disk_that_is_full_for_a_program_without_libc(lab, filler):
 
 
 @pytest.mark.own_mounts
-@pytest.mark.xfail(strict=True, reason="bug 2141: a call that passes libc by is not watched")
-def test_nor_does_one_that_is_full_only_during_a_call_without_libc(lab, filler):
-    step = """fill(); long call = 1, fd = creat("DISK/x", 0600);
-        asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
-        close(fd); R[2] += stored();"""
+@pytest.mark.xfail(strict=True, reason="bug 2141: programs, and calls that pass libc by, are not watched")
+@pytest.mark.parametrize("step", UNWATCHED.values(), ids=list(UNWATCHED))
+def test_nor_does_one_that_is_full_only_during_a_program_or_a_call_without_libc(lab, filler, step):
     (disk := lab.folder / "disk").mkdir()
     build(lab, filler, "m", step, small_disk(disk))
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2453: a pause interrupts the calls of a model with any handler")
+def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
+    # The pauses last until the wait ends, so one of them meets it.
+    step = """signal(SIGTERM, _exit); int me = getpid(), ms = 0, other = 0, fd = epoll_create(1);
+        ONCE if (ms = 5000, !(other = fork())) {
+            while (access("done", 0)) kill(me, SIGSTOP), usleep(2000), kill(me, SIGCONT), usleep(2000);
+            _exit(0);
+        }
+        R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);
+        if (other) close(creat("done", 0600)), waitpid(other, 0L, 0);"""
+    build(lab, filler, "m", step, ".")
+    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        """R[2] += !system("env -i /usr/bin/env > seen && test ! -s seen");""",
+        """system("trap '' XFSZ; ulimit -f 1; seq 1000 > log 2> /dev/null"); R[2]++;""",
+        "shmctl(shmget(IPC_PRIVATE, 2 << 20, SHM_HUGETLB | 0600), IPC_RMID, 0); R[2]++;",
+    ],
+    ids=["a program's environment", "a program's own limit", "huge pages"],
+)
+def test_the_watch_changes_nothing_on_a_sound_host(lab, step):  # bugs 2450, 2452
+    lab.fmu("m", [Y], top="#include <sys/shm.h>", step=step)
+    assert lab.run({"a": "m"}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
+
+
+def test_a_machine_that_forbids_writable_code_refuses_models_and_says_why(lab):  # bug 2451
+    hardens = """import ctypes, os, sys
+assert not ctypes.CDLL(None).prctl(65, *map(ctypes.c_long, (1, 0, 0, 0)))  # PR_SET_MDWE
+os.execvp(sys.argv[1], sys.argv[1:])"""
+    if subprocess.run([sys.executable, "-c", hardens, "true"]).returncode:
+        pytest.skip("this kernel cannot forbid writable code")
+    lab.fmu("m", [Y])
+    lab.scenario("run", {"a": "m"})
+    lab.prefix = [sys.executable, "-c", hardens]
+    done = lab.convoy("reference", "run.toml", "--models", "models", "-o", "out.csv")
+    assert done.returncode and "MemoryDenyWriteExecute" in done.stderr

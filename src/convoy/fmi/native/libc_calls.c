@@ -1,7 +1,7 @@
 /* Takes the place of the functions by which libc asks the kernel for files, descriptors and memory, so that trouble.c
  * sees their answers. Each begins with a jump here: stdio and malloc call them directly, and would pass by a mere symbol.
  *
- * It is in every runner and open worker, and is preloaded into the programs that an open model starts.
+ * It is in every runner and open worker, but not in the programs that an open model starts.
  */
 #define _GNU_SOURCE
 #include "trouble.h"
@@ -91,7 +91,7 @@ static char *our_getenv(const char *name) {
     return NULL;
 }
 
-static void prepare(pid_t instance, const char *library) {
+static void prepare(void) {
     for (char **each = first_variables = environ; *each; each++) /* ld.so moves GLIBC_TUNABLES far away */
         if ((size_t)(*each - (char *)environ) < INT_MAX) last_text = MAX(last_text, *each);
     Action set;
@@ -101,10 +101,6 @@ static void prepare(pid_t instance, const char *library) {
 }
 
 #else
-
-#define SETTING "CONVOY_INSTANCE"
-#define PRELOAD "LD_PRELOAD="
-static char setting[PATH_MAX + 64]; /* SETTING=PID LIBRARY */
 
 static long call(long number, long a, long b, long c, long d, long e, long f) { return with_errno(trouble_call(number, a, b, c, d, e, f)); }
 
@@ -117,21 +113,6 @@ static long waiting_call(long number, long a, long b, long c, long d, long e, lo
     return with_errno(result);
 }
 
-static int our_execve(const char *path, char *const arguments[], char *const given[]) {
-    const char *library = strchr(setting, ' ') + 1, *preload = PRELOAD;
-    size_t count = 0, kept = 0;
-    while (given && given[count]) count++;
-    const char *variables[count + 3];
-    for (size_t i = 0; i < count; i++) {
-        if (!strncmp(given[i], PRELOAD, strlen(PRELOAD))) preload = given[i];
-        else if (strncmp(given[i], SETTING "=", sizeof SETTING)) variables[kept++] = given[i];
-    }
-    char with_ours[strlen(preload) + strlen(library) + 2], *end = stpcpy(with_ours, preload);
-    if (!strstr(preload, library)) strcpy(stpcpy(end, ":"), library);
-    variables[kept++] = with_ours, variables[kept++] = setting, variables[kept] = NULL;
-    return call(SYS_execve, (long)path, (long)arguments, (long)variables, 0, 0, 0);
-}
-
 static int our_posix_fallocate(int fd, off_t offset, off_t size) {
     struct stat file;
     long result = trouble_call(SYS_fallocate, fd, 0, offset, size, 0, 0);
@@ -139,7 +120,7 @@ static int our_posix_fallocate(int fd, off_t offset, off_t size) {
     return file.st_size < offset + size ? -trouble_call(SYS_ftruncate, fd, offset + size, 0, 0, 0, 0) : 0;
 }
 
-static void prepare(pid_t instance, const char *library) { snprintf(setting, sizeof setting, SETTING "=%d %s", instance, library); }
+static void prepare(void) {}
 
 #endif
 
@@ -184,7 +165,7 @@ static void prepare(pid_t instance, const char *library) { snprintf(setting, siz
     X(epoll_wait, waiting_call, epoll_wait, a, b, c, d) X(semtimedop, call, semtimedop, a, b, c, d)                     \
     X(epoll_pwait, waiting_call, epoll_pwait, a, b, c, d, e, SIGNAL_SET_BYTES)                                          \
     X(sigtimedwait, waiting_call, rt_sigtimedwait, a, b, c, SIGNAL_SET_BYTES)
-#define OTHER_CALLS(X) X(execve) X(posix_fallocate) X(syscall)
+#define OTHER_CALLS(X) X(posix_fallocate) X(syscall)
 #endif
 
 #define SIX(a, b, c, d, e, f, ...) a, b, c, d, e, f
@@ -218,19 +199,12 @@ static bool replace_in(const char *name) {
     return true;
 }
 
-bool trouble_watch(pid_t instance, const char *library) {
-    prepare(instance, library);
+bool trouble_watch(pid_t instance) {
+    prepare();
     trouble_begin(instance);
     return replace_in(LIBC_SO) && (__GLIBC_PREREQ(2, 34) || replace_in(LIBPTHREAD_SO)); /* which had some of its own */
 }
 
-#ifdef PRELOADED
-__attribute__((constructor)) static void watch_this_program(void) {
-    const char *given = getenv(SETTING), *space = given ? strchr(given, ' ') : NULL;
-    if (space) trouble_watch(atoi(given), space + 1);
-}
-#endif
-
 #else
-bool trouble_watch(pid_t instance, const char *library) { return true; }
+bool trouble_watch(pid_t instance) { return true; }
 #endif

@@ -106,16 +106,14 @@ static PyObject *put_own_names_first(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *watch_trouble(PyObject *module, PyObject *arguments) {
-    const char *library;
-    if (!PyArg_ParseTuple(arguments, "y", &library)) return NULL;
+static PyObject *watch_trouble(PyObject *module, PyObject *unused) {
     trouble_excuse(true);
-    if (!trouble_watch(getpid(), library)) return PyErr_SetFromErrno(PyExc_OSError);
+    if (!trouble_watch(getpid())) return PyErr_SetFromErrno(PyExc_OSError);
     Py_RETURN_NONE;
 }
 
 static PyMethodDef FUNCTIONS[] = {
-    METHOD("watch_trouble", watch_trouble, METH_VARARGS),
+    METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("grow_stack", grow_stack, METH_NOARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),

@@ -15,6 +15,7 @@
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysinfo.h>
@@ -80,6 +81,7 @@ static bool is_the_hosts(int error, long number, const long argument[]) {
     case SYS_mmap:
         if (argument[2] == PROT_NONE && argument[3] & MAP_NORESERVE) return false; /* malloc does without a thread's arena */
         return error != ENOMEM || (!(argument[3] & (MAP_HUGETLB | MAP_32BIT)) && could_be_granted(argument[0], argument[1]));
+    case SYS_shmget: return !(argument[2] & SHM_HUGETLB);
     case SYS_mremap: return argument[3] & MREMAP_MAYMOVE && could_be_granted(0, argument[2]);
     case SYS_mprotect: case SYS_madvise: case SYS_mincore: case SYS_mlock: case SYS_msync:
         return error != ENOMEM; /* nothing is mapped there */
@@ -103,7 +105,8 @@ static long finish_write(long result, long number, const long argument[]) {
     if (number == SYS_write || number == SYS_pwrite64) size = argument[2];
     else for (int i = 0; i < (int)argument[2]; i++) size += ((const struct iovec *)argument[1])[i].iov_len;
     if (result >= MIN(size, MOST_BYTES_AT_ONCE)) return result;
-    if ((OURS(SYS_fcntl, argument[0], F_GETFL) & LOG_FLAGS) == LOG_FLAGS) return size;
+    bool is_printed = (int)argument[0] == 1 || (int)argument[0] == 2;
+    if (is_printed && (OURS(SYS_fcntl, argument[0], F_GETFL) & LOG_FLAGS) == LOG_FLAGS) return size;
     return result < 0 || !is_on_a_disk(argument[0]) ? result : -ENOSPC;
 }
 

@@ -6,8 +6,8 @@
 #include <sys/types.h>
 
 /* libc_calls.c. For good, while no other thread is at work. `instance` is the process to end; in a runner it is 0.
- * The programs that this process starts get `library` preloaded. False if libc cannot be changed, with errno set. */
-bool trouble_watch(pid_t instance, const char *library);
+ * False if libc cannot be changed, with errno set. */
+bool trouble_watch(pid_t instance);
 
 /* trouble.c */
 void trouble_begin(pid_t instance);

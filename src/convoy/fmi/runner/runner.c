@@ -99,7 +99,7 @@ int main(int count, char **arguments) {
     setlocale(LC_CTYPE, ""); /* as Python has, where the same model runs without images */
     own_names_except(arguments[1], arguments[2]);
     loader_prepare();
-    if (!trouble_watch(0, NULL)) _exit(1);
+    if (!trouble_watch(0)) _exit(1);
     scouts_are_siblings = true;
     places_follow();
     models_stack = (char *)((uintptr_t)__builtin_frame_address(0) & -4096L) - 4096;

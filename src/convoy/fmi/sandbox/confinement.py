@@ -11,7 +11,7 @@ from pathlib import Path
 import convoy
 from convoy.errors import Refused
 from convoy.fmi.package.model import Model
-from convoy.fmi.sandbox import landlock, namespaces
+from convoy.fmi.sandbox import landlock, namespaces, trouble
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 from convoy.fmi.sandbox.network import OwnNetwork, watch
 
@@ -73,7 +73,9 @@ def is_watched(model: Model) -> bool:
 
 
 def require(model: Model) -> None:
-    """Raises Refused if this machine cannot confine a model that needs it."""
+    """Raises Refused if this machine cannot watch a model's calls, or confine one that needs it."""
+    if obstacle := trouble.obstacle():
+        raise Refused(f"{model.name} cannot run, as {obstacle}")
     if is_confined(model) and (refusal := namespaces.refusal()):
         raise Refused(
             f"{model.name} needs namespaces to keep its runs apart, as {model.own_process}, and this machine "

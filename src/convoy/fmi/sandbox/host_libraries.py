@@ -16,7 +16,7 @@ from convoy.fmi import _native
 from convoy.fmi.package import cell_layout, elf, symbols, windows
 from convoy.fmi.package import checksums as pristine
 from convoy.fmi.package.model import Model, Stamp
-from convoy.fmi.sandbox import confinement, namespaces
+from convoy.fmi.sandbox import confinement, namespaces, trouble
 from convoy.scenario.model import platforms
 from convoy.scenario.model.interface import CELL_BYTES
 
@@ -211,9 +211,9 @@ def _checksum(path: str, state: tuple[int, int, int]) -> int:
 
 
 def present_setting() -> str:
-    """Digests the environment, the state of the loader's list of libraries, and whether namespaces work."""
+    """Digests the environment, the state of the loader's list of libraries, and what the machine refuses."""
     variables = sorted(each for each in os.environ.items() if not _FLEETING.fullmatch(each[0]))
-    return _digest(variables, _state(_LOADERS_LIST), namespaces.refusal())
+    return _digest(variables, _state(_LOADERS_LIST), trouble.obstacle() or namespaces.refusal())
 
 
 def _digest(*values: object) -> str:

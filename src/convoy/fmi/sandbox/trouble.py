@@ -4,8 +4,8 @@ native/trouble.c sees what the kernel answers. See journal/hosts-trouble.md.
 """
 
 import errno
+import mmap
 import os
-from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
 from convoy.fmi import _native
@@ -19,15 +19,24 @@ _FIRST_SIGNAL = 48
 LOG_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_NOATIME  # the last has no effect, and marks the file
 
 _LEAST_FREE_BYTES = 1 << 20  # on a full disk, small files still come and go
-_LIBRARY = str(Path(__file__).with_name("_preloaded" + EXTENSION_SUFFIXES[0]))
 
 
 def watch() -> None:
-    """Over the models that this process will load, and all that they start. Raises OSError."""
-    library = _LIBRARY
-    if set(library) & set(" :$"):  # LD_PRELOAD cannot name such a path
-        library = f"/proc/{os.getpid()}/fd/{os.open(library, os.O_PATH)}"
-    _native.watch_trouble(os.fsencode(library))
+    """Over the models that this process will load, but not the programs that they start. Raises OSError."""
+    _native.watch_trouble()
+
+
+def obstacle() -> str | None:
+    """Why this machine would refuse the watch, which changes libc's code on x86-64."""
+    try:
+        if os.uname().machine == "x86_64":
+            mmap.mmap(-1, 1, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC).close()
+    except PermissionError:
+        return (
+            "this machine forbids writable code, which Convoy needs to keep a full disk from changing rows. "
+            "Set systemd's `MemoryDenyWriteExecute=no`, or allow SELinux's `execmem` and `execmod`"
+        )
+    return None
 
 
 def exit_code_of(error_number: int) -> int:
