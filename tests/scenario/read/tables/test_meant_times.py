@@ -118,6 +118,21 @@ def test_further_traces_of_single_precision_are_mended(times, period_s):  # bug 
     assert np.abs(meant(times.astype(float)) - np.arange(2001) * period_s).max() < 1e-12
 
 
+@pytest.mark.parametrize("rate_hz", [2048, 32768])
+def test_so_are_no_stamps_that_are_only_ever_late(rate_hz):  # bug 2490
+    times_s = np.ceil(np.arange(1001) * rate_hz / 100) / rate_hz
+    assert np.array_equal(meant(times_s), times_s)
+
+
+PRINTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2491: text has lost their grid")
+
+
+@pytest.mark.parametrize(("cut_s", "form"), [(100, "%.17g"), pytest.param(600, "%f", marks=PRINTED)])
+def test_shifted_singles_are_mended_wherever_they_were_cut(cut_s, form):
+    times = (cut_s + np.arange(2001) / 100).astype("f4") - np.float32(cut_s)
+    assert np.abs(meant(printed(times, form)) - np.arange(2001) / 100).max() < 1e-12
+
+
 def test_a_long_binary_clock_is_left_alone():  # bug 2326
     times_s = np.random.default_rng(0).integers(1, 200, 20_000).cumsum() / 1024
     assert np.array_equal(meant(times_s), times_s)

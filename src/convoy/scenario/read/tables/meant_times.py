@@ -34,14 +34,16 @@ def meant(times_s: _Floats) -> _Floats:
     distinct = _without_drift(distinct)
     decimals = _as_decimals(distinct)
     found = distinct if decimals is None else decimals
-    grid_s = _binary_grid(found[:_EARLIEST])  # singles that were shifted to 0 keep that of their old place
+    grid_s = _binary_grid(distinct[:_EARLIEST])  # singles that were shifted keep that of their old place
     shifted_s = 2 * grid_s * (grid_s <= _COARSEST_SHIFTED_S)
     own_hz = round(1 / max(np.median(np.diff(found[:_EARLIEST])), _HARMLESS_S)) if len(found) > 1 else 0
     for rate_hz in sorted({*_RATES_HZ, own_hz} - {0}):
         is_fine = rate_hz >= _FINE_HZ
         is_computed = bool((np.abs(found - found.round(9)) > _harmless_s(found)).any())
         found = _on_ticks(found, rate_hz, _SUMMED * np.abs(found), is_fine and is_computed)
-        reach_s = _SINGLE * (np.abs(found) + abs(found[0])) + _PRINTED_S + shifted_s
+        early = distinct[:_EARLIEST]  # a task that waits for a binary clock is never early
+        is_two_sided = bool((early < np.rint(early * rate_hz) / rate_hz - _HARMLESS_S).any())
+        reach_s = _SINGLE * (np.abs(found) + abs(found[0])) + _PRINTED_S + shifted_s * is_two_sided
         found = _on_ticks(found, rate_hz, reach_s, is_fine and decimals is not None)
     return found[places] if (np.diff(found) > 0).all() else times_s
 
