@@ -1,10 +1,19 @@
-"""A supplier's host, as far as its policy goes: the real watcher, with no FMU, disk or link."""
+"""A supplier's hosts, as far as policy goes: the real watchers and directory, with no FMU, disk or link."""
 
+from functools import partial
 from pathlib import Path
 
+from msgspec import msgpack
+
+from convoy.broker.directory.catalogue import Catalogue
+from convoy.broker.directory.entries import AnyEntry, GenerationBegun, Revoked
+from convoy.broker.directory.state import Directory
 from convoy.host.owner.config import HostConfig, Policy
 from convoy.host.owner.statement import OwnStatement
 from convoy.host.policy_watcher import PolicyWatcher
+from convoy.wire.messages.access_policy import Terms
+
+WIDE = Terms(("a", "b"))
 
 
 class PolicyHost:
@@ -88,3 +97,52 @@ def recorded(directory, build=None):
     """The customers to whom the directory leaves the model open, or one of its builds."""
     closings = directory.suppliers.closings["ash"]
     return admitted(closings.terms_of("toy") + closings.terms_of(f"toy/{build}"))
+
+
+class Supplier:
+    """Its hosts, and one broker."""
+
+    def __init__(self, hosts=2, log=()):
+        self.hosts, self.down = {}, set()
+        self.restore(log)
+        for number in range(1, hosts + 1):
+            self.add(f"ash-{number}")
+
+    def restore(self, log):
+        self.log, self.directory = [], Directory({})
+        self.catalogue = Catalogue(self.directory)
+        self.open = partial(recorded, self.directory)
+        self.save(*log)
+
+    def accept_loss(self, backup, number=1):
+        """The broker's whole machine goes back, so that it keeps nothing newer."""
+        self.restore(backup)
+        self.catalogue.statements.note_generation(generation := (number, b"nonce"))
+        self.settle(saves=False)  # no entry of a generation comes before its first
+        assert not any(host.serves() for host in self.hosts.values() if host not in self.down)
+        self.save(GenerationBegun(generation, awaits_reopen=True))
+        self.settle()
+
+    def save(self, *entries):
+        for entry in entries:
+            self.log.append(entry)
+            self.directory.apply(len(self.log), msgpack.decode(msgpack.encode(entry), type=AnyEntry))
+
+    def add(self, name, customers="ab", build="1"):
+        self.hosts[name] = PolicyHost(name, lambda _: None, customers, build)
+        self.settle()
+        return self.hosts[name]
+
+    def revoke(self, host):
+        self.down.add(host)
+        self.save(Revoked("ash", host.name, 1e18, "nonce", keeps_closings=True))
+        self.catalogue.statements.forget(lambda _, name: name == host.name)
+
+    def settle(self, *_acts, saves=True):
+        statements = self.catalogue.statements
+        for host in [each for each in self.hosts.values() if each not in self.down] * 3:
+            host.watcher.hear("b1", statements.greet("ash", host.name), ["b1"])
+            statements.hear("ash", host.name, host.statement)
+            if saves:
+                self.save(*statements.news())
+            host.store()

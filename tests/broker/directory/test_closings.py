@@ -1,16 +1,12 @@
 """What a supplier has closed stays closed until it reopens it: the directory and hosts' watchers alone."""
 
-from functools import partial
-
 import pytest
 from msgspec import msgpack, structs
 from support import toys
-from support.closings import PolicyHost, recorded
+from support.closings import WIDE, PolicyHost, Supplier
 
 from convoy.broker.directory import closings
-from convoy.broker.directory.catalogue import Catalogue
 from convoy.broker.directory.entries import (
-    AnyEntry,
     GenerationBegun,
     HostLeft,
     Invited,
@@ -19,61 +15,9 @@ from convoy.broker.directory.entries import (
     Stated,
 )
 from convoy.broker.directory.identities import Identities
-from convoy.broker.directory.state import Directory
 from convoy.scenario.model.interface import Interface, Variable
 from convoy.wire.messages.access_policy import FIRST_GENERATION, Heard, Shared, Statement, Terms, narrowed
 from convoy.wire.messages.hosting import Elsewhere, Offered
-
-WIDE = Terms(("a", "b"))
-
-
-class Supplier:
-    """Its hosts, and one broker."""
-
-    def __init__(self, hosts=2, log=()):
-        self.hosts, self.down = {}, set()
-        self.restore(log)
-        for number in range(1, hosts + 1):
-            self.add(f"ash-{number}")
-
-    def restore(self, log):
-        self.log, self.directory = [], Directory({})
-        self.catalogue = Catalogue(self.directory)
-        self.open = partial(recorded, self.directory)
-        self.save(*log)
-
-    def accept_loss(self, backup, number=1):
-        """The broker's whole machine goes back, so that it keeps nothing newer."""
-        self.restore(backup)
-        self.catalogue.statements.note_generation(generation := (number, b"nonce"))
-        self.settle(saves=False)  # no entry of a generation comes before its first
-        assert not any(host.serves() for host in self.hosts.values() if host not in self.down)
-        self.save(GenerationBegun(generation, awaits_reopen=True))
-        self.settle()
-
-    def save(self, *entries):
-        for entry in entries:
-            self.log.append(entry)
-            self.directory.apply(len(self.log), msgpack.decode(msgpack.encode(entry), type=AnyEntry))
-
-    def add(self, name, customers="ab", build="1"):
-        self.hosts[name] = PolicyHost(name, lambda _: None, customers, build)
-        self.settle()
-        return self.hosts[name]
-
-    def revoke(self, host):
-        self.down.add(host)
-        self.save(Revoked("ash", host.name, 1e18, "nonce", keeps_closings=True))
-        self.catalogue.statements.forget(lambda _, name: name == host.name)
-
-    def settle(self, *_acts, saves=True):
-        statements = self.catalogue.statements
-        for host in [each for each in self.hosts.values() if each not in self.down] * 3:
-            host.watcher.hear("b1", statements.greet("ash", host.name), ["b1"])
-            statements.hear("ash", host.name, host.statement)
-            if saves:
-                self.save(*statements.news())
-            host.store()
 
 
 @pytest.fixture

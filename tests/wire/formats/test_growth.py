@@ -14,7 +14,7 @@ from convoy.wire._native import decoded_bytes
 from convoy.wire.link import channel, parcels
 from convoy.wire.messages import offers
 from convoy.wire.messages.access_policy import Statement, Terms
-from convoy.wire.messages.hosting import Offer, Offered, OfferHeard
+from convoy.wire.messages.hosting import Interfaces, Offer, Offered, OfferHeard
 from convoy.wire.messages.stepping import Outputs, Strays
 
 SCALARS = (
@@ -76,13 +76,16 @@ def test_the_largest_offer_of_a_sound_host_fits(kind):
     small, large, builds = offered(1 << 20), offered(offers.MAX_INTERFACE_BYTES), ["0" * 64] * 10_000
     neighbours = msgpack.encode([Strays({})] * (parcels.PIECE_BYTES // 9))
     for models in [small, large], [large, small]:
-        sender = OfferSender()
+        sender, sent, interfaces = OfferSender(), [], []
         sender.offer(Offer(models, 1.0, 1, Statement(1, terms), builds, builds, builds))
         while not sender.is_settled:
             (part,) = sender.due()
             sender.hear(OfferHeard())
-            parcel = neighbours + msgpack.encode(part)
-            assert len(parcel) + decoded_bytes(parcel) < parcels.DECODED_LIMIT_BYTES
+            sent.append(neighbours + msgpack.encode(part))
+            interfaces += part.encoded if isinstance(part, Interfaces) else []
+        assert msgpack.encode(large.interface) in interfaces
+        for data in *sent, *interfaces:
+            assert len(data) + decoded_bytes(data) < parcels.DECODED_LIMIT_BYTES
 
 
 def test_as_do_its_largest_rows():

@@ -275,9 +275,12 @@ class Catalogue:
             sorted(self._known.keys() | self._current.keys()),
             functools.cache(self.statements.held),
         )
+        hidden_of = functools.cache(self.statements.hidden)
 
         def is_open(model: str) -> bool:
             supplier, _, name = model.partition("/")
+            if name in hidden_of(supplier):
+                return False
             if (held := held_by(supplier)) is not None and name not in held:
                 return False  # no host holds it any more, so nobody could take back what it last allowed
             return any(admits(model, version) for version in self.versions(model)[:1])

@@ -57,6 +57,11 @@ class Closings:
         """The hosts that may be waited for."""
         return sorted(self.statements.keys() - self.short_lived)
 
+    @property
+    def known_hosts(self) -> set[str]:
+        """With those that have left."""
+        return {*self.statements, *self._left}
+
     def terms_of(self, subject: str) -> list[Terms]:
         return list(dict.fromkeys(each.terms for each in self.by_subject.get(subject, ())))
 
@@ -64,24 +69,29 @@ class Closings:
         """The closings that a statement makes. One that it only repeats may have been lifted since."""
         before = self.statements.get(host, Statement(0, {}))
         repeated = self._said_before_leaving(host, statement)
+        last = self._left_with(host, statement) or before
         for subject, terms in _changes(before, statement):
             if subject in repeated and terms not in self.terms_of(subject):
                 continue
             # A build's terms that were its model's are either in force, and pass to it, or were lifted.
-            of_model = before.terms.get(model_of(subject))
+            of_model = (before if subject in repeated else last).terms.get(model_of(subject))
             if terms and not (of_model and terms == unlimited(of_model)):
                 yield subject, terms
 
+    def _left_with(self, host: str, statement: Statement) -> Statement | None:
+        """The last statement of a host that is back. What one closed again under protocol 6 is closed."""
+        return None if statement.losses is None else self._left.get(host)
+
     def _said_before_leaving(self, host: str, statement: Statement) -> set[str]:
         """The subjects of which a host that is back says the same as when it left."""
-        last = self._left.get(host)
-        if not last or statement.losses is None:  # what such a host closed again under protocol 6 is closed
+        if not (last := self._left_with(host, statement)):
             return set()
         same = statement.subjects.items() & last.subjects.items()
         return dict(same).keys() - dict(_changes(last, statement)).keys()
 
     def hold_all(self, losses: int, besides: Iterable[str] = ()) -> None:
-        self.holds.begin(losses, self.position, {*self.holders, *self.by_subject, *besides}, self.statements)
+        subjects = {*self.holders, *self.by_subject, *besides}
+        self.holds.begin(losses, self.position, subjects, self.statements, self.known_hosts)
 
     def hold_unknown(self, host: str, statement: Statement) -> None:
         """Call it before `take`."""
@@ -196,6 +206,7 @@ class Closings:
             size_bytes -= self._unheld.pop(oldest)
             del self.by_subject[oldest]
             self.holds.since.pop(oldest, None)
+            self.holds.unknown.discard(oldest)
             for host, last in list(self._left.items()):
                 if oldest in last.terms or oldest in last.builds:
                     del self._left[host]  # nobody has lifted this closing, so it must be able to come back

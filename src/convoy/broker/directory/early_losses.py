@@ -24,6 +24,7 @@ class EarlyLosses:
         self._began: Position = (0, 0)
         self._missing: set[str] = set()  # hosts
         self._answered: set[str] = set()
+        self._away: set[str] = set()  # the missing hosts, and those that were never waited for
         self._is_given_up = False
 
     @property
@@ -37,6 +38,7 @@ class EarlyLosses:
         if self.may_have_short_lived or not self._closings.lasting:
             self._missing.add(_NO_HOST)
         self._answered, self._is_given_up = set(), False
+        self._away = self._closings.known_hosts
 
     def retire(self, host: str) -> None:
         if host in self._missing:
@@ -46,6 +48,7 @@ class EarlyLosses:
         """Of the present generation. Call it before `Closings.take`, which may copy and lift closings."""
         self._answered.add(host)
         self._missing.discard(host)
+        self._away.discard(host)
         if statement.recalled:
             self._put_back(statement.recalled)
         if self._missing and self._is_given_up and statement.recalled:
@@ -55,6 +58,9 @@ class EarlyLosses:
             self._close({*self._closings.holders, *statement.subjects})
         if self.awaited:
             self._closings.hold_all(statement.generation[0], statement.subjects)
+        elif self._missing:
+            self._away |= self._missing
+            self._closings.holds = Holds(statement.generation[0], self._began, self._away)
         else:
             self._closings.holds = Holds()
 

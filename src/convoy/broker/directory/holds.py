@@ -12,19 +12,27 @@ from convoy.wire.messages.access_policy import Position, Statement, model_of
 class Holds:
     """One supplier's. It is part of the directory."""
 
-    def __init__(self) -> None:
+    def __init__(self, losses: int = 0, began: Position | None = None, away: set[str] | None = None) -> None:
+        """The arguments are for a loss of which nothing is left but hosts that have not come back."""
         self.since: dict[str, Position] = {}  # by subject. An act that knew of less does not release it
-        self._losses = 0
-        self._began: Position | None = None
+        self.unknown: set[str] = set()  # of those, what the directory first heard of after a loss
+        self._losses = losses
+        self._began = began
         self._is_answered = True  # by any `reopen`
         self._released: set[str] = set()
-        self._away: set[str] = set()  # hosts that have yet to say that they know of the loss
+        self._away = away or set()  # hosts that have yet to say that they know of the loss
         self._unprepared: dict[str, set[str]] = {}  # by host: models that it came back with, but no build yet
         self._replaced: set[tuple[str, str]] = set()  # hosts, with builds whose replacement was not lost
 
     def begin(
-        self, losses: int, position: Position, subjects: Iterable[str], statements: Mapping[str, Statement]
+        self,
+        losses: int,
+        position: Position,
+        subjects: Iterable[str],
+        statements: Mapping[str, Statement],
+        hosts: set[str],
     ) -> None:
+        """`hosts` are all that may come back, also those that have left."""
         files = {label for each in statements.values() for label in each.files or ()}
         self._replaced = {
             (host, label)
@@ -34,7 +42,7 @@ class Holds:
         }
         self.since = dict.fromkeys(sorted({*subjects, *self.since}), position)
         self._losses, self._began, self._is_answered = losses, position, False
-        self._released, self._away = set(), set(statements)
+        self._released, self._away = set(), hosts
 
     def meet(
         self, host: str, statement: Statement, revision: int, known: Container[str], position: Position
@@ -46,6 +54,7 @@ class Holds:
             is_old = is_back or model_of(subject) in models or model_of(subject) in self.since
             if is_old and subject not in known and subject not in self._released:
                 self.since.setdefault(subject, self.since.get(model_of(subject), self._began or position))
+                self.unknown.add(subject)
         if unprepared := models - set(map(model_of, statement.files or ())):
             self._unprepared[host] = unprepared
         if (statement.losses or 0) >= self._losses:
@@ -63,6 +72,7 @@ class Holds:
         for each in model, subject, *replaced:
             if self.since.get(each, known) <= known:
                 self.since.pop(each, None)
+                self.unknown.discard(each)
                 self._released.add(each)
         self._unprepared.get(host, set()).discard(model)
         self._is_answered = True

@@ -78,6 +78,13 @@ class Statements:
         statements = self._saved(supplier).statements | self._unsaved(supplier)
         return {name for each in statements.values() for name in each.held} if statements else None
 
+    def hidden(self, supplier: str) -> set[str]:
+        """What is on hold after a loss, or may be once it is saved, and may never have been open."""
+        saved = self._saved(supplier)
+        unsaved = self._unsaved(supplier) if self._generation != FIRST_GENERATION else {}
+        new = {name for each in unsaved.values() for name in each.held if name not in saved.holders}
+        return new | saved.holds.unknown
+
     def _follow_directory(self) -> None:
         if self._version != self._directory.suppliers.statements_version:
             self._version = self._directory.suppliers.statements_version
