@@ -6,7 +6,7 @@ The checks were made by testers (models) who wrote none of the code, unless a ro
 
 There are 191 promises: the 186 that a review found in the design and the manual of 7361b0ec, and G24, F43, S21, T20 and U5, which came later. That review's G24, S21 and T20 are G28, S25 and T27 here.
 Where the manual has since added an exception, an older row keeps its stronger words.
-The two latest checks reached 84 of them at AB, and 7 more at AA. They left 100 unchecked. Open bugs touch 71.
+The two latest checks reached 84 of them at AB, and 7 more at AA. They left 100 unchecked. Open bugs touch 74.
 
 - **Latest result** is that of those two checks. "Held" means that no rule for it broke in their records, and most rules test only a part of a promise. So a row can have held, and still be broken by an open bug.
   "Reported broken" gives the finds of testers who tried the fixes at about AB. Those were not tried again here, and may have been fixed since.
@@ -84,7 +84,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
-| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | AB: held. **Reported broken:** 2451 (now a refusal), 2452, 2471 | 201, 245, 352, 438, 2347, 2452 | Broken: 201, 245, 352, 438. Their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
+| F1 | Every stall but a halt ends by itself once its fault does, and then every run ends. | AB: held. **Reported broken:** 2451 (now a refusal), 2452, 2471 (now fixed) | 201, 245, 352, 438, 2347, 2452 | Broken: 201, 245, 352, 438. Their tests: stalls for ever, or until another run ends. 276, 302, 402, 542, 543 and 654 are fixed. Script 97 failed in 2 of 5 tries (H), which is 438. Every run ended in every record. Namespaces fixed 628, by the project's own tests only. No record broke it at R or S |
 | F2 | With a minority of its brokers dead, paused or cut off, a run goes on under another master within seconds. | AB: held | 117, 118, 206, 239 | Broken: 117, 118, 206, 239. Script 239 fails (C): a pause beside a dead broker. Script 117 fails (B, K, and at `a180e18`): two rebooted brokers beside a dead one. Tests 118 (C), a takeover beside a stalled disk, and 206 (D), no broker with room. Held in records (A to N), and scripts 152 and 206 (C). No record broke it at R or S |
 | F3 | With a majority out, a run stalls, shows no step, and names those brokers. | AB: held |  | Held. Records (A to N); chaos (C, D, E). No record broke it at R or S |
 | F4 | After all brokers lose power and return, runs go on with nothing lost. | AB: held | 117 | Held. Records `power` (C, J, M, N); script 85 (A). With only two of three back, runs wait: script 117 fails (B, K). No record broke it at R or S |
@@ -200,8 +200,8 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
 | T1 | A customer sees and changes only its own company's runs, through any broker and any fault. | AB: held |  | Held. Records `endings` (B, M, N), with a second customer. No record broke it at R or S |
-| T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | AB: held. **Reported broken:** 2470, 2473, 2474 |  | Held. Tests 467, 541, 545, 547 and 641. Scripts 76 and 82 pass (B) |
-| T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | AB: held, for brokers' disks. **Reported broken:** 2470 |  | Held. Tests 175 and 252. Searches of brokers' disks, and script 77 (B) |
+| T2 | A model is closed until its owner names the customer; hosts enforce that themselves. | AB: held. **Reported broken:** 2470 (now fixed), 2473 (now fixed), 2474 (now fixed) | 2310, 2311 | Held. Tests 467, 541, 545, 547 and 641. Scripts 76 and 82 pass (B) |
+| T3 | Only published parameters and outputs leave a host; no model description, log or printed text does, even in an error. | AB: held, for brokers' disks. **Reported broken:** 2470 (now fixed) | 2311 | Held. Tests 175 and 252. Searches of brokers' disks, and script 77 (B) |
 | T4 | A supplier gets only the signals wired to its own units, and learns no other supplier's model. | not checked |  | Held in part. Directed (G): the model saw only its wired input, and its host's files had nothing of the other supplier. Not the wire |
 | T5 | Where a supplier's hosts disagree, the strictest policy holds, also while that host is down. | not checked |  | Held. Directed (G): with the strict host down, and after all other nodes restarted |
 | T6 | A changed policy holds within two seconds; runs that it stops go on once it is undone. A file with an error changes nothing. | **Reported broken:** 2454 | 2340, 2454 | Held. Directed (G): a narrowing holds after 1.4 s, and a closing after 0.9 s. At J a refusal outlasted its policy, which is fixed (524) |
@@ -211,9 +211,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T10 | No model is loaded for a run before its audit entry is on the disk. | not checked |  | Held. Directed (G): no load in 15 s while the audit log could not be written |
 | T11 | A malformed or oversized message closes only its own connection. | not checked |  | Held in part. 83, 591 and 660 are fixed. Of the scripts of 88 to 96, not all pass: see [below](#the-scripts) |
 | T12 | A host asks no metadata service and follows no AWS variable unless its file says so; a folder vault is closed to other users. | not checked |  | Held in part. Directed (G): no request reached a mock that twelve AWS variables named. A host with no keys was not run |
-| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss. | **Reported broken:** 2470, 2471, 2473, 2474 |  | Held by its author's tests. `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen`. Since 1601's fix, every supplier's runs do |
+| T13 | Only its supplier's edit or `reopen` opens a closed model or build. A host that is down, emptied, restored or revoked opens nothing, and closes nothing again. Nor does an accepted loss. | **Reported broken:** 2470 (now fixed), 2471 (now fixed), 2473 (now fixed), 2474 (now fixed) | 2310, 2311, 2472 | Held by its author's tests. `tests/broker/directory/test_closings.py`, `sim.closings`, and a tester's fleets, which found 840 and 841. Directed, with an accepted loss and the closing host dead: it stayed closed. 1281 was found and fixed. On a fleet with a dead short-lived host, runs then paused until `reopen`. Since 1601's fix, every supplier's runs do |
 | T14 | A killed host's audit log lacks at most a few seconds of each copy's CPU, and has none twice. | not checked |  | Held. Directed, twice: two kills lost 1.0 and 1.3 s of 16 s, and no copy had two `ended` entries |
-| T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | **Reported broken:** 2475 | 2421 | Broken: 1620. `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation. Held in records `rotate` (Y), in which a rotation excuses nothing |
+| T15 | Replacing the intermediate stops no run and needs no invitation. Once every broker has the new one, an earlier one admits no broker, and no key that was not known. | **Reported broken:** 2475 | 2421, 2475 | Broken: 1620. `tests/trust/test_changing_keys.py`, `tests/wire/trust/test_renewal.py`, and [a fleet of 0.5.0](keys-can-change.md#on-a-fleet). Directed, under load, on fleets and copied `deploy` folders of 0.5.0, with added and restored brokers and revoked members. After a restore of all brokers, one member needed an invitation. Held in records `rotate` (Y), in which a rotation excuses nothing |
 | T16 | Only a model's customers learn why it is not on offer, and only the kind of problem. A supplier can fetch the saved inputs of its own units, and of no others. | not checked |  | Held. `tests/host/models/test_why_not_on_offer_fleet.py`, `tests/host/commands/test_replay_fleet.py`. A tester tried closings, a misspelt policy and another supplier's unit, [on a fleet](checking-reach.md) |
 | T17 | A token for `/v1` does only what its scope and its maker may, and nothing once it has expired or is revoked. An uploaded scenario reads no file of the broker's. | AB: held |  | Held. `tests/web/test_v1.py` and `tests/broker/api/test_tokens.py`. A tester tried scopes, expiry, revocations, a broker that was cut off, and another company's ids, [on a fleet](checking-reach.md) |
 | T18 | A renewal makes a new key. A token ends when its maker is revoked or a loss is accepted. | not checked | 2420 | Held by its author's tests. `tests/wire/trust/test_renewal.py`, `tests/broker/api/test_tokens.py` |
@@ -231,7 +231,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
-| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **Reported broken:** 2451 (now a refusal), 2452, 2473 | 177, 2452 | Broken: 177. Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
+| U1 | Data and runs under way from the previous release survive the upgrade steps; old and new nodes refuse each other and lose nothing. | **Reported broken:** 2451 (now a refusal), 2452, 2473 (now fixed) | 177, 2452 | Broken: 177. Script 177 fails (D): a run under way fails if 0.4.0 stepped its model wrongly. Sound runs under way survived two upgrades of a deployed cluster (H), one after a power cut, and two more (J). Seven loops under way in 0.5.0 survived the upgrade and then a host's death with its bits, one from its snapshot, and their reruns had those bits too |
 | U2 | From 0.6.0, releases work together, and no party is given what it would misread. | not checked |  | Held. `tests/releases/test_rolling.py` against a made-up later release, and `test_schema.py`. Directed: with a field added to 205 types, seven nodes were upgraded under load, by kills and stops, and all rows were right |
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | not checked |  | Held. `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed. Under eight loops, three short-lived hosts ended, four others left, and all brokers rebooted: they served after 2.6 s, and every row was right |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | not checked |  | Held. `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
