@@ -5,5 +5,6 @@
 **Cause.** That fix moved the log into `credentials`, which a fleet removed whole.
 
 **Fix.** It removes only that folder's files. That costs nothing.
+CI then found that such a host could not return, as a fleet knew it by the missing folder. It now looks for the certificate.
 
 **Test.** `test_a_smaller_fleet_keeps_its_former_hosts_log`.

@@ -15,15 +15,17 @@ from convoy.wire.link.route import Route
 from convoy.wire.messages.admin import Invite
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import token_sha256
+from convoy.wire.trust.identity import CERTIFICATE_FILE
 
 REVOKED_FILE = "revoked"  # in such a host's folder, until it has joined again
 _INVITATION_S = 3600
+_OF_A_MEMBER = "host.toml", "broker.toml", f"credentials/{CERTIFICATE_FILE}"
 
 
 def mark(folder: Path) -> None:
     """Call it before the nodes' files are written. A revoked host has a log, but no file or keys."""
     for log in folder.glob(f"nodes/*/{processes.LOG_FILE}"):
-        if not any(log.with_name(name).exists() for name in ("host.toml", "broker.toml", "credentials")):
+        if not any(log.with_name(name).exists() for name in _OF_A_MEMBER):
             log.with_name(REVOKED_FILE).touch()
 
 
