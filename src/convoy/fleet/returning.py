@@ -25,7 +25,7 @@ _OF_A_MEMBER = "host.toml", "broker.toml", f"credentials/{CERTIFICATE_FILE}"
 def mark(folder: Path) -> None:
     """Call it before the nodes' files are written. A revoked host has a log, but no file or keys."""
     for log in folder.glob(f"nodes/*/{processes.LOG_FILE}"):
-        if not any(log.with_name(name).exists() for name in _OF_A_MEMBER):
+        if not any((log.parent / name).exists() for name in _OF_A_MEMBER):
             log.with_name(REVOKED_FILE).touch()
 
 
