@@ -9,10 +9,8 @@ from support.restores import back_up, cut
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
-OPEN = pytest.mark.xfail(strict=True, reason="bug 2540: one stale mark lets a backup's retention delete")
 
-
-@pytest.mark.parametrize("is_one_stale", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("is_one_stale", [False, True])  # bug 2540
 def test_a_restore_that_some_archive_shows_does_not_undo_a_keep(is_one_stale):
     cluster = ArchivingCluster(archives=2)
     batch = batch_of(archived(cluster, [ring()]))

@@ -43,6 +43,17 @@ def test_a_figure_is_held_against_the_range_of_no_wider_element(signal):
     assert (too_far(rules, untuned, near), too_far(rules, untuned, far)) == ([], ["peak"])
 
 
+def test_a_check_of_a_difference_is_not_held_against_its_signals_range():  # bug 2492
+    rules = Rules({"gap": Check(signal="u.state[1]", minus="u.grid[2,1]", max=1)})
+    assert too_far(
+        rules,
+        *(
+            pilot([CheckResult("gap", True, each, None, 0, "u.state[1]", "K", None, 1)])
+            for each in (1e-4, 2e-4)
+        ),
+    ) == ["gap"]
+
+
 def test_a_figure_that_was_infinite_has_moved_too_far_and_widens_no_range():
     rules = Rules(figures={"peak": Figure(signal="u.state[1]", take="max")})
     assert too_far(rules, *(pilot(figures=[FigureResult("peak", each, None)]) for each in (math.inf, 1.0)))

@@ -5,10 +5,8 @@ from fmi.runner.test_purity import _where_runners_can_be_watched  # noqa: F401
 from msgspec.structs import replace
 from support.fmi import take
 
-OPEN = pytest.mark.xfail(strict=True, reason="bug 2541: no image holds MAP_LOCKED, yet the class stays")
 
-
-@pytest.mark.parametrize("flag", ["0", pytest.param("MAP_LOCKED", marks=OPEN)])
+@pytest.mark.parametrize("flag", ["0", "MAP_LOCKED"])  # bug 2541
 def test_a_pure_image_gives_the_rows_of_its_original(model, contained, tmp_path, flag):
     start = f"page = mmap(0, 4096, 3, 0x22 | {flag}, -1, 0); *page = 1;"
     step = "if (u) madvise(page, 4096, MADV_DONTNEED); y = *page;"

@@ -68,6 +68,7 @@ class Access(NamedTuple):
     owned: list[str]  # those of them that may be changed
     trouble: str  # unless that is all
     was_taken_over: bool = False
+    is_contested: bool = False  # some archive's mark is another cluster's, or of a later time
 
 
 class Ownership:
@@ -141,6 +142,7 @@ class Ownership:
             [name for name, right in rights.items() if right not in _TROUBLES],
             "; ".join(troubles),
             any(rights[name] == "owner" and top.term > 1 for name, top in tops.items()),
+            "stranger" in rights.values(),
         )
         return {name: (rights[name], listing) for name, listing in listings.items()}
 

@@ -70,6 +70,7 @@ class Retention:
         if (
             days is None
             or batch.id in directory.kept
+            or self._ownership.access.is_contested
             or not directory.retention_in_force(cluster.logs.overrides)
         ):
             return False

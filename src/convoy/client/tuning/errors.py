@@ -148,7 +148,8 @@ def of_rules(plan: Plan, before: Judgement, after: Judgement, rows: Mapping[str,
         signal = plan.rules.checks[old.name].signal
         is_alike = (old.passed, old.worst is None) == (new.passed, new.worst is None)
         yield Error("verdict", old.name, signal, float(not is_alike))
-        share = _change(old.worst, new.worst, _range(plan, limits[old.name], rows))
+        least_size = 0.0 if plan.rules.checks[old.name].minus else _range(plan, limits[old.name], rows)
+        share = _change(old.worst, new.worst, least_size)
         if old.first_step is not None and new.first_step is not None:
             share = max(share, _change(old.first_step, new.first_step, length(rows)))
         if share:

@@ -48,6 +48,7 @@ _UNSEEN_CODE = (  # it cannot be trapped
     re.compile(rb"\x7b\0\0\0.{0,32}\x0f\x03[\xc0-\xff]", re.DOTALL),  # lsl, of the segment that names a core
 )
 _LIBRARY = re.compile(rb"\x7fELF\x02.{11}\x03\x00\x3e\x00", re.DOTALL)  # shared, and for x86-64
+_PLAIN_FLAGS = 0x32  # of a mapping: MAP_PRIVATE, MAP_FIXED and MAP_ANONYMOUS. No image holds any other
 _SURE_BYTES = 256 << 20  # whether more is granted at once depends on the host's memory
 _FUTEX_WAKE, _FUTEX_COMMAND, _MAP_ANONYMOUS = 1, 0x7F, 0x20
 
@@ -61,6 +62,7 @@ def _filter() -> bytes:
         bpf.on(_TELLING, notify),
         bpf.on(["mmap", "mprotect"], bpf.when(bpf.has_bits(low[2], script.EXECUTE), notify)),
         bpf.on(["mmap"], bpf.from_size(1, _SURE_BYTES), of_a_file),
+        bpf.on(["mmap"], bpf.when(bpf.has_bits(low[3], _PLAIN_FLAGS ^ 0xFFFFFFFF), notify)),
         bpf.on(["mremap"], bpf.from_size(2, _SURE_BYTES)),
         bpf.on(["brk"], bpf.when(bpf.at_least(bpf.TOP_HALVES[0], (script.HEAP_AT >> 32) + 1), notify)),
         bpf.on(["futex"], bpf.unless(bpf.equals(low[1], _FUTEX_WAKE, _FUTEX_COMMAND), notify)),
