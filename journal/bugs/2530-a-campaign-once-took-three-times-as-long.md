@@ -15,9 +15,9 @@ The median run took 13 s, and there was no fault. Workers took 401.7, 393.2 and 
 At 1d793593, 17 batches with `--runs 40` on 6 shared cores took 27.1 to 34.1 s.
 None of these 26 batches had a recovery or a move. A search found no `failed` in the hosts' audit logs, and no warning in the fleets' logs.
 
-**A likely cause: [1440](1440-a-rounded-loop-fell-to-lockstep-pace.md).** In each batch of 7361b0ec, the last run had a loop that averaged only 1.46, 1.41 and 1.32 steps a round trip.
+**A likely cause: a slow loop.** In each batch of 7361b0ec, the last run had a loop that averaged only 1.46, 1.41 and 1.32 steps a round trip.
 It was another case each time. Twice its scouts were off, as they "gained nothing when last tried".
-2,000 steps at 1.41 for each round trip of 62 ms take 88 s, with little CPU. That fits the slow batch of 04a39d2a, but its last run's status was not seen.
+2,000 steps at 1.41 for each round trip of 62 ms take 88 s, with little CPU. That fits the slow batch of 04a39d2a, but its last run's status was not seen. [1440](1440-a-rounded-loop-fell-to-lockstep-pace.md) has like signs, though with scouts on.
 
 **The first guess** was that a worker stood until a limit of 60 s ended it (`HANG_TIMEOUT_S`, or `_SILENT_S` in `host/copy.py`), as 88.7 is 28.7 and 60.
 Nothing else supports that, and nothing rules it out.
