@@ -52,14 +52,14 @@ def main() -> None:
         fleet, archive, file = Fleet(folder, save(example, folder)), folder / "archive", folder / "fleet.toml"
         file.write_text(file.read_text().replace("[brokers]", '[brokers]\narchive = "archive"'))
         with fleet.up(), Client(fleet.profile) as client:
-            archive.rmdir()
+            away = archive.rename(folder / "away")
             kinds = load_scenarios(fleet.scenarios)
             scenarios = [replace(kinds[n % _KINDS], name=f"run-{n}") for n in range(options.runs)]
             runs = client.wait(batch := client.submit(scenarios, cold=True).batch)
             expected = read(client, batch, "the logs")
             batches = [batch, client.rerun(batch).batch] if options.load else [batch]
             cpu_s, began_s = brokers_cpu_s(fleet), time.monotonic()
-            archive.mkdir()
+            away.rename(archive)
             while not any(archive.glob("*/*.zip")):
                 time.sleep(0.02)
             first_s = time.monotonic()

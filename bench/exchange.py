@@ -19,10 +19,12 @@ import numpy as np
 import psutil
 import tomli_w
 import uvloop
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from bench.support import add_program, arguments, machine, scratch_folder
 from convoy.examples.write import make, save
+from convoy.scenario.model.interface import Interface
 from convoy.scenario.model.plan import Group
 from convoy.scenario.read import file
 from convoy.scenario.resolve.resolver import resolve
@@ -30,7 +32,7 @@ from convoy.wire.formats.row_deltas import Changes, pack_rows
 from convoy.wire.link.channel import Link
 from convoy.wire.link.server import listen
 from convoy.wire.messages import stepping as st
-from convoy.wire.messages.hosting import Offer, Pulse
+from convoy.wire.messages.hosting import Interfaces, Offer, OfferHeard, Pulse
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import Identity
 
@@ -102,6 +104,7 @@ class Brokers:
     def __init__(self) -> None:
         self.links: list[Link] = []
         self.offer = Offer([], 1, 0)
+        self.interfaces: list[Interface] = []
         self.copies: dict[str, Copy] = {}
 
     def connected(self, link: Link) -> None:
@@ -113,8 +116,13 @@ class Brokers:
         asyncio.get_running_loop().call_later(Random().uniform(0.95, 1.05), self.pulse, link)
 
     def received(self, link: Link, message: Any) -> None:
+        if isinstance(message, Offer | Interfaces):
+            link.send(OfferHeard([], 1 << 30))
         if isinstance(message, Offer):
             self.offer = message
+            self.interfaces += (each.interface for each in message.models if not each.sent_ahead)
+        elif isinstance(message, Interfaces):
+            self.interfaces += (msgpack.decode(each, type=Interface) for each in message.encoded)
         elif isinstance(message, st.ForCopy):
             self.copies[message.copy].receive(message)
 
@@ -159,7 +167,8 @@ async def measure(folder: Path, options: Any) -> None:
             while host.poll() is None and not (folder / "data/ready").exists():
                 await asyncio.sleep(0.2)
             offered = {each.interface.name: each for each in brokers.offer.models}
-            models = [replace(offered[name].interface, supplier=owner) for owner, name in example.models()]
+            interfaces = {each.name: each for each in brokers.interfaces}
+            models = [replace(interfaces[name], supplier=owner) for owner, name in example.models()]
             dice = Random(options.seed)
             for scenario in scenarios:
                 groups = resolve(scenario, models).groups

@@ -107,14 +107,14 @@ def nights(client, timed):
 
 
 def delete_notes(fleet):
-    for notes in fleet.directory.glob("**/notes"):
+    for notes in fleet.directory.glob("nodes/*/data/notes"):
         shutil.rmtree(notes)
 
 
 def wait_for_notes(fleet):
     """Until the brokers have gone a while without noting another run, as they have by the morning."""
     count = -1
-    while count < (count := len(list(fleet.directory.glob("**/notes/*/*")))):
+    while count < (count := len(list(fleet.directory.glob("nodes/*/data/notes/*/*")))):
         time.sleep(3)
 
 
@@ -184,5 +184,5 @@ def main():
                 nights(client, timed)
             wait_for_notes(fleet)
             morning(fleet, client, timed)
-        stored = sum(file.stat().st_size for file in fleet.directory.glob("**/logs.sqlite"))
+        stored = sum(file.stat().st_size for file in fleet.directory.glob("nodes/*/data/logs.sqlite"))
         print(f"the brokers hold {stored / 1e9:.2f} GB")
