@@ -48,3 +48,10 @@ def test_the_journal_lists_every_page():
     listed = (page for page in journal.glob("**/*.md") if page.parent.name != "bugs")  # those go by number
     pages = {str(page.relative_to(journal)) for page in listed} - {"README.md"}
     assert [page for page in pages if f"({page})" not in index] == []
+
+
+def test_the_readme_lists_every_bug_that_is_expected_to_fail():
+    cells = re.findall(r"(?m)^\| ([\d, ]+) \|", prose(ROOT / "README.md"))
+    texts = (path.read_text() for path in ROOT.glob("tests/**/*.py"))
+    expected = {number for text in texts for number in re.findall(r'reason=f?"bug (\d+)', text)}
+    assert expected and expected <= set(re.findall(r"\d+", " ".join(cells)))
