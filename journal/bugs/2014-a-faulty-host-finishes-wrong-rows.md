@@ -10,6 +10,8 @@
 that is recorded, and for good unless a further replay outvotes it. The same case now fails at the first wrong step, and serves only the right rows before it. The error no longer blames only the model.
 
 **Cost.** A feed-forward night of pure models took 1.8 times its steps' CPU with the switch on, and 2.8 to 3.0 times with it off ([measured](../pure.md#measured)). Costly pure groups hold a second instance throughout.
+Where scouts take most of the CPU it matters less. With all fixes up to 04a39d2a, `python -m bench release night --seed 270109` took 21.6 to 22.4 s, and 139 to 144 CPU seconds in workers.
+7361b0ec took 20.2 to 21.7 s and 128 to 138, on another machine of that kind. Each ran three times.
 
 **Left.** Until a second computation reaches them, such rows are saved and served by `--partial`, and the run fails where a third computation could have mended it. That is [bug 20](020-unrepeated-rows-finished.md).
 
