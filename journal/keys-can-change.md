@@ -19,7 +19,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 | How does the old intermediate end? | Everyone must renew before the operator voids it | A laptop in a drawer would need an invitation. With recorded keys, it comes back by itself. |
 | | It expires after a year | An operator who forgets would stop all companies at once. It lasts as long as the root, and ends by replacement. |
 | How does the new one travel? | Through the cluster, by a request | Then a broker that was broken into gets it too. It travels as the first one did. No peer renews a broker across intermediates either. |
-| Does a renewal void the old key? | Yes | A profile that is copied to a CI server, a read-only secret and a restored backup would all stop working. The old key lasts until its certificate expires. `members` counts the keys. |
+| Does a renewal void the old key? | Yes | A profile that is copied to a CI server, a read-only secret and a restored backup would all stop working. That was [reversed later](bugs/2420-an-old-key-renews-itself.md). |
 | Who signs brokers' certificates? | The root alone | It would have to come out of the safe every year. |
 
 ## Traps
@@ -34,7 +34,7 @@ These were weighed by reasoning. Only the chosen ones were built.
 
 ## What it does not do
 
-Whoever has used a stolen intermediate or key before the replacement has a recorded key, and stays until that name is revoked. Open links stay open. Browsers, the dashboard's tunnel and callers of `/v1` check only the root. Receipts and snapshots that were signed under an earlier intermediate still count, as they guard saved data.
+Whoever has used a stolen intermediate or key before the replacement has a recorded key, and stays until that name is revoked. Open links stay open. Browsers and callers of `/v1` check only the root. Receipts and snapshots that were signed under an earlier intermediate still count, as they guard saved data.
 The root cannot be replaced, and a migrated cluster's has been on its brokers.
 
 ## On a fleet

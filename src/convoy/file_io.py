@@ -1,8 +1,9 @@
 """Writes files so that readers see all of one or none of it, and makes them outlast a loss of power."""
 
 import os
+import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 
@@ -23,6 +24,22 @@ def write_whole(path: Path, data: bytes, durable: bool = True) -> None:
     """For a file with one writer. Its draft always has the same name, so that crashes leave at most one."""
     with replacing(path, draft := path.with_name(f".{path.name}.draft"), durable):
         draft.write_bytes(data)
+
+
+@contextmanager
+def locked(path: Path) -> Iterator[None]:
+    """Waits for any other holder of that file, if its file system has locks."""
+    with path.open("ab") as file:
+        with suppress(OSError):
+            if sys.platform == "win32":
+                import msvcrt
+
+                msvcrt.locking(file.fileno(), msvcrt.LK_LOCK, 1)
+            else:
+                import fcntl
+
+                fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
 def sync_file(path: Path) -> None:

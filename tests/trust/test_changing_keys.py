@@ -111,7 +111,6 @@ def test_a_key_that_is_newer_than_the_backup_outlasts_a_rotation_and_a_restore(l
     assert list_brokers()
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 2475: keys are kept only at a rotation")
 def test_a_key_that_is_newer_than_the_backup_outlasts_a_restore_and_then_a_rotation(lab):
     lab.fmu("m", [Y])
     lab.up(brokers=1)

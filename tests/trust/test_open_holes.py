@@ -20,7 +20,6 @@ from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import Credentials, Identity
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 2420: renewing voids no key")
 def test_a_copy_of_a_replaced_key_cannot_renew_itself(lab):
     def renew():
         with Client(profile) as client:
@@ -46,7 +45,6 @@ def newest(lab):
     return Authority.load(lab.dir / "authority").number
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2421: the dashboard knows only the root")
 @on_uvloop
 async def test_the_dashboard_talks_to_no_broker_of_a_replaced_intermediate(tmp_path):
     keys, profile = Keys(tmp_path), tmp_path / "profile.toml"

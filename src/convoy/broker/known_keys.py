@@ -2,14 +2,17 @@
 
 import asyncio
 import logging
+import time
 
 from convoy.broker.api.members import Membership
-from convoy.broker.directory.kept_list import KeptList
+from convoy.broker.directory.kept_keys import KeptKeys
+from convoy.broker.directory.keys import KeyRecord
 from convoy.broker.directory.state import Directory
 from convoy.errors import Refused
+from convoy.wire.link.renewal import Renewer
 from convoy.wire.trust.identity import ISSUED_FILE, Certificate, Credentials, read_issued
 from convoy.wire.trust.key_files import read
-from convoy.wire.trust.revocation import Key
+from convoy.wire.trust.revocation import Holder, Key
 
 log = logging.getLogger(__name__)
 
@@ -21,23 +24,47 @@ class KnownKeys:
 
     def __init__(self, credentials: Credentials, directory: Directory, membership: Membership) -> None:
         self._credentials, self._directory, self._membership = credentials, directory, membership
-        self.kept = KeptList(credentials.folder / "keys.json", list[Key])
-        self._oldest = 0  # the directory's first intermediate that is not void
+        self.kept = KeptKeys(credentials)
+        self._copied = 0  # of the directory's records
+        membership.recall(list(self.kept.records.in_order))
         self._expect(read_issued(credentials))
 
-    def has(self, key: Key) -> bool:
-        return self._directory.keys.has(key) or key in self.kept.all
+    def serve(self, renewer: Renewer) -> None:
+        renewer.record = renewer.record_replaced = self.note
+        renewer.is_recorded, renewer.has_held, renewer.heir_of = self.has, self.has_held, self.heir_of
 
-    def void_replaced_intermediates(self) -> None:
-        """Keeps their keys first, and gives the directory back those that it has lost."""
+    def note(self, record: KeyRecord) -> None:
+        self.kept.add([record])
+        self._membership.note(record)
+
+    def has(self, key: Key) -> bool:
+        """An enrolment counts as the record of its key, if the broker that certified that left none."""
+        if recorded := self._of(key.company, key.name, key.first_sha256):
+            return key in recorded
+        holders = self._directory.identities.holders_of(key.company, key.name)
+        first_keys = ((each.role, each.key_sha256, each.key_sha256) for each in holders)
+        return (key.role, key.first_sha256, key.sha256) in first_keys
+
+    def has_held(self, holder: Holder, sha256: str) -> bool:
+        return any(
+            (key.role, key.sha256) == (holder.role, sha256) and key.expires_unix_s > time.time()
+            for key in self._of(holder.company, holder.name, holder.key_sha256)
+        )
+
+    def _of(self, company: str, name: str, first_sha256: str) -> list[Key]:
+        keys = self._directory.keys.of(company, name) | self.kept.records.of(company, name)
+        return [key for key in keys if key.first_sha256 == first_sha256]
+
+    def heir_of(self, sha256: str) -> str | None:
+        recorded = self._directory.keys.heirs.get(sha256)
+        return recorded or self.kept.records.heirs.get(sha256, recorded)
+
+    def follow_directory(self) -> None:
+        """Keeps its new records, and voids the intermediates that all brokers have replaced."""
         recorded = self._directory.keys
-        if (oldest := recorded.oldest_intermediate(self._directory.brokers)) > self._oldest:
-            self._oldest = oldest
-            self.kept.add(recorded.certified_before(oldest))
-            for key in self.kept.all:
-                if not recorded.has(key):
-                    self._membership.note(key)
-            self._credentials.void_before(oldest)
+        self.kept.add(recorded.in_order[self._copied :])
+        self._copied = len(recorded.in_order)
+        self._credentials.void_before(recorded.oldest_intermediate(self._directory.brokers))
 
     async def follow_issued(self) -> None:
         """Takes up each `issued.pem` that the operator copies in, for ever."""

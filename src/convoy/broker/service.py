@@ -173,8 +173,7 @@ class Service:
                 self.broker.membership.meet,
             )
             self._server.on_origin = self.broker.meet
-            self._server.renewer.record = self.broker.membership.note
-            self._server.renewer.is_recorded = self._keys.has
+            self._keys.serve(self._server.renewer)
             self._server.renewer.renew_own()
             self.directory_changed(self.broker.cluster.directory)
             if self._config.shared_listen:
@@ -184,7 +183,7 @@ class Service:
             jobs += map(asyncio.create_task, (self._disk.run(), self._tick(), self._stop_on(stop)))
             jobs.append(asyncio.create_task(self._judge.sweep(self.broker.cluster.directory)))
             jobs += map(asyncio.create_task, (self._free_damaged_stores(), self._revocations.retry()))
-            jobs += map(asyncio.create_task, (self._keys.follow_issued(), self._keys.kept.retry()))
+            jobs += map(asyncio.create_task, (self._keys.follow_issued(), self._keys.kept.keep_synced()))
             done, _ = await asyncio.wait(jobs, return_when=asyncio.FIRST_COMPLETED)
             for job in done:
                 job.result()
@@ -245,7 +244,7 @@ class Service:
     def _review_standing(self) -> None:
         assert self._server
         self._server.write_off(self._disk.logs.barred())
-        self._keys.void_replaced_intermediates()
+        self._keys.follow_directory()
         dialers = self._dialers.values()
         self._standing.review(dialer for dialer in dialers if not self.broker.has_dismissed(dialer.name))
         if self._standing.dismissed:

@@ -106,5 +106,5 @@ class Passes:
         if user.identity.role not in PEOPLE:
             raise Denied(f"the dashboard is for customers and operators, not for {user.identity}")
         if self._is_revoked(user) or self._is_revoked(signer):
-            raise Denied("these credentials were revoked")
+            raise Denied("these credentials were revoked, or their key was replaced")
         return claim, user, signer

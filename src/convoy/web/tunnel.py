@@ -17,8 +17,10 @@ from python_socks import ProxyError
 from python_socks.async_.asyncio.v2 import Proxy
 
 from convoy.client.link.profile import Profile
-from convoy.errors import Unavailable
+from convoy.errors import ConvoyError, Unavailable
+from convoy.wire.link.dialer import hear_of_intermediates
 from convoy.wire.link.route import Route, public_tls, split_address
+from convoy.wire.trust.identity import Credentials, Denied, intermediate_number
 
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -36,6 +38,7 @@ class Tunnel:
         self._route = Route(profile.proxy, profile.ca_file)
         self._tls = self._route.tls(ca.public_bytes(Encoding.DER))
         self._public_tls = public_tls()
+        self._credentials = Credentials.load(profile.credentials)
 
     async def find_broker(self, only: str | None = None) -> tuple[str, str]:
         """A broker that answers, which is then the first to be tried: its name, and its `Passes.start`."""
@@ -48,6 +51,10 @@ class Tunnel:
                 http.receive_data(await reader.read())
             match http.next_event(), http.next_event():
                 case h11.Response(status_code=200), h11.Data(data=start):
+                    with contextlib.suppress(ConvoyError):  # a user may run no other command
+                        await hear_of_intermediates(
+                            name, self._addresses[name], self._credentials, self._route
+                        )
                     return name, start.decode("latin-1")
         raise Unavailable(f"{name} at {self._addresses[name]} gives no way to sign in; try another --broker")
 
@@ -69,7 +76,7 @@ class Tunnel:
             try:
                 async with asyncio.timeout(_CONNECT_S * (1 + bool(problems))):
                     stream = await self._open(self._addresses[name])
-            except (OSError, ProxyError) as error:
+            except (OSError, ProxyError, Denied) as error:
                 problems.append(f"{name} at {self._addresses[name]}: {str(error) or 'no answer'}")
             else:
                 self._order.sort(key=name.__ne__)
@@ -78,9 +85,25 @@ class Tunnel:
 
     async def _open(self, address: str) -> Stream:
         try:
-            return await self._open_with(address, self._tls)
+            reader, writer = await self._open_with(address, self._tls)
         except ssl.SSLCertVerificationError:
             return await self._open_with(address, self._public_tls)
+        try:
+            self._check_intermediate(_verified_chain(writer))
+        except Denied:
+            writer.transport.abort()
+            raise
+        return reader, writer
+
+    def _check_intermediate(self, chain: list[bytes]) -> None:
+        """TLS itself takes any that the root has ever signed."""
+        own = self._credentials
+        own.read_oldest()  # which any other command may have raised
+        is_ours = (
+            x509.load_der_x509_certificate(chain[-1]).public_key() == own.ca.public_key()
+        )  # or a proxy's
+        if is_ours and intermediate_number(chain[-2] if len(chain) > 2 else b"", own.ca) < own.oldest:
+            raise Denied("its certificate is from an intermediate that was replaced")
 
     async def _open_with(self, address: str, tls: ssl.SSLContext) -> Stream:
         host, port = split_address(address)
@@ -111,6 +134,12 @@ class Tunnel:
                 far_writer.transport.abort()
                 for way in ways:
                     way.cancel()
+
+
+def _verified_chain(writer: asyncio.StreamWriter) -> list[bytes]:
+    """As DER, with the root last. The call is public only from Python 3.13 on."""
+    chain = writer.get_extra_info("ssl_object")._sslobj.get_verified_chain()
+    return [ssl.PEM_cert_to_DER_cert(each.public_bytes()) for each in chain]
 
 
 async def _pour(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

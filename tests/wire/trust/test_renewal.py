@@ -81,6 +81,8 @@ async def test_a_running_broker_changes_from_the_root_to_an_intermediate_and_ren
 @on_uvloop
 async def test_with_the_first_intermediate_every_ca_pem_gets_a_root_that_allows_it(keys):  # bug 2063
     own, user, ca = keys.issue("broker", "b"), keys.issue("customer", "c"), keys.authority.ca
+    for each in keys.authority, own, user:
+        (each.folder / "ca.pem").chmod(0o644)
     new = keys.authority.rotate()
     for false in b"text", own.certificate.pem, (new.folder / INTERMEDIATE_FILE).read_bytes():
         user.take_twin(false)
@@ -90,6 +92,7 @@ async def test_with_the_first_intermediate_every_ca_pem_gets_a_root_that_allows_
         first, twin = x509.load_pem_x509_certificates((each.folder / "ca.pem").read_bytes())
         assert (first, twin.subject, twin.public_key()) == (ca, ca.subject, ca.public_key())
         assert twin.extensions.get_extension_for_class(x509.BasicConstraints).value.path_length == 1
+        assert (each.folder / "ca.pem").stat().st_mode & 0o777 == 0o644, "bug 2680"
     assert Credentials.load(user.folder).cluster == user.cluster
 
 

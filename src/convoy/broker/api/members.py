@@ -8,12 +8,13 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal
 from convoy.broker.directory import entries
 from convoy.broker.directory.identities import name_is_taken
+from convoy.broker.directory.keys import KeyRecord
 from convoy.capabilities import OURS, Software
 from convoy.errors import Refused, Unavailable
 from convoy.text import quoted, suggestion
 from convoy.wire.messages import admin
 from convoy.wire.trust.identity import Identity, InvitedRole, check_name
-from convoy.wire.trust.revocation import Holder, Key, Revocation
+from convoy.wire.trust.revocation import Holder, Key, Replaced, Revocation
 
 RECORD_S = 0.25
 _ENROLLING_S = 3.5  # a handshake has only a little longer
@@ -34,14 +35,19 @@ class Membership:
         self._versions: dict[tuple[str, str], str] = {}  # by company and name, until they are recorded
         self._recorded_s: dict[tuple[str, str], float] = {}  # when this broker last changed one
         self._dialled: dict[tuple[str, str], Holder] = {}  # by supplier and host, on its newest link
-        self._keys: dict[Key, None] = {}  # in order, until they are recorded
+        self._keys: dict[KeyRecord, None] = {}  # in order, until they are recorded
+        self._recalled: Sequence[KeyRecord] = ()
 
     def expect(self, holders: Iterable[Holder]) -> None:
         """Of credentials that were issued directly."""
         self._unrecorded = dict.fromkeys(holders, False) | self._unrecorded
 
-    def note(self, key: Key) -> None:
+    def note(self, key: KeyRecord) -> None:
         self._keys[key] = None
+
+    def recall(self, kept: Sequence[KeyRecord]) -> None:
+        """Of records that the directory has too, unless it was restored."""
+        self._recalled = kept
 
     def meet(self, holder: Holder, software: Software = OURS) -> None:
         """Of a party that has proven its key. A refusal is not final, as this broker may lag."""
@@ -61,6 +67,9 @@ class Membership:
         for revocation in self.kept:
             if revocation.id not in self._directory.identities.revocation_ids:
                 await self._propose(entries.RevokedAgain(revocation, keeps_closings=True), limit_s)
+        if self._recalled:
+            await self._cluster.directory_log.catch_up()
+            self._keys, self._recalled = dict.fromkeys(self._recalled) | self._keys, ()
         if not all(self._unrecorded.values()):
             await self._cluster.directory_log.catch_up()  # or it could bring back a host that has left
         identities, seen = self._directory.identities, dict(self._unrecorded)
@@ -70,9 +79,11 @@ class Membership:
             each for each in unknown if not (identities.is_revoked(each) or identities.needs_invitation(each))
         ]
         noted = set(self._keys)
-        keys = tuple(key for key in self._keys if not self._directory.keys.has(key))
-        if (versions := self._new_versions()) or new or keys:
-            await self._propose(entries.Met(tuple(new), versions, keys), limit_s)
+        lacking = [each for each in self._keys if not self._directory.keys.has(each)]
+        if (versions := self._new_versions()) or new or lacking:
+            keys = tuple(each for each in lacking if isinstance(each, Key))
+            replaced = tuple(each for each in lacking if isinstance(each, Replaced))
+            await self._propose(entries.Met(tuple(new), versions, keys, replaced), limit_s)
         self._keys = {key: None for key in self._keys if key not in noted}
         for company, name, _ in versions:
             if self._versions.get((company, name)) == self._directory.versions.get((company, name)):

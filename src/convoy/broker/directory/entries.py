@@ -17,7 +17,7 @@ from convoy.wire.messages.access_policy import GenerationId, Statement
 from convoy.wire.messages.requests import Act
 from convoy.wire.messages.seating import SeatChange
 from convoy.wire.trust.identity import Identity, InvitedRole
-from convoy.wire.trust.revocation import Holder, Key, Revocation
+from convoy.wire.trust.revocation import Holder, Key, Replaced, Revocation
 from convoy.wire.trust.tokens import Token
 
 
@@ -240,6 +240,7 @@ class Met(Entry, frozen=True):
     holders: tuple[Holder, ...]
     versions: tuple[tuple[str, str, str], ...] = ()  # a company, a name, and the release that it now runs
     keys: tuple[Key, ...] = ()
+    replaced: tuple[Replaced, ...] = ()
 
 
 class HostLeft(Entry, frozen=True):

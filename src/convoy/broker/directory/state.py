@@ -172,7 +172,7 @@ class Directory(BatchRecords):
             case Met():
                 for holder in entry.holders:
                     self.identities.meet(holder)
-                for held in entry.keys:
+                for held in entry.keys + entry.replaced:
                     self.keys.add(held)
                 self.versions.update({(company, name): each for company, name, each in entry.versions})
             case HostLeft():

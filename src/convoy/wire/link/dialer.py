@@ -233,7 +233,28 @@ async def dial(
         link.on_keys = partial(renewal.follow, credentials)
         link.establish(broker, handler, message_type, SILENCE_LIMIT_S)
 
-    return await greet(name, address, route, Greeter(name, credentials.ca, prove, establish, credentials))
+    while True:
+        held, greeter = credentials.certificate, Greeter(name, credentials.ca, prove, establish, credentials)
+        try:
+            return await greet(name, address, route, greeter)
+        except Denied:
+            credentials.reload()  # another link or program may have replaced the key
+            if credentials.certificate is held:
+                raise
+
+
+async def hear_of_intermediates(name: str, address: str, credentials: Credentials, route: Route) -> None:
+    """Dials only to learn which of them are void. Raises as `dial` does."""
+
+    def prove(statement: bytes) -> Proof:
+        return Proof(credentials.certificate.der, credentials.sign(statement), software=OURS)
+
+    def hear(link: Link, _: Identity, verdict: Welcome | Enrolled) -> None:
+        if isinstance(verdict, Welcome) and verdict.intermediates:
+            renewal.hear(credentials, verdict.intermediates)
+        link.close()
+
+    await greet(name, address, route, Greeter(name, credentials.ca, prove, hear, credentials))
 
 
 class Dialer:

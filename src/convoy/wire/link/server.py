@@ -31,10 +31,13 @@ from convoy.wire.trust import handshake
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.handshake import (
     PROTOCOL,
+    AboutKeys,
     Challenge,
     Enrol,
     Enrolled,
     Refusal,
+    Renew,
+    Taken,
     Welcome,
     WriteOff,
     token_sha256,
@@ -210,10 +213,27 @@ class Server:
         self._meet(certificate.holder, link.software)
         self._links[link] = certificate
         if peer.role != "broker":  # each records its own
-            self.renewer.record(certificate.record())
-        link.on_keys = partial(self.renewer.answer, certificate)
+            self.renewer.note_use(certificate)
+        link.on_keys = partial(self._hear_about_keys, certificate)
         link.send(Welcome(OURS, self.renewer.intermediates))
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
+
+    def _hear_about_keys(self, proven: Certificate, link: Link, message: AboutKeys) -> None:
+        if not isinstance(message, Renew | Taken):
+            return
+        if self.is_void(signer := self.renewer.signer_of(proven, message)):
+            return
+        if signer.identity.role != "broker":
+            self._links[link] = signer
+            self.renewer.note_use(signer)
+        if isinstance(message, Renew):
+            self.renewer.answer(signer, link, message)
+
+    def _close_replaced(self) -> None:
+        """A host has only one link, so its new key takes the place of any copy of the old one."""
+        for link, certificate in list(self._links.items()):
+            if certificate and certificate.identity.role in PEOPLE and self.renewer.is_replaced(certificate):
+                link.close("its key was replaced")
 
     async def enrol(self, request: Enrol, source: str, enforced: frozenset[str]) -> bytes:
         if not (self.renewer.authority and self._redeem):
@@ -233,7 +253,8 @@ class Server:
         return any(revocation.covers(certificate.holder) for revocation in self._revocations)
 
     def is_void(self, certificate: Certificate) -> bool:
-        return self.is_revoked(certificate) or not self.renewer.vouches_for(certificate)
+        has_ended = self.is_revoked(certificate) or self.renewer.is_replaced(certificate)
+        return has_ended or not self.renewer.vouches_for(certificate)
 
     async def _keep_renewing(self) -> None:
         renewer, told, due_s = self.renewer, self.renewer.intermediates, time.monotonic() + _RENEWAL_PERIOD_S
@@ -241,6 +262,7 @@ class Server:
             await asyncio.sleep(min(_LOOK_S, _RENEWAL_PERIOD_S))
             await renewer.read_authority()
             renewer.renew_own()
+            self._close_replaced()
             if told == renewer.intermediates and time.monotonic() < due_s:
                 continue
             told, due_s = renewer.intermediates, time.monotonic() + _RENEWAL_PERIOD_S

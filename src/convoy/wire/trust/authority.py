@@ -23,6 +23,7 @@ from convoy.wire.trust.identity import (
     DAY_S,
     ENROLMENT,
     FIRST_KEY,
+    FORMER_KEY,
     LIFETIME_S,
     Certificate,
     Credentials,
@@ -32,9 +33,10 @@ from convoy.wire.trust.identity import (
     general_name,
     intermediate_number,
     new_key,
+    point_of,
     twin_of,
 )
-from convoy.wire.trust.key_files import read_certificates, read_key, write_key, write_secret
+from convoy.wire.trust.key_files import read_certificates, read_key, rewrite, write_key, write_secret
 from convoy.wire.trust.revocation import Holder, Role
 
 ROOT_KEY_FILE = "ca-key.pem"
@@ -91,9 +93,7 @@ class Authority:
         if not (self.twin or ca.extensions.get_extension_for_class(x509.BasicConstraints).value.path_length):
             period = ca.not_valid_before_utc.timestamp(), ca.not_valid_after_utc.timestamp()
             builder = _able_to_sign(_builder(ca.subject, ca.subject, self._key.public_key(), period), 1)
-            write_secret(
-                self.folder / CA_FILE, ca.public_bytes(Encoding.PEM) + self._sign(builder, Encoding.PEM)
-            )
+            rewrite(self.folder / CA_FILE, ca.public_bytes(Encoding.PEM) + self._sign(builder, Encoding.PEM))
 
     def rotate(self) -> Self:
         """Has the root sign a new intermediate, which takes this one's place in the folder."""
@@ -166,10 +166,14 @@ class Authority:
         enrolment = [holder.token_sha256, *holder.follows]
         return self.certify(identity, key, enrolment=enrolment, enrolled_unix_s=holder.issued_unix_s)
 
-    def renew(self, old: Certificate, key: ec.EllipticCurvePublicKey) -> bytes:
+    def renew(
+        self, old: Certificate, key: ec.EllipticCurvePublicKey, request_signature: bytes = b""
+    ) -> bytes:
         """For the same holder. It is valid whenever the old one is, so a wrong clock takes nothing away."""
-        subject = [part for part in old.x509.subject if part.oid != FIRST_KEY]
+        subject = [part for part in old.x509.subject if part.oid not in (FIRST_KEY, FORMER_KEY)]
         subject.append(x509.NameAttribute(FIRST_KEY, old.holder.key_sha256))
+        if old.identity.role != "broker":  # its keys end with their intermediate, so that its backups work
+            subject.append(x509.NameAttribute(FORMER_KEY, (point_of(old.key) + request_signature).hex()))
         now_s = time.time()
         period = min(now_s - _CLOCK_SLACK_S, old.starts_unix_s), max(now_s + LIFETIME_S, old.expires_unix_s)
         builder = _builder(x509.Name(subject), self.ca.subject, key, period)

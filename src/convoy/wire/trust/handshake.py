@@ -89,6 +89,17 @@ class Renewed(_Step):
     certificate: bytes
 
 
+class Taken(_Step):
+    """A dialler has saved its renewed key, which signs this. The one before is void from now on."""
+
+    certificate: bytes
+    signature: bytes = b""
+
+    @property
+    def statement(self) -> bytes:
+        return b"convoy key taken"
+
+
 class Welcome(_Step):
     """The broker accepts the dialler."""
 
@@ -111,7 +122,7 @@ class Refusal(_Step):
 
 
 FromDialler = Proof | Enrol | WriteOff
-AboutKeys = Intermediates | Renew | Renewed  # at any time after the Welcome
+AboutKeys = Intermediates | Renew | Renewed | Taken  # at any time after the Welcome
 FromBroker = Challenge | Welcome | Enrolled | Refusal
 
 

@@ -19,8 +19,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import NameOID
 
 from convoy.errors import Refused
-from convoy.file_io import sync_folder
-from convoy.wire.trust.key_files import read, read_certificates, read_key, write_key, write_secret
+from convoy.file_io import locked, sync_folder
+from convoy.wire.trust.key_files import read, read_certificates, read_key, rewrite, write_key, write_secret
 from convoy.wire.trust.revocation import Holder, Key
 from convoy.wire.trust.revocation import Role as Role
 from convoy.wire.trust.write_offs import WriteOffs
@@ -32,6 +32,7 @@ KEY_FILE = "key.pem"
 CERTIFICATE_FILE = "certificate.pem"
 CA_FILE = "ca.pem"
 ISSUED_FILE = "issued.pem"  # a broker's: the certificates of those who needed no invitation
+_RENEWAL_LOCK = ".renewal-lock"
 
 DAY_S = 86_400
 LIFETIME_S = 365 * DAY_S
@@ -39,6 +40,10 @@ RENEW_WITHIN_S = 270 * DAY_S  # so a machine that is switched off for nine month
 _NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}")
 ENROLMENT = "urn:convoy:enrolment"  # followed by the token's hash and the revocations' ids, after colons
 FIRST_KEY = NameOID.DN_QUALIFIER  # in a renewed certificate: the hash of the key that its holder is known by
+FORMER_KEY = (
+    NameOID.PSEUDONYM
+)  # likewise, in hex: the key that it replaces, then any signature of its request
+_POINT_BYTES = 33
 _SIGNING = ec.ECDSA(hashes.SHA256())
 _UNSOUND = ValueError, TypeError, KeyError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion
 _FOREIGN = "the certificate was not issued by this cluster's authority"
@@ -135,14 +140,18 @@ class Certificate:
             company, name = subject[NameOID.ORGANIZATION_NAME], subject[NameOID.COMMON_NAME]
             self.identity = msgspec.convert({"role": role, "company": company, "name": name}, Identity)
             issued_unix_s = float(subject[NameOID.SERIAL_NUMBER])  # a renewal keeps it
+            former = bytes.fromhex(subject.get(FORMER_KEY, ""))
         except _UNSOUND as error:
             raise Denied(_FOREIGN) from error
         key = self.x509.public_key()
         assert isinstance(key, ec.EllipticCurvePublicKey), "the authority certifies no other kind"
         self.key = key
         self.der = der
+        self.former_key = from_point(former[:_POINT_BYTES]) if former else None
+        self.request_signature = former[_POINT_BYTES:]  # none if the operator has renewed it
         self.expires_unix_s = self.x509.not_valid_after_utc.timestamp()
         self.starts_unix_s = self.x509.not_valid_before_utc.timestamp()
+        self.recency = self.number, self.expires_unix_s, -self.starts_unix_s  # each renewal raises it
         token, follows = None, []
         for uri in self._other_names():
             if isinstance(uri, x509.UniformResourceIdentifier):
@@ -165,6 +174,14 @@ class Certificate:
         except InvalidSignature:
             raise Denied(f"the proof was not signed with the key of {self.identity}") from None
 
+    def was_asked_for(self, statement: bytes) -> bool:
+        """Whether the key that it replaces has signed that request for it."""
+        with suppress(InvalidSignature):
+            if self.former_key:
+                self.former_key.verify(self.request_signature, statement, _SIGNING)
+                return True
+        return False
+
     def _other_names(self) -> list[x509.GeneralName]:
         lists = [each.value for each in self.x509.extensions]
         return [name for each in lists if isinstance(each, x509.SubjectAlternativeName) for name in each]
@@ -181,6 +198,13 @@ class Certificate:
         is_broker = self.identity.role == "broker"
         advice = "give it the new `authority` folder" if is_broker else "ask the operator for an invitation"
         return f"the certificate of {self.identity} is from an intermediate that was replaced; {advice}"
+
+    def why_replaced(self) -> str:
+        advice = "" if self.holder.token_sha256 else "to run `convoy deploy` again for a new key, or "
+        return (
+            f"the key of {self.identity} was replaced, as another copy of these credentials has renewed it; "
+            f"use that copy, or ask the operator {advice}to revoke the name and invite it again"
+        )
 
     def record(self, has_root: bool = False) -> Key:
         who, keys = self.identity, (self.holder.key_sha256, key_sha256(self.key))
@@ -214,8 +238,7 @@ class Credentials:
         self._next_key: ec.EllipticCurvePrivateKey | None = None
         self.oldest = 0  # the number of the first intermediate that is not known to be void
         self._oldest_path = folder / f"intermediate-{self.cluster}"
-        with suppress(OSError, ValueError):
-            self.oldest = int(self._oldest_path.read_bytes())
+        self.read_oldest()
         if self.certificate.key != key.public_key():
             raise Denied("the certificate belongs to another key")
 
@@ -245,7 +268,7 @@ class Credentials:
         """Adds the root's twin to its file. Where that fails, it is offered again at the next connection."""
         with suppress(OSError, *_UNSOUND):
             if pem and not self.twin and (twin := twin_of(self.ca, x509.load_pem_x509_certificates(pem))):
-                write_secret(self.folder / CA_FILE, self.ca.public_bytes(Encoding.PEM) + twin)
+                rewrite(self.folder / CA_FILE, self.ca.public_bytes(Encoding.PEM) + twin)
                 self.twin = twin
 
     def sign(self, statement: bytes) -> bytes:
@@ -271,11 +294,35 @@ class Credentials:
         if new.holder != old.holder:
             raise Denied(f"the renewed certificate is for {new.identity}")
         lasts = new.starts_unix_s <= old.starts_unix_s and new.expires_unix_s >= old.expires_unix_s
-        if key and new.key == key.public_key() and lasts and new.number >= old.number:
-            self.certificate, self._key, self._next_key = new, key, None
-            write_key(self.folder / KEY_FILE, key, new.pem)  # together, so that no crash parts the two
-            sync_folder(self.folder)
-            write_secret(self.folder / CERTIFICATE_FILE, new.pem)  # from now on only a copy, for other tools
+        if not (key and new.key == key.public_key() and lasts and new.number >= old.number):
+            return
+        if (
+            self.identity.role == "broker"
+        ):  # any other must use no unsaved key, which would void the saved one
+            self._take(new, key)
+        with locked(self.folder / _RENEWAL_LOCK):
+            if not self.reload():
+                write_key(self.folder / KEY_FILE, key, new.pem)  # together, so that no crash parts the two
+                self._take(new, key)
+                sync_folder(self.folder)
+                rewrite(self.folder / CERTIFICATE_FILE, new.pem)  # from now on only a copy, for other tools
+
+    def reload(self) -> bool:
+        """Takes up a later key, if another program has saved one in the folder."""
+        with suppress(Refused):
+            saved = self.load(self.folder)
+            found, own = saved.certificate, self.certificate
+            if found.holder == own.holder and found.recency > own.recency:
+                self._take(found, saved._key)
+                return True
+        return False
+
+    def _take(self, certificate: Certificate, key: ec.EllipticCurvePrivateKey) -> None:
+        self.certificate, self._key, self._next_key = certificate, key, None
+
+    def read_oldest(self) -> None:
+        with suppress(OSError, ValueError):
+            self.oldest = max(self.oldest, int(self._oldest_path.read_bytes()))
 
     def void_before(self, number: int) -> None:
         """Believes no more in brokers whose certificates come from earlier intermediates."""

@@ -1,6 +1,9 @@
 """Reads and writes keys, certificates and other secrets."""
 
+import os
+import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from cryptography import x509
@@ -22,6 +25,17 @@ def write_secret(path: Path, data: bytes) -> None:
     descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
     with replacing(path, Path(draft)), open(descriptor, "wb") as file:
         file.write(data)
+
+
+def rewrite(path: Path, data: bytes) -> None:
+    """Replaces a certificate's file. Whoever could read it still can."""
+    descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
+    with replacing(path, Path(draft)), open(descriptor, "wb") as file:
+        file.write(data)
+        with suppress(OSError):
+            shutil.copymode(path, draft)
+            if os.name == "posix":
+                os.chown(draft, -1, path.stat().st_gid)
 
 
 def write_key(path: Path, key: ec.EllipticCurvePrivateKey, certificates_pem: bytes = b"") -> None:

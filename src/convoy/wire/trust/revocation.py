@@ -32,6 +32,13 @@ class Key(Struct, frozen=True):
     has_root: bool = False  # of a broker: the root's key lies on its machine
 
 
+class Replaced(Struct, frozen=True):
+    """A key is void, as its holder has shown that it has saved the next. It is stored."""
+
+    sha256: str
+    heir_sha256: str  # of all the keys that this one asked for, the only valid one. Empty if it did not ask
+
+
 class Revocation(Struct, frozen=True):
     """Voids all that a party had been given. It is stored.
 
