@@ -14,12 +14,15 @@ Found by a review of 7361b0ec with directed tests. It has two causes.
 
 **Test.** `test_a_run_with_costly_steps_takes_the_place_of_one_core` in `tests/broker/admission/test_admission.py`.
 
-## A queue for seats: open
+## A queue for seats: fixed
 
-**How it shows.** One large batch queues for a model's two seats. A second uses only another model of that supplier, and its waiting runs go a few at a time.
+**How it showed.** One large batch queued for a model's two seats. A second used only another model of that supplier, and its waiting runs went a few at a time.
 
-**Cause.** `Tally.asking` and `Shares.deal` count by supplier, whether a run lacks a place or one model's seat.
+**Cause.** `Tally.asking` and `Shares.deal` counted by supplier, whether a run lacked a place or one model's seat.
 
-**A fix would** count seats by model, in masters, tallies and claims. Leaving out the runs that ask for seats is not enough: the batch that is behind in its share of those seats would lose its turn at admission. It was not tried.
+**Fix.** They count by *need*: a supplier's places, or one model's seats. A run that needs several models' seats counts against those that are short.
+Merely leaving out the runs that ask for seats would not do: the batch that is behind in its share of those seats would lose its turn at admission.
 
-**Test.** `test_a_queue_for_one_models_seats_holds_up_no_batch_of_another_model`, which is expected to fail.
+**Cost.** None was measured.
+
+**Test.** `test_a_queue_for_one_models_seats_holds_up_no_batch_of_another_model`.

@@ -12,6 +12,7 @@ from convoy.master.placement import moves, repinning
 from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.needs import Wait
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
@@ -325,10 +326,10 @@ class Masters:
         if leadership := self._leaderships.get(run_id):
             leadership.comparison = comparison
 
-    def awaited_suppliers(self, run_id: str) -> set[str] | None:
-        """None if it has all its places. Otherwise those at whose hosts it is queued."""
+    def awaited(self, run_id: str) -> Wait | None:
+        """None if it has all its places."""
         if run := self._runs.get(run_id):
-            return run.opening.awaited_suppliers() if run.opening and run.opening.is_queued else None
+            return run.opening.awaited() if run.opening and run.opening.is_queued else None
         return None
 
     def is_initialising(self, run_id: str) -> bool:

@@ -8,6 +8,7 @@ from convoy.master.copies.blame import Deadlocked
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.roster import Roster
 from convoy.master.exact.run import ExactRun, Failure
+from convoy.master.placement.needs import Wait
 from convoy.master.runlog import ExchangeRecord, Place, PlacesRecord
 from convoy.master.starting.reserving import Reserving
 from convoy.master.starting.starter import Starter
@@ -61,10 +62,8 @@ class Opening:
     def wants_admission(self) -> bool:
         return self._reserving.wants_admission
 
-    def awaited_suppliers(self) -> set[str]:
-        """Those that it has asked for seats or a place, and that have not granted them."""
-        pending = self._reserving.pending if self.phase == "reserving" else ()
-        return {slot.marks.group.supplier for slot in pending}.union(self._reserving.asked_seats())
+    def awaited(self) -> Wait:
+        return self._reserving.awaited()
 
     @property
     def outcome(self) -> ExchangeRecord | Literal["placed"] | Failure | None:

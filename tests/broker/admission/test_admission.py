@@ -300,11 +300,14 @@ def test_a_brokers_memory_goes_by_shares_whatever_the_priorities():
 
 
 def test_the_least_use_goes_first_then_priority_in_a_company_then_the_person():
+    def waiting(claim, supplier):
+        return claim._replace(needs=frozenset([supplier]), first_waiting=lambda count, _: [*range(count)])
+
+    def counts(claims):
+        return {batch: len(runs) for batch, runs in shares.deal(claims, {}, 100)}
+
     def order(*claims):
-        queued = [
-            each._replace(asking={"ash": 100}, waiting=500, suppliers=frozenset(["ash"])) for each in claims
-        ]
-        return dict(shares.deal(queued, {}, 100))
+        return counts([waiting(each._replace(asking={"ash": 100}), "ash") for each in claims])
 
     shares = Shares()
     ada, cleo, bob = (
@@ -314,8 +317,7 @@ def test_the_least_use_goes_first_then_priority_in_a_company_then_the_person():
     assert order(ada._replace(priority=1000), bob) == {"bob": 100}
     assert order(ada, cleo) == {"cleo": 100}
     assert order(ada._replace(priority=1), cleo._replace(started=0)) == {"ada": 100, "cleo": 1}
-    elsewhere = ada._replace(waiting=500, suppliers=frozenset(["birch"]))
-    assert dict(shares.deal([elsewhere, bob._replace(asking={"ash": 100})], {}, 100)) == {"ada": 100}
+    assert counts([waiting(ada, "birch"), bob._replace(asking={"ash": 100})]) == {"ada": 100}
 
 
 def test_builds_that_only_a_large_batchs_first_runs_use_stay_pinned_until_those_end():  # bug 2050
@@ -361,27 +363,56 @@ def test_a_run_with_costly_steps_takes_the_place_of_one_core(monkeypatch):  # bu
     assert states(cluster, runs) == {"running": 4, "queued": 2}
 
 
-@open_bug("bug 2058: a queue for one model's seats counts against all its supplier's")
-def test_a_queue_for_one_models_seats_holds_up_no_batch_of_another_model():
-    cluster, free = Cluster(hosts=0), toys.ring(SUPPLIERS, 4000)
-    cluster.start_host("ash-1", toys.interface("ash"), seats=1)
+def with_a_second_model(steps, **limits):
+    cluster, free = Cluster(hosts=0), toys.ring(SUPPLIERS, steps)
+    cluster.start_host("ash-1", toys.interface("ash"), **limits)
     cluster.start_host("ash-2", replace(toys.interface("ash"), name="free"))
     cluster.start_host("birch-1", toys.interface("birch"))
     free.units["u0"] = replace(free.units["u0"], model="ash/free")
     cluster.run(6)
+    return cluster, free
+
+
+def test_a_queue_for_one_models_seats_holds_up_no_batch_of_another_model():  # bug 2058
+    cluster, free = with_a_second_model(4000, seats=1)
     cluster.submit(cases(100, 20))
     runs = cluster.submit([free] * 10)
     cluster.run(15)
     assert states(cluster, runs) == {"running": 10}
 
 
-@open_bug("bug 2202: runs that lack a host fill their batch's queue")
-def test_an_absent_supplier_holds_up_only_those_runs_of_a_batch_that_use_it():
+def test_an_absent_supplier_holds_up_only_those_runs_of_a_batch_that_use_it():  # bug 2202
     cluster = Cluster()
     cut(cluster, ["birch-1"])
     runs = cluster.submit([*cases(10), *[toys.ring(["ash"], 3)] * 5])
     cluster.run(60)
     assert states(cluster, runs[10:]) == {"finished": 5}
+
+
+@pytest.mark.parametrize("lack", ["seat", "host"])
+def test_runs_that_lack_one_model_get_few_logs_and_hold_up_no_others_of_their_batch(lack):  # bug 2202
+    cluster, free = with_a_second_model(3, seats=1)
+    holder = cluster.submit(cases(1, 100_000))
+    cluster.run(3)
+    cut(cluster, ["ash-1"], lack == "host")
+    runs = cluster.submit([each for case in cases(25) for each in (case, free)])
+    cluster.finish(runs[1::2], 60)
+    cluster.run(35)
+    assert len(held(cluster, runs[::2])) <= 9  # the longest queue
+    cut(cluster, ["ash-1"], False)
+    cluster.demand(rq.Cancel(holder[0]))
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
+
+
+def test_a_waiting_run_blames_no_absent_supplier_that_it_does_not_use():  # bug 2202
+    cluster = Cluster(hosts=0)
+    for supplier in SUPPLIERS:
+        cluster.start_host(f"{supplier}-1", toys.interface(supplier), seats=1)
+    cluster.run(6)
+    cut(cluster, ["birch-1"])
+    runs = cluster.submit([toys.ring(["ash"], 100_000), *cases(1)] * 15)
+    cluster.run(15)
+    assert ["birch" in status.notes[0] for status in cluster.status(runs[-2:])] == [False, True]
 
 
 @open_bug("bug 2340: a new run fails as soon as all of a supplier's hosts refuse it")

@@ -6,13 +6,14 @@ Nothing here need outlast a change of master, as the directory decides which mov
 
 from collections import Counter, defaultdict
 from contextlib import suppress
-from itertools import islice
+from functools import partial
 from math import ceil, exp
 
 import msgspec
 from msgspec import Struct
 
 from convoy.broker.admission.shares import Claim, Shares
+from convoy.broker.admission.waiting import Waiting
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Moves, Stage
@@ -21,6 +22,7 @@ from convoy.broker.directory.entries import Admitted
 from convoy.broker.runs import disk_budget
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.errors import Refused, Unavailable
+from convoy.master.placement.needs import Wait
 from convoy.wire.formats.records import Kind
 from convoy.wire.messages.peers import Glance
 from convoy.wire.messages.status import State
@@ -41,7 +43,21 @@ class Tally(Struct, array_like=True):
 
     led: int = 0
     started: int = 0
-    asking: dict[str, int] = {}  # as in `Claim`
+    asking: dict[str, int] = {}  # these three are as in `Claim`
+    held_back: int = 0
+    lacking: dict[str, int] = {}
+
+    def add(self, wait: Wait | None, holds_others: bool) -> None:
+        """Counts a run. One that waits for nothing has started."""
+        self.led += 1
+        if wait is None:
+            self.started += 1
+            return
+        self.held_back += bool(wait.lacking)
+        for need in wait.lacking:
+            self.lacking[need] = self.lacking.get(need, 0) + 1
+        for need in wait.asked if holds_others else ():
+            self.asking[need] = self.asking.get(need, 0) + 1
 
 
 class Sight(Struct, array_like=True):
@@ -78,15 +94,11 @@ async def answer(cluster: Cluster, held: LocalRuns, question: Glance) -> Sight:
         list(dict.fromkeys([*own, *filter(logs.ended, question.opened)])), _LOOKS_A_SLICE, look
     )
     for run in held.room.waiting:
-        sight.tallies.setdefault(run.rpartition("-")[0], Tally()).led += 1
+        wait = Wait(lacking=rest.suppliers) if (rest := held.room.rests.get(run)) else Wait()
+        sight.tallies.setdefault(run.rpartition("-")[0], Tally()).add(wait, False)
     for run, since_s in held.led.items():
         tally = sight.tallies.setdefault(run.rpartition("-")[0], Tally())
-        tally.led += 1
-        if (suppliers := cluster.masters.awaited_suppliers(run)) is None:
-            tally.started += 1
-        elif tasks.now_s - since_s < _ASKING_S:
-            for supplier in suppliers:
-                tally.asking[supplier] = tally.asking.get(supplier, 0) + 1
+        tally.add(cluster.masters.awaited(run), tasks.now_s - since_s < _ASKING_S)
     return sight
 
 
@@ -102,13 +114,19 @@ class Admitter:
         self._unasked: list[str] = []  # open runs whose turn in a `Glance` is yet to come
         self._overrides = 0
         self._queue = 1.0  # times QUEUE_RUNS
+        self._waiting: dict[str, Waiting] = {}  # by batch
 
     async def review(self) -> None:
         cluster, directory, overrides = self._cluster, self._directory, self._cluster.logs.overrides
         # Until an override is settled, a run that seems to wait may have a log somewhere.
         if cluster.directory_log.epoch is None or directory.settled_overrides < overrides:
             return
-        if not (batches := [batch for batch, each in directory.backlogs.items() if not each.is_over]):
+        batches = [batch for batch, each in directory.backlogs.items() if not each.is_over]
+        self._waiting = {
+            batch: self._waiting.get(batch) or Waiting(directory.batches[batch].details.later)
+            for batch in batches
+        }
+        if not batches:
             self._queue, self._reviewed_s = 1.0, cluster.tasks.now_s
             return
         known = self._ended if overrides == self._overrides else {}
@@ -162,11 +180,14 @@ class Admitter:
         """The oldest batch first. Small batches count too, though none of their runs waits here."""
         directory = self._directory
         led, started, asking = Counter[str](), Counter[str](), defaultdict[str, Counter[str]](Counter)
+        held_back, lacking = Counter[str](), defaultdict[str, Counter[str]](Counter)
         for sight in sights:
             for batch_id, tally in sight.tallies.items():
                 led[batch_id] += tally.led
                 started[batch_id] += tally.started
                 asking[batch_id].update(tally.asking)
+                held_back[batch_id] += tally.held_back
+                lacking[batch_id].update(tally.lacking)
         ended = Counter(run.rpartition("-")[0] for run in self._ended if self._is_open(run))
         active = {*asking, *(batch for batch, each in directory.backlogs.items() if each.waiting)}
         claims = []
@@ -176,13 +197,16 @@ class Admitter:
         ):
             who = batch.customer, batch.submitted_by or ""
             claim = Claim(batch.id, *who, batch.priority, started[batch.id], asking[batch.id])
-            if (backlog := directory.backlogs.get(batch.id)) and batch.id not in directory.pauses:
+            backlog, waiting = directory.backlogs.get(batch.id), self._waiting.get(batch.id)
+            if backlog and waiting and batch.id not in directory.pauses:
                 able = len(backlog.live) - ended[batch.id] - self._count_stranded(batch.id)
                 claim = claim._replace(
                     unstarted=max(able - claim.started, 0),
                     coming=max(able - led[batch.id], 0),
-                    waiting=backlog.waiting,
-                    suppliers=frozenset(supplier for supplier, _, _ in batch.details.later.builds),
+                    held_back=held_back[batch.id],
+                    lacking=lacking[batch.id],
+                    needs=waiting.needs,
+                    first_waiting=partial(waiting.first, backlog),
                 )
             claims.append(claim)
         return claims
@@ -205,10 +229,10 @@ class Admitter:
         cluster, directory, placer = self._cluster, self._directory, None
         first_runs = QUEUE_RUNS * len(cluster.peers.willing())
         queue_runs = max(round(first_runs * min(self._queue, _MOST_QUEUE)), ceil(first_runs * _LEAST_QUEUE))
-        for batch_id, count in self._shares.deal(claims, directory.shares, queue_runs):
+        for batch_id, indexes in self._shares.deal(claims, directory.shares, queue_runs):
             batch, placer = directory.batches[batch_id], placer or disk_budget.placer(cluster)
             with suppress(Refused):  # smaller runs of another batch may still fit
-                for index in islice(directory.backlogs[batch_id].at(Stage.WAITING), count):
+                for index in indexes:
                     kind = batch.kind(index)
                     members = placer.place(run_id(batch_id, index), kind.size_bytes, kind.loops)
                     if self._would_work(members):

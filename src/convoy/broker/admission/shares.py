@@ -1,11 +1,12 @@
 """Whose waiting runs are admitted next.
 
 Hosts get a short queue. It is filled by the company that has lately used least for its share, within that by
-priority, and then by the person who has used least. Others who need the same suppliers get what that leaves.
+priority, and then by the person who has used least. Others who have the same needs get what that leaves.
+Each need has a queue of its own (see `placement.needs`). A full one holds back only the runs with that need.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from typing import NamedTuple
 
 from convoy.shares import RecentUse
@@ -22,11 +23,13 @@ class Claim(NamedTuple):
     person: str
     priority: int
     started: int  # of its runs, those that hold places
-    asking: Mapping[str, int]  # by supplier, those that wait for a place there
-    unstarted: int = 0  # those that are admitted, and hold none
+    asking: Mapping[str, int]  # by need, those that are in line for it
+    unstarted: int = 0  # those that are admitted, and hold no places
     coming: int = 0  # of those, the ones that have no master yet to ask for them
-    waiting: int = 0  # those that could be admitted
-    suppliers: frozenset[str] = frozenset()  # that those need
+    held_back: int = 0  # of those too, the ones that lack more than room on hosts
+    lacking: Mapping[str, int] = {}  # by need, how many of these lack it
+    needs: frozenset[str] = frozenset()  # of any of the runs that had to wait for admission
+    first_waiting: Callable[[int, Set[str]], list[int]] = lambda count, without: []  # see `Waiting.first`
 
 
 class Shares:
@@ -42,8 +45,8 @@ class Shares:
 
     def deal(
         self, claims: Iterable[Claim], shares: Mapping[str, float], queue_runs: int
-    ) -> Iterator[tuple[str, int]]:
-        """How many runs each batch may have admitted now. Among equals, the earlier claim goes first."""
+    ) -> Iterator[tuple[str, list[int]]]:
+        """Which runs each batch may have admitted now. Among equals, the earlier claim goes first."""
 
         def rank(claim: Claim) -> tuple[float, int, float]:
             share = shares.get(claim.company, 1.0)
@@ -51,10 +54,14 @@ class Shares:
 
         ahead: Counter[str] = Counter()
         for claim in sorted(claims, key=rank):
-            room = queue_runs - claim.unstarted - max((ahead[each] for each in claim.suppliers), default=0)
-            if 4 * room < queue_runs:
-                room = 0  # so that the directory gets few entries
-            if count := min(max(room, LEAST_RUNS - claim.started - claim.unstarted), claim.waiting):
-                yield claim.batch, count
+            room = queue_runs - max(claim.unstarted - claim.held_back, 0)
+            rooms = {need: room - claim.lacking.get(need, 0) - ahead[need] for need in claim.needs}
+            # A little room counts as none, so that the directory gets few entries.
+            rooms = {need: left for need, left in rooms.items() if 4 * left >= max(queue_runs, 1)}
+            runs = claim.first_waiting(min(rooms.values(), default=0), claim.needs - rooms.keys())
+            if len(runs) < (least := LEAST_RUNS - claim.started - claim.unstarted):
+                runs = claim.first_waiting(least, frozenset())
+            if runs:
+                yield claim.batch, runs
             ahead.update(claim.asking)
-            ahead.update(dict.fromkeys(claim.suppliers, claim.coming + count))
+            ahead.update(dict.fromkeys(claim.needs, claim.coming + len(runs)))

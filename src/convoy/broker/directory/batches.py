@@ -22,6 +22,10 @@ class Slot(Struct, frozen=True, array_like=True):
     memory_bytes: int = 0  # that it takes on its master
     loops: tuple[tuple[str, int], ...] = ()  # see `distances.Loops`
 
+    @property
+    def models(self) -> dict[str, str]:
+        return msgspec.msgpack.decode(self.units, type=dict[str, str])
+
 
 class Later(Struct):
     """The runs of a batch that get their logs only when they are admitted. They follow all its others."""

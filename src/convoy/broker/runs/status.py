@@ -13,8 +13,9 @@ from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Signal
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
-from convoy.broker.directory.batches import Batch
+from convoy.broker.directory.batches import Batch, Slot
 from convoy.broker.directory.state import Directory
+from convoy.master.placement import needs
 from convoy.text import listed
 from convoy.wire.messages.peers import Findings, Survey
 from convoy.wire.messages.requests import PAGE_RUNS, Act
@@ -34,8 +35,7 @@ _decode = msgspec.msgpack.Decoder(RunStatus).decode
 def outline(directory: Directory, run: str) -> RunStatus:
     """A run's status from the directory alone, as if its brokers were out of reach."""
     batch, slot = directory.slot(run)
-    models = msgspec.msgpack.decode(slot.units, type=dict[str, str])
-    units = {unit: UnitStatus(model, recovers_by=None) for unit, model in models.items()}
+    units = {unit: UnitStatus(model, recovers_by=None) for unit, model in slot.models.items()}
     status = RunStatus(run, slot.name, "stalled", None, slot.steps, None, units)
     status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at
     return status
@@ -47,14 +47,15 @@ def is_unopened(directory: Directory, run: str) -> bool:
     return stage < Stage.ADMITTED or (stage is Stage.ADMITTED and not directory.cancellation(run))
 
 
-def waits_for(cluster: Cluster, batch: Batch) -> str:
-    """Why a batch's waiting runs have not been admitted, in a sentence."""
+def waits_for(cluster: Cluster, batch: Batch, slot: Slot | None = None) -> str:
+    """Why a waiting run has not been admitted, in a sentence. By default, the batch's first such run."""
     directory = cluster.directory
     if act := directory.pauses.get(batch.id):
         return pause_note(act, batch.id)
     if directory.settled_overrides < cluster.logs.overrides:
         return "It waits until every broker has said what it holds, after an override."
-    if absent := sorted({name for name, _, _ in batch.details.later.builds if cluster.is_absent(name)}):
+    slot = slot or batch.kind(next(directory.backlogs[batch.id].at(Stage.WAITING)))
+    if absent := list(filter(cluster.is_absent, needs.suppliers(slot.models.values()))):
         return f"It waits for earlier runs of its batch, which lack a host of {listed(absent)}."
     size_bytes = max(kind.size_bytes for kind in batch.details.later.kinds)
     if full := [n for n, b in cluster.peers.beats.items() if b.free_bytes - b.promised_bytes < size_bytes]:
@@ -131,7 +132,7 @@ class Surveyor:
             asked, latest = await self._gather(asked, unopened, found, cancel, brief)
             archived = (run for run in asked if run not in found and self._directory.seal_of(run))
             found |= await self._cluster.archive.statuses(archived, PAGE_BYTES)
-        notes: dict[str, str] = {}  # by batch
+        notes: dict[tuple[str, bytes], str] = {}  # by batch and units
         statuses: list[RunStatus] = []
         size_bytes = done = 0
         for run in asked:
@@ -258,15 +259,16 @@ class Surveyor:
         )
         return status
 
-    def _unopened(self, run: str, notes: dict[str, str]) -> RunStatus:
+    def _unopened(self, run: str, notes: dict[tuple[str, bytes], str]) -> RunStatus:
         status, stage = outline(self._directory, run), self._directory.stage(run)
         status.state, status.saved_step, status.computed_step = "queued", -1, -1
         if stage is Stage.DROPPED and (act := self._directory.cancellation(run)):
             status.state, status.ended_at = "cancelled", act.at
         elif stage is Stage.WAITING:
-            if status.batch not in notes:
-                notes[status.batch] = waits_for(self._cluster, self._directory.batches[status.batch])
-            status.notes = [notes[status.batch]]
+            batch, slot = self._directory.slot(run)
+            if (key := (batch.id, bytes(slot.units))) not in notes:
+                notes[key] = waits_for(self._cluster, batch, slot)
+            status.notes = [notes[key]]
         else:
             members = listed(self._directory.slot(run)[1].members) or "the brokers"
             status.notes = [f"It has been admitted, and waits for {members} to save its job."]

@@ -260,6 +260,10 @@ class Hosts:
     def reachable(self, supplier: str) -> bool:
         return any(host.reachable for host in self.by_supplier[supplier])
 
+    def serving(self, supplier: str) -> list[Host]:
+        """Its hosts that take new groups."""
+        return [host for host in self.by_supplier[supplier] if host.reachable and not host.load.draining]
+
     def offers(self) -> list[Offered]:
         """Each version that a connected host offers, current ones first."""
         offers = {

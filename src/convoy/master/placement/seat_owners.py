@@ -10,6 +10,7 @@ from collections.abc import Callable, Container, Iterable, Mapping
 
 from convoy.master.placement.admission import Rank
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.needs import of_model
 from convoy.master.placement.seat_queue import Held, SeatQueue, Wish
 from convoy.scenario.model.plan import UnitSpec
 from convoy.shares import Owner, RecentUse
@@ -57,7 +58,7 @@ class SeatOwners:
         """The hosts' own seats count as one pool, without those of hosts that would not take the unit now."""
         key = supplier, unit.model, unit.sha256, unit.platform
         if key not in self._quotas:
-            hosts = (h for h in self._hosts.by_supplier[supplier] if h.reachable and not h.load.draining)
+            hosts = self._hosts.serving(supplier)
             limits = [offered.limits for host in hosts if (offered := host.offered(unit))]
             own = [each.host_seats for each in limits]
             seats = [each.seats for each in limits] + [None if None in own else sum(filter(None, own))]
@@ -115,11 +116,15 @@ class SeatOwners:
             return []
         return list(want.seats.counts) if run in self._untold else self.line.short.get(run, [])
 
-    def asked(self, run: str) -> list[str]:
-        """The suppliers whose seats it has yet to get, even if it may prove to lack none."""
+    def asked(self, run: str) -> set[str]:
+        """The models whose seats it has yet to get, as `needs`. If any of them are short, only those."""
         if not (want := self._wants.get(run)) or not want.quotas or run in self.record:
-            return []
-        return self.line.short.get(run, list(want.seats.counts))
+            return set()
+        models = {of_model(supplier, name) for supplier, each in want.seats.counts.items() for name in each}
+        short = {
+            of_model(s, name) for who, s, name in self.line.awaited if who in (None, want.seats.customer)
+        }
+        return models & short or models
 
     def news(self, is_done: Callable[[str], bool], now_s: float) -> SeatNews | None:
         """What to tell the arbiter now. `is_done` says whether a run has no use for seats."""

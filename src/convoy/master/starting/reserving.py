@@ -8,6 +8,7 @@ from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Role
 from convoy.master.exact.run import Failure
+from convoy.master.placement import needs
 from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import Host
 from convoy.master.surroundings import Surroundings
@@ -51,9 +52,19 @@ class Reserving:
         """Each host's reason. It lapses with the offer under which it was given."""
         return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
 
-    def asked_seats(self) -> list[str]:
-        """The suppliers of those that it has yet to get."""
-        return self._around.seats.asked(self._job.id)
+    def awaited(self) -> needs.Wait:
+        seats = self._around.seats.asked(self._job.id)
+        if self.phase == "reserving":
+            return needs.Wait(seats | {slot.marks.group.supplier for slot in self.pending}, seats)
+        homeless = () if seats or self.wants_admission else self.homeless()
+        return needs.Wait(seats, seats.union(*(self._unmet_needs(slot.marks.group) for slot in homeless)))
+
+    def _unmet_needs(self, group: Group) -> set[str]:
+        """Of a group that no host would take. If no one model is to blame, all are."""
+        if not (hosts := self._around.hosts.serving(group.supplier)):
+            return {group.supplier}
+        unoffered = [unit for unit in group.spec.units if not any(host.offered(unit) for host in hosts)]
+        return {needs.of_model(group.supplier, unit.model) for unit in unoffered or group.spec.units}
 
     def waits(self, stalled: bool) -> Iterator[str]:
         lacking = self._around.seats.lacking(self._job.id)
