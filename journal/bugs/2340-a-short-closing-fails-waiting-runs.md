@@ -1,9 +1,19 @@
 # 2340: A short closing fails waiting runs
 
-**Open.** Found by a review of 7361b0ec's documents and journal, as K39. On the fake clock, a host that refused its model for 3 s failed 23 of a batch's 30 runs.
+Found by a review of 7361b0ec's documents and journal, as K39. On the fake clock, a host that refused its model for 3 s failed 23 of a batch's 30 runs.
 
-**Cause.** A new run fails once all of a supplier's hosts refuse it. Each such end makes room for the next waiting run.
+**Cause.** A new run failed once all of a supplier's hosts refused it. Each such end made room for the next waiting run.
 
-**A fix would** let a refused new run wait for some minutes, as a refused licence does. That delays the plain answer to every lasting refusal, and changes what a closing means to suppliers. It was not tried.
+**Fix.** A refused new run gives up its places and seats, shows `stalled` with the host's words, and asks again with each new offer and every 10 s. It fails once that has lasted 5 minutes.
+On each broker, a batch's runs of the same models share that count. Meanwhile the refused runs fill [their model's queue](2202-an-absent-supplier-stops-a-large-batch.md), so no more are admitted.
 
-**Test.** `test_a_short_closing_fails_no_waiting_run` in `tests/broker/admission/test_admission.py` is expected to fail.
+| Not built | Why |
+| --- | --- |
+| Waiting for ever, as runs under way do | A model that is withdrawn for good would leave a batch that never ends. |
+| A count for each run | With a queue of 24, failing 100,000 runs would take two weeks. |
+| A count for each reason | A reason can quote a run's own values, which comes to the same. |
+
+**Cost.** A lasting refusal fails a run 5 minutes later than it did, and a new master counts afresh. Each refused run adds about 30 lines to each host's audit log.
+A model that is closed again within a minute goes on with its earlier count.
+
+**Tests.** `test_a_short_closing_fails_no_waiting_run` and `test_a_lasting_closing_fails_a_whole_batch_after_one_wait` in `tests/broker/admission/test_admission.py`.

@@ -376,6 +376,8 @@ def test_a_run_that_every_host_refuses_fails():
     for name in "ash-0", "ash-1":
         refuse_everything(world.hosts[name])
     log = world.submit(scenario_of("p"))
+    world.run(290)
+    assert states([log]) == ["stalled"]
     world.finish()
     assert log.status().error == "ash refused the run: not today."
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from convoy.master.footprint import MOST_CREDIT_BYTES
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.refusals import Refusals
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.placement.seating import Seating
 from convoy.wire.messages.hosting import Message
@@ -37,3 +38,4 @@ class Surroundings:
     shares: dict[str, float]  # by company; any other has 1
     seating: Seating = field(default_factory=Seating)
     clock: Clock = field(default_factory=Clock)
+    refusals: Refusals = field(default_factory=Refusals)

@@ -16,6 +16,7 @@ from convoy.scenario.model import limits
 from convoy.wire.formats.packed_batch import pack_scenarios
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
+from convoy.wire.messages.hosting import Offer
 from convoy.wire.trust.identity import Identity
 
 COLLEAGUE = Identity("customer", CUSTOMER.company, "cleo")
@@ -415,8 +416,7 @@ def test_a_waiting_run_blames_no_absent_supplier_that_it_does_not_use():  # bug 
     assert ["birch" in status.notes[0] for status in cluster.status(runs[-2:])] == [False, True]
 
 
-@open_bug("bug 2340: a new run fails as soon as all of a supplier's hosts refuse it")
-def test_a_short_closing_fails_no_waiting_run(monkeypatch):
+def test_a_short_closing_fails_no_waiting_run(monkeypatch):  # bug 2340
     cluster = Cluster()
     runs = cluster.submit(cases(30))
     cluster.finish(runs[:2])
@@ -424,6 +424,32 @@ def test_a_short_closing_fails_no_waiting_run(monkeypatch):
         closing.setattr(cluster.hosts["birch-1"], "refusal", lambda *_, **__: "toy is closed to you")
         cluster.run(3)
     assert Counter(status.error for status in cluster.finish(runs)) == {None: 30}
+
+
+def test_a_lasting_closing_fails_a_whole_batch_after_one_wait(monkeypatch):  # bug 2340
+    monkeypatch.setattr("convoy.master.placement.refusals.PATIENCE_S", 20.0)
+    cluster = Cluster()
+    cluster.hosts["birch-1"].refusal = lambda *_, **__: "toy is closed to you"
+    runs, reason = cluster.submit(cases(40)), "birch refused the run: toy is closed to you."
+    cluster.run(15)
+    (first,) = cluster.status(runs[:1])
+    assert (first.state, first.waiting_for) == ("stalled", ["birch"]) and reason in " ".join(first.notes)
+    assert len(held(cluster, runs)) <= 9 and not any(host.agent.copies for host in cluster.hosts.values())
+    assert Counter(status.error for status in cluster.finish(runs, 45)) == {reason: 40}
+
+
+def test_a_refusal_that_overtakes_its_hosts_offer_fails_no_run(monkeypatch):  # bug 2700
+    cluster = Cluster()
+    host, send = cluster.hosts["birch-1"], cluster.hosts["birch-1"].send
+    host.send = lambda to, message: cluster.clock.after(2 * isinstance(message, Offer), send, to, message)
+    with monkeypatch.context() as probing_again:
+        probing_again.setattr(host, "offers", list)
+        probing_again.setattr(host, "refusal", lambda *_, **__: "this host does not offer you toy")
+        host.agent.offer()
+        runs = cluster.submit(cases(1))
+        cluster.run(5)
+    host.agent.offer()
+    assert [status.error for status in cluster.finish(runs)] == [None]
 
 
 @open_bug("bug 2341: a run's members are final before it has any data")

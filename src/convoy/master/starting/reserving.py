@@ -11,6 +11,7 @@ from convoy.master.exact.run import Failure
 from convoy.master.placement import needs
 from convoy.master.placement.drawing import draw
 from convoy.master.placement.host import Host
+from convoy.master.placement.refusals import ASK_AGAIN_S, PATIENCE_S
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.model.plan import Group
 from convoy.text import listed, printable
@@ -37,8 +38,10 @@ class Reserving:
         self.phase: Literal["waiting", "reserving", "placed"] = "waiting"
         self.wants_admission = False  # only its broker's room holds it back
         self.pending = set(roster.slots)
-        self.refusal: Failure | None = None  # once all of a supplier's hosts have refused a new run
-        self.refused: set[Slot] = set()  # of a run under way, until a host takes their request
+        self.refusal: Failure | None = None  # once all of a supplier's hosts have long refused a new run
+        self.refused: set[Slot] = set()  # until a host takes their request
+        self._reasons: dict[Slot, str] = {}  # for some of those, in a sentence
+        self._ask_again_s: dict[Slot, float] = {}  # even if no offer has changed by then
         self._retry_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
@@ -74,6 +77,8 @@ class Reserving:
             short |= bool(slot.working and self._around.seating.is_short(supplier, slot.working.name))
             if short or slot in self._seatless:
                 yield f"{units}: waiting for seats, as {supplier} limits how many instances run at once."
+            if reason := self._reasons.get(slot):
+                yield f"{reason} It fails if that lasts for {PATIENCE_S / 60:.0f} minutes."
         asked = self.pending - self._seatless if self.phase == "reserving" and not lacking else ()
         if (full := sorted({slot.marks.group.supplier for slot in asked if slot.working})) and not stalled:
             yield f"It waits for its turn on the hosts of {listed(full)}."
@@ -87,6 +92,9 @@ class Reserving:
 
     def tick(self) -> None:
         now_s = self._around.clock.now_s
+        for slot in [slot for slot, at_s in self._ask_again_s.items() if now_s >= at_s]:
+            del self._ask_again_s[slot]
+            self._declined[slot].clear()
         copies = [slot.working for slot in self._slots if slot.working]
         if any(not copy.is_connected or not copy.host.reachable for copy in copies) or self._must_yield():
             self.start_over()
@@ -139,14 +147,23 @@ class Reserving:
                 self._roster.release(slot.working)
             self._roster.reserve(slot, host, Role.WORKING, urgent=False)
         elif refusals and not self._under_way and not hosts.may_take_later(slot.marks.group, refusals):
-            reason = printable(next(iter(refusals.values()))[:500]).rstrip(".")
-            sentence = f"{slot.marks.group.supplier} refused the run: {reason}."
-            self.refusal = Failure(0, slot.marks.index, sentence)
+            self._note_refusal(slot, next(iter(refusals.values())))
         else:
             if self._under_way:  # its hosts are asked until they relent
                 self._declined[slot].clear()
                 self.refused.add(slot)
             self.start_over()
+
+    def _note_refusal(self, slot: Slot, reason: str) -> None:
+        """By all its hosts. A model may be closed only briefly, or their new offers may be on the way."""
+        group, now_s = slot.marks.group, self._around.clock.now_s
+        sentence = f"{group.supplier} refused the run: {printable(reason[:500]).rstrip('.')}."
+        if self._around.refusals.is_final(self._job.batch, group, now_s):
+            self.refusal = Failure(0, slot.marks.index, sentence)
+            return
+        self.refused.add(slot)
+        self._reasons[slot], self._ask_again_s[slot] = sentence, now_s + ASK_AGAIN_S
+        self.start_over()
 
     def _draw(self, slot: Slot) -> list[Host]:
         """Only for a first try, and if no host was dealt. It leaves out those that the run has."""
@@ -188,6 +205,7 @@ class Reserving:
         slot = copy.slot
         if isinstance(message, Reserved):
             self.refused.discard(slot)
+            self._reasons.pop(slot, None)
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)
