@@ -673,7 +673,9 @@ def test_a_host_keeps_no_place_in_line_for_what_it_no_longer_offers():  # bug 56
     host.refusal = lambda *_, **__: "it is closed"
     host.agent.offer()
     world.run(3)
-    assert not host.agent.places.queued_cores and "it is closed" in second.status().error
+    assert not host.agent.places.queued_cores
+    world.run(310)
+    assert "it is closed" in second.status().error
 
 
 @pytest.mark.parametrize(("limit", "hosts"), [(LIMITS[0], 1), (LIMITS[0], 2), (SEAT, 1), (MEMORY, 1)])

@@ -470,8 +470,7 @@ def test_a_run_whose_members_die_as_it_is_admitted_goes_to_other_brokers():
     assert [(each.state, each.notes) for each in cluster.status([run])] == [("finished", [])]
 
 
-@open_bug("bug 2342: waiting runs' room is reserved evenly, but a small site holds a copy of every run")
-def test_no_more_waiting_runs_are_accepted_than_the_smallest_site_has_room_for():
+def test_no_more_waiting_runs_are_accepted_than_the_smallest_site_has_room_for():  # bug 2342
     cluster = Cluster(brokers=9, sites="aaaabbbbc")
     cluster["b9"].free_bytes = 50_000_000
     cut(cluster, ["birch-1"])
@@ -479,6 +478,18 @@ def test_no_more_waiting_runs_are_accepted_than_the_smallest_site_has_room_for()
     cluster.submit(cases(100, 10_000))  # 32 MB
     cluster.run(2)
     assert isinstance(cluster.ask(cluster.submission(cases(100, 10_000))), rq.Failure)
+
+
+def test_waiting_runs_reserve_no_room_on_a_full_disk_in_place_of_the_others():  # bug 2342
+    cluster = Cluster(brokers=6)
+    for name, machine in cluster.machines.items():
+        machine.free_bytes = 50_000_000 if name < "b4" else 2_000_000
+    cut(cluster, ["birch-1"])
+    cluster.run(6)
+    cluster.submit(cases(100, 10_000))  # 32 MB
+    cluster.run(2)
+    assert isinstance(cluster.ask(cluster.submission(cases(80, 10_000))), rq.Failure)
+    assert cluster.submit(cases(40, 10_000))
 
 
 @open_bug("bug 2343: each ended log has a head in memory")

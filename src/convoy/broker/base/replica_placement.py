@@ -43,6 +43,7 @@ class Placer:
         self._machines = topology.machines
         self._caught_up = masters.keys() & caught_up
         self._masters = Counter(masters)
+        self._first_masters = masters
         self._fit_to_lead = fit_to_lead
         self._distances = Distances(topology.sites, fit_to_lead)
         self._room_bytes = dict(room_bytes)
@@ -54,10 +55,7 @@ class Placer:
 
     def place(self, run_id: str, size_bytes: int, loops: Loops = ()) -> tuple[str, ...]:
         """The run's replicas. The first is its master: a live broker that is near, and leads few runs."""
-        near, team = self._distances.nearest(loops), self._emptiest_team(run_id)
-        members = self._choose_among(team, run_id, size_bytes, near) if team else []
-        if not members or (near and near.isdisjoint(team)) or not self._is_as_safe(members, size_bytes):
-            members = self._choose_among(self._machines, run_id, size_bytes, near)
+        members = self._members(run_id, size_bytes, loops)
         missing = sorted(name for name in members if name not in self._masters)
         if len(members) - len(missing) < majority(members):
             raise Unavailable(
@@ -67,6 +65,26 @@ class Placer:
         for name in members:
             self._take(name, size_bytes)
         return tuple(members)
+
+    def set_aside(self, lot: str, size_bytes: int) -> None:
+        """Takes room for earlier batches' waiting runs where they would go, even if there is too little."""
+        members = self._members(lot, size_bytes, ())
+        self._masters.update(members[:1])
+        for machine in filter(self._room_bytes.__contains__, (self._machines[name] for name in members)):
+            self._room_bytes[machine] -= size_bytes
+
+    def for_what_is_left(self) -> "Placer":
+        """One that begins with the room that this has left."""
+        return Placer(
+            self._topology, self._first_masters, self._caught_up, self._fit_to_lead, self._room_bytes
+        )
+
+    def _members(self, run_id: str, size_bytes: int, loops: Loops) -> list[str]:
+        near, team = self._distances.nearest(loops), self._emptiest_team(run_id)
+        members = self._choose_among(team, run_id, size_bytes, near) if team else []
+        if not members or (near and near.isdisjoint(team)) or not self._is_as_safe(members, size_bytes):
+            members = self._choose_among(self._machines, run_id, size_bytes, near)
+        return members
 
     def _emptiest_team(self, run_id: str) -> list[str]:
         """By the runs for each broker that is fit to lead, this one included. Empty in a small cluster."""

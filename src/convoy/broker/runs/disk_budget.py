@@ -8,6 +8,8 @@ from convoy.broker.cluster.context import Cluster
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
 
+LUMPS = 500  # in which waiting runs are tried on the disks
+_LUMPS_A_SLICE = 200
 _LOOKUPS_A_SLICE = 500
 _MEASURES_A_SLICE = 200
 _USABLE_SHARE = (
@@ -15,8 +17,8 @@ _USABLE_SHARE = (
 )
 
 
-def placer(cluster: Cluster, waiting_bytes: int = 0) -> Placer:
-    """By the brokers' heartbeats. It leaves room for runs of so many bytes, which may go to any broker."""
+def placer(cluster: Cluster) -> Placer:
+    """By the brokers' heartbeats."""
     topology, peers = cluster.topology(), cluster.peers
     machines = topology.machines
     free_bytes: dict[str, int] = {}
@@ -25,8 +27,7 @@ def placer(cluster: Cluster, waiting_bytes: int = 0) -> Placer:
         if name in machines and beat.state != "disk failed":  # that is placed on last, and counted as down
             # Brokers on one machine are taken to share a disk.
             free_bytes[machines[name]] = max(beat.free_bytes, free_bytes.get(machines[name], 0))
-            share_bytes = waiting_bytes * topology.replicas // len(machines)
-            promised_bytes[machines[name]] += beat.promised_bytes + share_bytes
+            promised_bytes[machines[name]] += beat.promised_bytes
     room_bytes = {each: int(free * _USABLE_SHARE) - promised_bytes[each] for each, free in free_bytes.items()}
     masters = {name: beat.masters for name, beat in peers.willing().items() if name in machines}
     spared = cluster.spared()
@@ -34,9 +35,15 @@ def placer(cluster: Cluster, waiting_bytes: int = 0) -> Placer:
     return Placer(topology, masters, peers.ready(), fit_to_lead or peers.fit_to_lead(), room_bytes)
 
 
-def waiting_bytes(cluster: Cluster) -> int:
-    """What the logs will take of all the runs that have yet to be admitted."""
-    return sum(each.waiting_bytes for each in cluster.directory.backlogs.values())
+async def placer_beside_waiting_runs(cluster: Cluster) -> Placer:
+    """It leaves room for all the runs that have yet to be admitted."""
+    trial, backlogs = placer(cluster), cluster.directory.backlogs.values()
+    count = min(sum(each.waiting for each in backlogs), LUMPS)
+    size_bytes = sum(each.waiting_bytes for each in backlogs)
+    await cluster.tasks.sliced(
+        range(count), _LUMPS_A_SLICE, lambda lump: trial.set_aside(str(lump), size_bytes // count)
+    )
+    return trial.for_what_is_left()
 
 
 class DiskBudget:

@@ -74,7 +74,6 @@ _PARCEL_BYTES = 4 << 20
 _PARCELS_AT_ONCE = 12  # each takes several commits in a row, which are slow on a busy broker
 _LEAST_AT_ONCE, _MOST_AT_ONCE = 8, 512  # of a batch's runs get their logs as it is accepted
 _BUSY_RUNS = 340  # for each broker: with so many unended logs, only the least do
-_LUMPS = 500  # in which the waiting runs are tried on the disks
 _STORING_S = ORPHAN_S / 2
 _PARCEL_S = 15.0
 _NEWS_S = 0.25
@@ -333,7 +332,7 @@ class Submissions:
         await cluster.peers.changed.until(self._all_promises_known, _NEWS_S)
         counts = (beat.counted_batches for beat in cluster.peers.ready().values())
         counted = min([len(cluster.directory.batches), *counts])
-        placer, slots = disk_budget.placer(cluster, disk_budget.waiting_bytes(cluster)), list[Slot]()
+        placer, slots = await disk_budget.placer_beside_waiting_runs(cluster), list[Slot]()
 
         def place(log: tuple[str, Resolved]) -> None:
             name, each = log
@@ -341,11 +340,11 @@ class Submissions:
             slots.append(each.slot(placer.place(name or str(len(slots)), size_bytes, each.loops)))
 
         def try_lump(first: int) -> None:
-            kinds = later.kind_of[first::_LUMPS]
+            kinds = later.kind_of[first :: disk_budget.LUMPS]
             placer.place(str(first), sum(later.kinds[kind].size_bytes for kind in kinds))
 
         await cluster.tasks.sliced(logs, 200, place)
-        await cluster.tasks.sliced(range(min(len(later.names), _LUMPS)), 200, try_lump)
+        await cluster.tasks.sliced(range(min(len(later.names), disk_budget.LUMPS)), 200, try_lump)
         return slots, DiskUse(counted, *placer.use_bytes())
 
     def _all_promises_known(self) -> bool:
