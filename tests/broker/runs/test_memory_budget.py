@@ -172,6 +172,21 @@ def test_every_run_under_way_gets_on_though_no_surviving_broker_has_room_for_it(
     ]
 
 
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_stream_of_small_runs_goes_on_but_does_not_keep_a_large_one_out(is_new):  # bug 2701
+    budget, eighth_bytes = MemoryBudget(), memory_budget.BUDGET_BYTES // 8
+    small = [Claim(True, 0, 0.0, "sweep", n, str(n), eighth_bytes, ("a", "")) for n in range(100)]
+    held = [claim.run for claim in small if budget.ask(claim, 0.0)]
+    assert not budget.ask(Claim(is_new, 0, 1.0, "other", 0, "large", 6 * eighth_bytes, ("b", "")), 1.0)
+    for now_s in range(2, 11):
+        budget.leave(held.pop(0))
+        held += budget.review(lambda run: False, now_s)[1]
+        assert len(set(held) - {"large"}) >= 2
+        if "large" in held:
+            break
+    assert "large" in held
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_any_runs_stay_within_the_budget_and_get_their_turn(seed):
     random, budget, held = Random(seed), MemoryBudget(), set()

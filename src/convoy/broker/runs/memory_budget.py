@@ -2,6 +2,7 @@
 
 Runs get room by shares, and then by rank. One that only waits for hosts or seats gives up its room to a batch
 that has less, so no batch can keep the others out while it does nothing. One that could use no room rests.
+Smaller runs may pass one that does not fit, but only so many that it will fit beside them.
 """
 
 from collections import Counter
@@ -49,6 +50,7 @@ class MemoryBudget:
         self.rests: dict[str, Rest] = {}  # of some of those, which are in no queue
         self._queues: dict[str, list[Claim]] = {}  # a heap for each batch, with some that have left
         self._held: dict[str, tuple[Claim, float]] = {}  # and since when
+        self._kept_out_by: dict[str, list[str]] = {}  # by waiting run: those held when it first did not fit
         self._batch_bytes: Counter[str] = Counter()
         self.shares: Mapping[str, float] = {}  # by company
         self.held_bytes = 0
@@ -105,6 +107,7 @@ class MemoryBudget:
     def leave(self, run: str) -> None:
         self.waiting.pop(run, None)
         self.rests.pop(run, None)
+        self._kept_out_by.pop(run, None)
         if run in self._held:
             claim, _ = self._held.pop(run)
             self.held_bytes -= claim.size_bytes
@@ -119,23 +122,35 @@ class MemoryBudget:
         heads = self._in_turn(sorted(filter(None, map(self._head, list(self._queues)))))
         idle = [claim for claim, since_s in self._held.values() if heads and now_s - since_s >= _PATIENCE_S]
         idle = sorted((claim for claim in idle if is_idle(claim.run)), reverse=True)
-        vain_searches = 0
+        vain_searches, passing_bytes = 0, inf
         for head in heads:
             while claim := self._head(head.batch):
                 victims = self._victims(claim, idle if vain_searches < _MOST_VAIN_SEARCHES else [])
                 if victims is None:
+                    if not vain_searches:
+                        passing_bytes = self._room_to_pass(claim)
                     vain_searches += 1
                     break
+                if claim.is_new and not victims:
+                    if claim.size_bytes > passing_bytes:
+                        break
+                    passing_bytes -= claim.size_bytes
                 for victim in victims:
                     self.leave(victim.run)
                     idle.remove(victim)
                 ousted += victims
-                del self.waiting[claim.run]
+                self.leave(claim.run)
                 self._hold(claim, now_s)
                 granted.append(claim.run)
         for claim in ousted:
             self._queue(claim)
         return [claim.run for claim in ousted], granted
+
+    def _room_to_pass(self, claim: Claim) -> int:
+        """The bytes that would be spare beside it, once the runs have ended that first kept it out."""
+        older = self._kept_out_by.setdefault(claim.run, list(self._held))
+        older_bytes = sum(self._held[run][0].size_bytes for run in older if run in self._held)
+        return older_bytes - self._lacking_bytes(claim)
 
     def _in_turn(self, claims: list[Claim]) -> list[Claim]:
         use = RecentUse(inf)
