@@ -93,7 +93,7 @@ def kill_and_watch(fleet: Fleet, client: Client, ids: list[str], least_s: float)
     show("until their units have caught up", [each.seconds for _, each in rebuilt])
     print(f"the heir's agent took {sum(agent.cpu_times()[:2]) - agent_s:.1f} s of CPU in {now_s:.0f} s")
     floor_s = sum((r.to_step - r.from_step) * (run.units["pack"].step_cost_s or 0) for run, r in rebuilt)
-    restored = sum(each.from_step > 0 for _, each in rebuilt)
+    restored = sum(each.is_restore for _, each in rebuilt)
     print(
         f"{len(rebuilt)} units rebuilt, {restored} from snapshots; their replays took {floor_s:.1f} s of CPU"
     )

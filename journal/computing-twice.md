@@ -13,7 +13,7 @@ Convoy disturbs models too, by forks, pauses and restarts. Such runs finished wi
 | Replay only runs that met a fault | A master cannot know: a short cut leaves no trace, and a random seed needs no fault. |
 | Replay every group after the last row | Simple, and needs no further seat. But a model of 1 ms a step adds 180 s to a run, and a late death still costs a whole replay ([bug 113](bugs/113-late-death-cost-a-whole-replay.md)). |
 | A second copy of every group from the start | Doubles every host's instances and memory, and every licence. Cheap groups gain nothing by it. |
-| **Early for costly groups where that takes no seat, and at the end for the rest** | Chosen. "Costly" is a replay of 10 s or more. A model that might hold a licence also needs [its owner's leave](bugs/242-an-early-copy-took-a-licence.md). |
+| **Early for costly groups where that takes no seat, and at the end for the rest** | Chosen. "Costly" was a replay of 10 s or more, and is [now 1.2 s](comparing-before-saving.md). A model that might hold a licence also needs [its owner's leave](bugs/242-an-early-copy-took-a-licence.md). |
 
 ## What makes two computations independent
 
@@ -57,8 +57,8 @@ has given all its rows again, from the saved inputs. That copy has no scouts, an
 If a model can read the clock, the copy waits for the clock's next second, so that a seed from `time()` differs.
 If its rows differ, a further replay rules out a bad host, and then the run fails. Failed and cancelled runs are not computed again.
 
-A second copy starts **early** if its group takes 10 s of CPU or more, and would leave half its host's memory and half its [seats](../docs/supplier.md#seats). It takes a seat only if it has images, and gives that up to any run that waits. A model that uses files, sockets or programs
-also needs `exact_state` and a second host. An early copy trails the saved step by 64 steps and a second, or more. If the working copy is lost, it stands in, and the run waits for no replay.
+A second copy starts **early** if its group takes [1.2 s of CPU](comparing-before-saving.md) or more, and would leave half its host's memory and half its [seats](../docs/supplier.md#seats). It takes a seat only if it has images, and gives that up to any run that waits. A model that uses files, sockets or programs
+also needs `exact_state` and a second host. An early copy trails the working one by 64 steps and a second, unless the group is pure. Saving waits for it while it is under 2.5 s behind. If the working copy is lost, it stands in, and the run waits for no replay.
 
 Any other starts once the last row is saved, in the working copy's stead. It goes before every queued run, and a draining host runs it if no other can.
 

@@ -14,17 +14,17 @@ that writes to a shared path does so twice.
 
 **Since then.** Rows that a replay disputes are [withheld](../audited-images.md#rows-in-dispute), so a failed run serves none that is known to be wrong.
 
-**Open.** Until the second computation reaches them, wrong rows are saved, and `--partial` serves them. A run that is cancelled before then keeps them. And a host that errs once fails a run that a third computation could have mended.
-`test_a_host_that_errs_for_a_moment_costs_only_time` is expected to fail.
+Rows are also [compared before they are saved](../comparing-before-saving.md), wherever an early second copy keeps up. A bit that is flipped in a real runner for 0.3 s used to fail the run. It now finishes, with all 40,001 rows right.
+That costs `saved_step` about half a second of lag for a pure group, and up to 2.5 s for any other. The tests are in `tests/master/test_early_copies.py`.
 
-**Tried: comparing before saving.** [A sketch](../experiments/compare_before_saving.py) gives every group a second copy from the start, and saves a row only once both have given it, a second apart. On the fake clock, at 60 ms:
+**Open.** Without such a copy, wrong rows are saved until the second computation reaches them, and `--partial` serves them. A run that is cancelled before then keeps them.
+[That cannot be closed](../comparing-before-saving.md#why-the-rest-cannot-be-closed). `test_a_host_that_errs_for_a_moment_costs_only_time` in `tests/master/test_differences.py` is expected to fail.
 
-| | As it is | Comparing first |
+**Tried first: always waiting.** A sketch gave every group a second copy from the start, and saved a row only once both had given it, a second apart. On the fake clock, at 60 ms:
+
+| | Not comparing | Comparing first |
 | --- | --- | --- |
 | A loop in lockstep | 37.9 s | 37.9 s |
 | A chain of nearly three times its credit | 1.9 s | 5.9 s |
 | The longest gap between saves, when the second copy's host dies | 0.6 s | 4.2 s |
 | A model whose seats allow no early copy | 38.0 s | It never saves a step |
-
-The time is bearable. But it doubles every host's instances, and can do nothing where seats, a licence or memory allow only one. There the two computations must follow each other, and the second needs the first's inputs from the log.
-A whole fix would so need rows that are logged but not yet shown as saved, and that can be replaced. A fix for the rest needs a rewind of all stages, where today only one is rewound. Neither is built.

@@ -10,6 +10,10 @@ checks it in turn. Without snapshots the run still saves on at once, but its end
 
 **Since 0.6.0** contained models recover from [images](../runner.md), their second copies too: `test_no_copy_begins_at_step_0_again`.
 
+Groups of 1.2 to 10 s now [get an early copy too](../comparing-before-saving.md).
+
+**Why waiting is the only safe thing** where none has come as far: only a copy from step 0 can show that an impure snapshot's rows are right, and a saved row is never taken back.
+
 **What remains,** for open models. A whole replay is still needed where a model's seats are limited or its hosts are over half full, where it uses files and lacks `exact_state`, where one host had both copies, and when it is
 the second copy's host that dies. A replacement from the first copy's snapshot would not be an independent computation.
 

@@ -4,6 +4,8 @@
 
 **Cause.** An image holds the runner's memory, so it fits only the same program, libraries and instruction sets. Only an early second copy spares such a group its replay.
 
-**Not tried yet.** Keeping the runner's program in the vault beside its images would serve an upgrade of Convoy, as long as its commands stay the same. It would not serve one of libc.
+**Narrowed.** Every group of 1.2 s or more now [has one](../comparing-before-saving.md), where seats and memory allow. A drain never held the run up, as the old copy works while the new one replays.
+
+**Why the rest must replay.** Memory that one program wrote cannot be shown to mean the same to another. Keeping the runner's program in the vault beside its images would serve an upgrade of Convoy, as long as its commands stay the same. It would not serve one of libc, and an upgraded host would go on running the code that the upgrade was to replace.
 
 **Test.** `test_nor_does_it_on_a_host_that_has_been_upgraded` is expected to fail. Its refusal is a stand-in, so it shows only the master's side.

@@ -142,7 +142,7 @@ def recovery(run, unit: str) -> str:
     found = [each for each in run.recoveries if each.unit == unit]
     if not found:
         return UNHARMED if run.state == "finished" else ""
-    how = "image" if found[-1].from_image else "snapshot" if found[-1].from_step else "replay"
+    how = "image" if found[-1].from_image else "snapshot" if found[-1].is_restore else "replay"
     if any(unit in note.partition(":")[0].split(", ") and "unfaithful" in note for note in run.notes):
         how += " after an unfaithful snapshot"
     return f"{how}, {found[-1].seconds:.1f} s"

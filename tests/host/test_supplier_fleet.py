@@ -49,7 +49,7 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
         night.fleet.start("eastwork")
 
         (run,) = night.client.wait(batch)
-        assert run.recoveries[-1].from_step > 0
+        assert run.recoveries[-1].is_restore
         until(lambda: not in_vault("snapshots"))
         fmu.write_bytes(original)
         night.assert_matches_reference([run])

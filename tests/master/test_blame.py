@@ -34,7 +34,7 @@ def test_a_run_is_finished_only_once_a_copy_from_step_0_has_given_every_row(seat
     slow_down_replays(world)
     host.kill()
     world.until(lambda: log.status().recoveries)
-    assert log.status().recoveries[0].from_step > 0
+    assert log.status().recoveries[0].is_restore
     (heir,) = (h for h in world.hosts.values() if h.agent and h.config.supplier == "birch")
     from_zero = set()
     while not log.last(Kind.END):

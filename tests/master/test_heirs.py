@@ -73,7 +73,7 @@ def test_a_replay_from_step_0_starts_again_from_a_snapshot_once_the_vault_is_bac
     world.vault_is_down = False
     world.until(lambda: log.status().recoveries, limit_s=5)
     (recovery,) = log.status().recoveries
-    assert recovery.from_step > 1800
+    assert recovery.is_restore and recovery.from_step > 1800
     check(world, log)
 
 
@@ -84,7 +84,7 @@ def test_a_snapshot_that_is_listed_but_damaged_costs_one_more_start(slow_replays
     starts = world.traffic["Start"]
     home.kill()
     world.until(lambda: log.status().recoveries)
-    assert (world.traffic["Start"] - starts, log.status().recoveries[0].from_step) == (3, 0)  # and its audit
+    assert (world.traffic["Start"] - starts, log.status().recoveries[0].is_restore) == (3, False)  # an audit
     check(world, log)
 
 

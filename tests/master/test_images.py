@@ -97,7 +97,7 @@ def test_an_image_must_come_of_the_logs_inputs(story, monkeypatch, is_pure, is_f
 
     monkeypatch.setattr(toys.ToyGroup, "restore", restore)
     status = story.finish()
-    assert [each.from_step > 0 for each in status.recoveries] == [not is_foreign]
+    assert [each.is_restore for each in status.recoveries] == [not is_foreign]
     assert len(status.moves) == (not is_foreign and not is_pure)  # its audit has taken over
 
 
@@ -226,21 +226,6 @@ def test_an_image_that_no_host_can_use_costs_a_replay_and_later_ones_serve(story
     world.hosts[log.status().units["u1"].host].kill()
     status = story.finish()
     assert [each.from_image for each in status.recoveries] == [False, True] and not status.notes
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 2055: by default each host's vault is its own"
-)
-def test_a_late_death_costs_no_replay_from_step_0_with_the_default_vault(monkeypatch):
-    for name in "store", "fetch", "find":
-        shared = getattr(Host, name)
-        monkeypatch.setattr(
-            Host, name, lambda host, run, *more, call=shared: call(host, host.name + run, *more)
-        )
-    story = Story(monkeypatch, vault="")
-    story.world.hosts[story.log.status().units["u1"].host].kill()
-    story.world.until(lambda: story.log.status().recoveries)
-    assert story.log.status().recoveries[0].from_step > 0
 
 
 @pytest.mark.xfail(

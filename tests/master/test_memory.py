@@ -133,5 +133,7 @@ def test_all_groups_may_reach_the_end_of_a_block_that_an_earlier_master_fed_to_o
     feeder = Feeder(exact, None, Clock(credit_bytes=0))
     copy = Copy("c", "r", Slot(exact.groups[1]), None, Role.WORKING, 0.0, Stream(1, 1, None))
     assert feeder.ceiling < 5000
-    assert feeder.begin_turn(copy, Attached("c", 1, 0, 5000, 0, 0))
+    attached = Attached("c", 1, 0, 5000, 0, 0)
+    assert feeder.fits_log(copy, attached)
+    feeder.begin_turn(copy, attached)
     assert feeder.ceiling == 5000

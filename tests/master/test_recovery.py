@@ -28,7 +28,7 @@ def test_only_a_dead_hosts_units_are_rebuilt(exact_state):
     world.finish()
     assert log.rows() == rows
     (recovery,) = log.status().recoveries
-    assert (recovery.unit, recovery.from_step > 0) == ("u1", exact_state)
+    assert (recovery.unit, recovery.is_restore) == ("u1", exact_state)
     assert 200 <= recovery.to_step < 230 and recovery.seconds < 6
 
 
@@ -93,7 +93,7 @@ def test_a_worker_that_the_kernel_holds_up_gets_ten_times_as_long(monkeypatch, h
     assert (log.rows(), [each.unit for each in log.status().recoveries]) == (rows, rebuilt)
 
 
-def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so():
+def test_a_group_waits_for_a_host_of_its_pinned_platform_and_says_so(late_second_copies):
     world, log, host, rows = running()
     (other,) = (world.hosts[name] for name in ("birch-1", "birch-2") if name != host.name)
     other.interface = replace(other.interface, platform="another")
@@ -140,8 +140,8 @@ def test_a_host_that_returns_after_its_successor_started_gives_up_its_copy():
     host.cut = True
     host.hang_up()
     world.until(lambda: log.status().recoveries)
-    host.cut = False
-    world.until(lambda: not host.agent.copies, limit_s=4)
+    host.cut, old = False, set(host.agent.copies)
+    world.until(lambda: old and old.isdisjoint(host.agent.copies), limit_s=4)
     world.finish()
     assert log.rows() == rows
 
@@ -152,7 +152,7 @@ def test_an_unfaithful_snapshot_falls_back_to_replay():
     host.kill()
     world.finish()
     assert log.rows() == rows
-    assert [recovery.from_step for recovery in log.status().recoveries] == [0]
+    assert [recovery.is_restore for recovery in log.status().recoveries] == [False]
 
 
 def test_a_model_that_does_not_repeat_itself_fails_its_run():

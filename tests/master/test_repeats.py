@@ -83,6 +83,8 @@ def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 71
     suppliers, delay_steps, steps, monkeypatch
 ):
     monkeypatch.setattr(repeats, "_EARLY_FROM_S", 0.0)
+    if len(suppliers) == 1:  # or it would take all its steps before any is saved, and die too late
+        monkeypatch.setattr(repeats, "_PATIENCE_S", 0.0)
     world, scenario = timed_world(), toys.ring(suppliers, steps, delay_steps)
     for host in world.hosts.values():
         host.slice_s = 0.2
@@ -92,7 +94,7 @@ def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 71
     assert world.finish() < 15, "a loop does not wait a second in each round"
     assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
     assert log.status().recoveries and len(world.times_s[1]) == 2, "one computation went on from a snapshot"
-    assert log.status().recoveries[0].from_step or delay_steps > 1  # with slack, the replay is level first
+    assert log.status().recoveries[0].is_restore or delay_steps > 1  # with slack, the replay is level first
     assert not hasty_steps(world)
 
 
@@ -146,7 +148,7 @@ def test_a_first_computation_that_was_disturbed_fails_its_run_and_its_rows_stay(
     assert len(log.rows()) == log.status().saved_step + 1 > step
 
 
-def test_a_second_copy_that_its_host_spoils_is_outvoted():
+def test_a_second_copy_that_its_host_spoils_is_outvoted(late_second_copies):
     world, spoilt = world_of(), []
     log = world.submit(SHORT, scouts=False)
     world.until(lambda: log.status().saved_step > 50)
@@ -177,6 +179,7 @@ def test_a_late_death_costs_the_run_no_wait_for_a_replay_from_step_0(exact_state
     if exact_state:  # the restored copy goes on as the second
         world.finish()
         assert min(world.steps) > 1000 and log.status().recoveries[0].from_step > 1000
+        assert log.status().recoveries[0].is_restore
     else:  # the survivor needs a new second, but does not wait for it
         assert world.steps[0] > 1000 and log.status().recoveries[0].seconds < 5
         world.finish()
@@ -236,7 +239,7 @@ def test_with_one_seat_each_run_hands_its_own_to_its_second_copy():
     assert world.traffic["Declined"] == 0
 
 
-def test_a_suppliers_only_host_finishes_it_while_draining():
+def test_a_suppliers_only_host_finishes_it_while_draining(late_second_copies):
     world = world_of(hosts=1)
     log = world.submit(SHORT, scouts=False)
     world.until(lambda: log.status().saved_step > 10)
@@ -248,7 +251,7 @@ def test_a_suppliers_only_host_finishes_it_while_draining():
     assert world.finish() < 2
 
 
-def test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cancelled():
+def test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cancelled(late_second_copies):
     world = world_of()
     log = world.submit(SHORT, scouts=False)
     world.until(lambda: log.status().saved_step > 10)
@@ -269,7 +272,7 @@ def broken(group):
     return group
 
 
-def test_the_log_is_read_once_for_all_the_groups(monkeypatch):
+def test_the_log_is_read_once_for_all_the_groups(monkeypatch, late_second_copies):
     monkeypatch.setattr("convoy.master.copies.repeats._WINDOW_BYTES", 1000)
     world = world_of()
     log, marks = world.submit(SHORT, scouts=False), []

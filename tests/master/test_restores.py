@@ -70,7 +70,7 @@ class Story:
 
         self._patch(toys.ToyGroup, "restore", restore)
         self.world.until(lambda: self.log.status().recoveries)
-        assert self.log.status().recoveries[0].from_step > 0
+        assert self.log.status().recoveries[0].is_restore
         return host
 
     def finish(self):

@@ -35,7 +35,7 @@ def test_random_graphs_give_the_rows_of_lockstep(seed):
 
 
 @pytest.mark.parametrize("delay_steps", [1, 10])
-def test_a_loop_without_scouts_takes_its_delay_in_steps_each_round_trip(delay_steps):
+def test_a_loop_without_scouts_takes_its_delay_in_steps_each_round_trip(delay_steps, late_second_copies):
     world = world_of()
     log = world.submit(toys.ring(SUPPLIERS, 200 * delay_steps, delay_steps), scouts=False)
     world.finish()

@@ -68,7 +68,7 @@ def test_a_restored_copys_own_warnings_do_not_count():
     world.hosts[log.status().units["u1"].host].kill()
     world.finish()
     status = log.status()
-    assert status.recoveries[0].from_step > 0 and status.warnings == expected(scenario, 400)
+    assert status.recoveries[0].is_restore and status.warnings == expected(scenario, 400)
     assert (
         Warnings(status.units["u1"].warnings, status.units["u1"].first_warning_step) == status.warnings["u1"]
     )

@@ -65,7 +65,7 @@ def test_the_run_finishes_with_the_right_rows_and_the_build_gets_no_more_snapsho
         fleet.kill(host)
         hold.write_text("1")  # so that the audit cannot overtake the restored copy
         (run,) = client.wait(batch)
-        assert (run.state, run.saved_step, run.recoveries[0].from_step > 0) == ("finished", 6000, True)
+        assert (run.state, run.saved_step, run.recoveries[0].is_restore) == ("finished", 6000, True)
         assert client.result(run).table()["c.y"].to_pylist() == list(range(6001))
         assert "a snapshot proved unfaithful" in night.convoy("status", run.id).stdout
         fleet.start(host)

@@ -145,7 +145,8 @@ class Clients:
                 seen = {
                     "hosts": {name: unit.host for name, unit in run.units.items()},
                     "recoveries": [
-                        [r.unit, r.from_step, r.to_step, r.seconds, r.from_image] for r in run.recoveries
+                        [r.unit, r.from_step * r.is_restore, r.to_step, r.seconds, r.from_image]
+                        for r in run.recoveries
                     ],
                     "moves": len(run.moves),
                     "moves from snapshots": sum(r.from_step > 0 for r in run.moves),

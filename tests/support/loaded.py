@@ -237,7 +237,7 @@ class Loaded(stepping.World):
 
         def steps():
             runs = (run for masters in self.masters.by_name.values() for run in masters._runs.values())
-            return {run._log: run.exact.released() for run in runs}
+            return {run._log: run.exact.ready_step for run in runs}
 
         before = steps()
         self.run(span_s)

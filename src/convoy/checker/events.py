@@ -63,6 +63,11 @@ class Rebuild(Struct):
     number: int = 0
     from_image: bool = False
     is_pure: bool = False
+    stood_in: bool = False
+
+    @property
+    def is_restore(self) -> bool:
+        return self.from_step > 0 and not self.stood_in
 
 
 class Loop(Struct, omit_defaults=True):
@@ -104,7 +109,7 @@ class Run(Struct, omit_defaults=True):
         latest = {
             each.unit: each for each in rebuilds if not (each.from_image and each.to_step == self.steps)
         }
-        return {unit for unit, each in latest.items() if each.from_step and not each.is_pure}
+        return {unit for unit, each in latest.items() if each.is_restore and not each.is_pure}
 
     @property
     def is_under_way(self) -> bool:

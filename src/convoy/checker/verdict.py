@@ -113,7 +113,7 @@ def _seen(record: Record) -> dict[str, int]:
         "statuses with scouts at work": sum(any(loop.window_steps for loop in run.loops) for run in shown),
         "rows": sum(fetch.count for fetch in record.all(Rows)),
         "recoveries": len(recoveries),
-        "recoveries from snapshots": sum(recovery.from_step > 0 for recovery in recoveries),
+        "recoveries from snapshots": sum(recovery.is_restore for recovery in recoveries),
         "recoveries and moves from images": sum(
             each.from_image for run in runs for each in (*run.recoveries, *run.moves)
         ),

@@ -208,7 +208,7 @@ class Faults:
         while time.monotonic() < deadline_s and not self.stopping.wait(0.1):
             if runs := [run for run in self.customers.running() if run.restored_units]:
                 run = dice.choice(runs)
-                hosts = [run.units[each.unit].host for each in run.recoveries if each.from_step]
+                hosts = [run.units[each.unit].host for each in run.recoveries if each.is_restore]
                 victim = dice.choice([run.master, *hosts[-1:]])
                 self.outage(dice, seconds, [victim] if victim and victim in self._nodes else [])
                 return

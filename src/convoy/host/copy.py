@@ -140,7 +140,7 @@ class HostedCopy:
         self._builds = {unit.sha256 for unit in place.spec.units}
         self._transcript = None if start.beginning else Transcript(start.care, self._tell)
         self.follow_policy()
-        create = Create(start, place.spec, models, self._restoring, place.run)
+        create = Create(start, place.spec, models, self._restoring, place.run, place.second)
         self._is_pure = self.has_images and all(model.is_pure for model in models)
         is_sampled = self._is_pure and self.has_snapshots and all(each.access.compute_once for each in models)
         self.sample = Sample(place, shell) if is_sampled else None

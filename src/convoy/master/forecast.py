@@ -88,7 +88,7 @@ class Forecast:
         if now_s < self._due_s:
             return
         elapsed_s, self._looked_s = min(now_s, self._due_s + _LATE_S) - self._looked_s, now_s
-        self._trend.extend(elapsed_s, max(exact.released(), 0))  # the saved step moves in jumps
+        self._trend.extend(elapsed_s, max(exact.ready_step, 0))  # the saved step moves in jumps
         self._due_s = now_s + max(_LOOK_S, _LOOK_SHARE * self._trend.span_s)
         lag_s = _shared_lag_s(self._slots) + self._clock.lag_s
         self._lag_s += (lag_s - self._lag_s) * min(elapsed_s / _LAG_MEMORY_S, 1.0)

@@ -127,7 +127,8 @@ class Report:
             result.expected_steps_per_s, result.uncrowded_steps_per_s = self._forecast.paces
             result.is_starting = self._forecast.is_starting
         if self._repeats:
-            result.repeated_step = self._repeats.step
+            shown_step = saver.written_step if end else result.saved_step
+            result.repeated_step = min(self._repeats.step, max(shown_step, 0))
             result.repeating_s = 0.0 if end else round(max(self._repeats.remaining_s(), 0.0), 1)
         if not end:
             result.notes += self._waits(opening, lacking)
@@ -215,7 +216,7 @@ class Report:
 
     def _hold_up(self) -> str:
         exact = self._exact
-        if exact.released() > exact.saved_step:
+        if min(exact.final_step, exact.end_step) > exact.saved_step:
             return "it waits for its brokers' disks"
         # A group that has given all its rows can still owe the replay that confirms or judges them.
         slot = min(

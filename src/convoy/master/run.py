@@ -5,7 +5,7 @@ from functools import partial
 import msgspec
 
 from convoy.master.copies import mishaps
-from convoy.master.copies.blame import Blame, Deadlocked
+from convoy.master.copies.blame import Blame, Deadlocked, Recalled
 from convoy.master.copies.copy import Copy
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.failure import unit_of_cell
@@ -215,9 +215,7 @@ class Run:
         resending = any(slot.working and slot.working.is_resending for slot in self.roster.slots)
         for stage in self.exact.stages:
             if not resending and self.exact.overshoots(stage):
-                if loop := self._dataflow.loops.get(stage):
-                    loop.recall()  # its guesses lie beyond the step that the stage goes back to
-                self._blame.rebuild(stage)
+                self._rebuild(stage)
         try:
             self._dataflow.tick(reviews)
             if reviews or self._saver.due:
@@ -262,6 +260,9 @@ class Run:
                 self._take_other(copy, message)
         except Inconsistent as error:
             self._rewind(error)
+        except Recalled as recalled:
+            for stage in recalled.stages:
+                self._rebuild(stage)
         except Deadlocked:
             self._give_up_places()
         except Unreadable:  # it then sends these rows again
@@ -307,9 +308,13 @@ class Run:
                 loop.take(marks, message)
                 self._dataflow.advance(marks.stage)
             case Attached() if message.turn == stream.turn and not stream.attached:
-                if not self._feeder.begin_turn(copy, message):
+                if not self._feeder.fits_log(copy, message):
                     self._supervisor.drop(copy)
                     return
+                if copy.role is Role.SECOND and message.step > marks.stage.released:
+                    self.roster.park(copy, message)
+                    return
+                self._feeder.begin_turn(copy, message)
                 if (
                     copy.role is Role.AUDIT and message.step > marks.real
                 ):  # it has rows that this master lacks
@@ -326,6 +331,11 @@ class Run:
                 self._repeats.note_granted(copy)
             case Outlook():
                 self._supervisor.note_outlook(copy, message, self._saver.steps_per_s)
+
+    def _rebuild(self, stage: Stage) -> None:
+        if loop := self._dataflow.loops.get(stage):
+            loop.recall()  # its guesses lie beyond the step that the stage goes back to
+        self._blame.rebuild(stage)
 
     def _rewind(self, error: Inconsistent) -> None:
         stage = error.stage
@@ -349,7 +359,7 @@ class Run:
         self._write_places()
         if self._paused:
             return
-        self._saver.write_rows(due)
+        self._saver.write_rows(due, self._repeats.compared_step())
         self.roster.input_sums.write(self._saver.written_step)
         if any(map(self._differences.open, self.roster.slots)):
             return

@@ -63,9 +63,9 @@ class Saver:
         self._unsaved_places.append((index, record.confirmed_step))
         return index
 
-    def write_rows(self, due: bool) -> None:
+    def write_rows(self, due: bool, limit: int) -> None:
         """Append the released rows that fill a record, or all of them if that is due or they are the last."""
-        exact, released = self._exact, self._exact.released()
+        exact, released = self._exact, self._exact.released(limit)
         least = 1 if due or released == exact.end_step else self.record_steps
         while (count := min(released - self.written_step, self.record_steps)) >= least:
             data = exact.sheet.pack(self.written_step + 1, count)

@@ -185,4 +185,6 @@ def test_such_a_group_recovers_from_its_snapshot(lab):
     gate.unlink()
     lab.fleet("start", "s-1")
     assert lab.columns(run) == lab.reference()
-    assert {bool(each["from_step"]) for each in lab.status(run)["recoveries"]} == {True}
+    assert {each["from_step"] > 0 and not each["stood_in"] for each in lab.status(run)["recoveries"]} == {
+        True
+    }

@@ -37,7 +37,7 @@ def test_a_late_death_is_mended_from_an_image_which_is_audited_unless_it_is_pure
     lab.write("6000", "")
     assert lab.columns(run) == lab.reference()
     status = lab.status(run)
-    assert [each["from_step"] > 0 for each in status["recoveries"]] == [True, True]
+    assert [each["from_step"] > 0 and not each["stood_in"] for each in status["recoveries"]] == [True, True]
     assert [each["is_pure"] for each in status["recoveries"]] == [step == PURE] * 2
     assert [each["from_step"] for each in status["moves"]] == ([] if step == PURE else [0, 0])  # the audit
 

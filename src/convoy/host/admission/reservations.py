@@ -120,8 +120,13 @@ class Places:
 
     def tick(self, elapsed_s: float, is_short_of_cpu: bool) -> bool:
         """True if a `review` is due."""
-        self.starts.tick(elapsed_s, is_short_of_cpu, self.started.groups - len(self.idle))
+        self.starts.tick(elapsed_s, is_short_of_cpu, self._at_work().total())
         return bool(self._queue)
+
+    def _at_work(self) -> Counter[Account]:
+        """Early second copies come unpaced. If they counted, each run's end would let two others in."""
+        places = self.started.places.values()
+        return Counter(account_of(each) for each in places if not (each.is_early or each.copy in self.idle))
 
     def enqueue(self, place: Reserve) -> None:
         insort(self._queue, place, key=lambda queued: queued.rank)
@@ -198,7 +203,7 @@ class Places:
         answered = [self._waiting[copy] for copy in self._told]
         held, let_in = Counter(map(account_of, answered)), {p.run for p in answered if self._is_granted(p)}
         self.starts.has_backlog = self._has_backlog(cores)
-        at_work = copies - idle
+        at_work = self._at_work()
         first_runs: dict[Account | None, str] = {}  # by account, and of all
         waiting: dict[Account, int] = {}  # those whose later places must wait, with that one's priority
         paced: set[Account] = set()

@@ -37,6 +37,7 @@ class Create(Message):
     models: list[Model]
     restores: bool  # its turn begins only after a Restore
     run: str = ""
+    is_second: bool = False
     is_bare: bool = False  # an image follows, so no model is loaded or initialised
     sample_path: str = ""  # for the image at which its stretch begins, if it is pure then
 

@@ -67,6 +67,7 @@ class Stepper:
         self._queue: deque[Inputs | Guess] = deque()
         self._rounds: Rounds | None = None  # once it has had a guess
         self._restored_step, self._has_images = 0, False
+        self._is_second, self._worked_step = create.is_second, 0
         self._snapshot_step, self._created_s = create.start.snapshot_step, cpu_s()
         self._input_sum, self._logs_sum = 0, create.start.input_sum
         self._tells_sum = self._is_held = False
@@ -177,6 +178,9 @@ class Stepper:
     def receive(self, message: ToWorker) -> None:
         match message:
             case Attach():
+                if not self._is_second:
+                    self._worked_step = self._outputs.end - 1
+                self._is_second = message.second
                 self._inputs.keep(message.saved_step + 1)
                 self._outputs.keep(message.saved_step + 1)
                 self._begin_turn(message.turn, message.held_step)
@@ -213,7 +217,7 @@ class Stepper:
         self._queue.clear()
         first, end = self._outputs.first, self._outputs.end
         window_steps = self._rounds.windows.window_steps if self._rounds else 0
-        origin = self._has_images, not self.group.purity_problem
+        origin = self._has_images, not self.group.purity_problem, self._worked_step
         self._send(Attached(self._copy, turn, first - 1, end - 1, self._restored_step, window_steps, *origin))
         most = _RESEND_BYTES // max(self._spec.output_cells * CELL_BYTES, 1) + 1
         while first < end:

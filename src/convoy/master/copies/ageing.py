@@ -6,10 +6,11 @@ AGE_S = 1.05
 
 
 class Ageing:
-    """When a run's latest steps were saved, or a group's were first given."""
+    """When a run's latest steps were released, or a group's were first given."""
 
-    def __init__(self) -> None:
-        self.step = 0  # the last that was noted over a second ago
+    def __init__(self, age_s: float = AGE_S) -> None:
+        self.step = 0  # the last that was noted so long ago
+        self._age_s = age_s
         self._younger: deque[tuple[float, int]] = deque()
 
     def note(self, step: int, now_s: float) -> None:
@@ -19,5 +20,5 @@ class Ageing:
         self.step = min(self.step, step)
         if step > (self._younger[-1][1] if self._younger else self.step):
             self._younger.append((now_s, step))
-        while self._younger and self._younger[0][0] <= now_s - AGE_S:
+        while self._younger and self._younger[0][0] <= now_s - self._age_s:
             self.step = self._younger.popleft()[1]

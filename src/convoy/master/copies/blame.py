@@ -25,6 +25,13 @@ class Deadlocked(Exception):
     """The run must give up all its places, and queue for them again."""
 
 
+class Recalled(Exception):
+    """These stages must be rebuilt, as rows that they had released were taken back."""
+
+    def __init__(self, stages: list[Stage]) -> None:
+        self.stages = stages
+
+
 class Blame:
     """Decides whose fault it is when a copy goes wrong: its host's, its snapshot's or its model's."""
 
@@ -41,6 +48,7 @@ class Blame:
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
         self._rewinds: Counter[Stage] = Counter()
+        self._recalled: set[Stage] = set()
 
     def note_repeated(self, copy: Copy, steps_per_s: float) -> None:
         """The copy has begun a turn, or has given more of its group's rows again."""
@@ -103,6 +111,8 @@ class Blame:
                 supervisor.drop(copy)
             case Action.RECHECK | Action.REWIND if copy.moved:
                 self._repeats.note_unlike(copy)
+            case Action.RECHECK if self._may_recall(slot, mishap):
+                raise Recalled(self._recall(copy, mishap))
             case Action.RECHECK:
                 self._recheck(copy, mishap)
             case Action.REWIND:
@@ -112,6 +122,23 @@ class Blame:
                 self._fail(slot, mishap)
             case Action.STRIKE:
                 self._strike(copy, mishap)
+
+    def _may_recall(self, slot: Slot, mishap: Mishap) -> bool:
+        """Only once, or a model that draws its rows by chance would get try after try to repeat them."""
+        is_unsaved = max(self._exact.final_step, 0) < mishap.step <= self._exact.end_step
+        is_first = slot.marks.stage not in self._recalled
+        return mishap.event is Event.DIFFERED and bool(mishap.row) and is_unsaved and is_first
+
+    def _recall(self, copy: Copy, mishap: Mishap) -> list[Stage]:
+        stage = copy.slot.marks.stage
+        self._recalled.add(stage)
+        stages = stage.reach
+        for slot in self._roster.slots:
+            if slot.marks.stage in stages:
+                self._differences.forget_from(slot, mishap.step)
+        self._note_contradiction(copy, mishap)
+        self._exact.recall(stage, mishap.step)
+        return stages
 
     def _recheck(self, copy: Copy, mishap: Mishap) -> None:
         slot, marks, differences = copy.slot, copy.slot.marks, self._differences
@@ -148,7 +175,7 @@ class Blame:
             exact.check(marks)
             rows = fingerprint(exact.sheet.rows[marks.index].get(step, 1)), fingerprint(mishap.row)
             difference = self._differences.note(copy, step, step, mishap.unit)
-            difference.rivals = Rivals(*rows, restored, final_inputs=marks.stage.released == step - 1)
+            difference.rivals = Rivals(*rows, restored, final_inputs=marks.stage.released >= step - 1)
 
     def _fail(self, slot: Slot, mishap: Mishap) -> None:
         described = failure.describe(slot.marks, mishap)

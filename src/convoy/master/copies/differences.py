@@ -51,6 +51,13 @@ class Differences:
             if each.unit is None and each.last_step > slot.marks.real:
                 self.close(each, "moot")
 
+    def forget_from(self, slot: Slot, step: int) -> None:
+        """Those rows have been recalled, and may get other inputs."""
+        for each in self.open(slot):
+            if each.last_step >= step:
+                self._all.remove(each)
+                self.changed = True
+
     def judge(self, copy: Copy) -> Iterator[Difference]:
         """Gives a verdict to those that this copy from step 0 has got past."""
         for each in self.open(copy.slot):

@@ -49,16 +49,18 @@ class Feeder:
         self._ceiling = max(self._ceiling, self._exact.saved_step + self._steps_in(self._clock.credit_bytes))
         return min(self._exact.end_step, self._ceiling)
 
-    def begin_turn(self, copy: Copy, attached: Attached) -> bool:
+    def fits_log(self, copy: Copy, attached: Attached) -> bool:
         """False if the copy is ahead of the log, as it can be after an operator's override."""
-        exact, marks, stream = self._exact, copy.slot.marks, copy.stream
+        exact, marks = self._exact, copy.slot.marks
         # No master has fed it further.
         reach = min(exact.plan.steps, exact.saved_step + self._steps_in(MOST_CREDIT_BYTES))
         if not 0 <= attached.kept_step <= min(marks.real, attached.step) or attached.step > reach:
             return False
-        second = copy.role is Role.SECOND
-        if second and attached.step > exact.saved_step:  # it was working under an earlier master
-            return False
+        # A second copy may have stood in under an earlier master.
+        return copy.role is not Role.SECOND or attached.worked_step <= max(exact.saved_step, 0)
+
+    def begin_turn(self, copy: Copy, attached: Attached) -> None:
+        exact, marks, stream, second = self._exact, copy.slot.marks, copy.stream, copy.role is Role.SECOND
         copy.restored_step, stream.taken = attached.restored_step, attached.step
         copy.from_image, copy.is_pure = attached.from_image, attached.is_pure
         self._ceiling = max(self._ceiling, attached.step)
@@ -68,7 +70,6 @@ class Feeder:
         if not copy.from_snapshot:
             exact.confirm(marks, stream.done)  # it forgets a row only after a master has compared it
         self._note_repeated(copy)
-        return True
 
     def _note_repeated(self, copy: Copy) -> None:
         if copy.repeats and (copy.role is Role.SECOND or not copy.from_snapshot):

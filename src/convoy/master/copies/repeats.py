@@ -1,9 +1,9 @@
-"""Has every group computed a second time, from the saved inputs, before its run may finish.
+"""Has every group computed a second time, from the same inputs, before its run may finish.
 
 No probe can show that a model repeats itself, and no master can know that nothing disturbed it. So a second
-copy, which has no scouts and no image of the first, must give each row again. It starts once the last row is
-saved. A group that would take long then gets its second copy early, where there is room. That one trails the
-saved step, and stands in if the working copy is lost. See journal/computing-twice.md.
+copy, which has no scouts and no image of the first, must give each row again. Where there is room it starts
+early, follows closely, is compared before rows are saved, and stands in if the working copy is lost. A group
+that has no room, or next to no cost, gets it once the last row is saved. See journal/computing-twice.md.
 
 If no host has a group's platforms by the last row, its second copy may have other ones. Equal rows confirm
 the run all the same, and other rows count only against those platforms.
@@ -20,11 +20,12 @@ from convoy.master.copies.feeder import Feeder
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Event, Role
+from convoy.master.exact.marks import UNLIMITED
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.placement import repinning
 from convoy.master.placement.drawing import draw
-from convoy.master.placement.host import DEAD_S, UNREACHABLE_S, Host
+from convoy.master.placement.host import DEAD_S, SUSPECT_S, UNREACHABLE_S, Host
 from convoy.master.runlog import ExchangeRecord, RunLog
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.model.interface import CELL_BYTES
@@ -32,12 +33,15 @@ from convoy.scenario.model.plan import Group
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import Start
 
-_EARLY_FROM_S = 10.0  # a group whose replay takes less waits for the last row
+_EARLY_FROM_S = SUSPECT_S  # a group that replays sooner than a death is noticed waits for the last row
+_TIMED_FROM_S = 0.01  # of CPU. Until then its probe says more than its first, cold steps
 _EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries and queued runs
 _EARLY_SEAT_SHARE, _YIELD_SEAT_SHARE = 0.5, 0.75  # likewise of seats; they are ended beyond the second
 _EARLY_TRIES = 3
+_OFFERING_S = 30.0  # a host may come so long before its models do
 _TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
-_REST_S = 1.0  # between its blocks, each of which costs an exchange and a look into the log
+_REST_S = 0.4  # between its blocks, each of which costs an exchange
+_PATIENCE_S = 2.5  # rows are saved without a second copy that lags more
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
 _GATHER_S = 2.0  # a cohort waits for copies that are still starting until none has come for so long
 _MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
@@ -89,7 +93,7 @@ class Repeats:
         self._differences = differences
         self._row_bytes = max(exact.plan.row_cells * CELL_BYTES, 1)
         self._cohort: _Cohort | None = None  # at most one, as it holds whole rows. Latecomers read alone.
-        self._ageing = Ageing()
+        self._overdue = Ageing(_PATIENCE_S)
         self._begun_s = self._clock.now_s  # copies that it adopts then may be early...
         self._complete_s = float("inf")  # ...and those that are placed before then are
         self._gathered_s = float("-inf")  # when a copy last came to wait for one
@@ -101,6 +105,12 @@ class Repeats:
         end_step = self._exact.end_step
         unfinished = (slot for slot in self._roster.slots if slot.marks.repeated < end_step)
         return max(min([end_step, *map(reached_step, unfinished)]), 0)
+
+    def compared_step(self) -> int:
+        """The last that every second copy which keeps up has given. Saving waits for no other."""
+        self._overdue.note(self._exact.ready_step, self._clock.now_s)
+        heard = (s.second for s in self._roster.slots if s.second and s.second.host.quiet_s < SUSPECT_S)
+        return min((c.stream.done for c in heard if c.stream.done >= self._overdue.step), default=UNLIMITED)
 
     def is_owed(self, slot: Slot) -> bool:
         """Whether the run has all its rows, and waits for this group's to be given again."""
@@ -138,8 +148,14 @@ class Repeats:
     def stand_in(self, slot: Slot) -> Copy | None:
         """The second copy, if it could do the working copy's job."""
         copy = slot.second
-        fit = copy and not copy.moved and copy.stream.attached and copy.is_connected and copy.host.reachable
-        return copy if copy and fit and not copy.from_snapshot and not copy.host.load.draining else None
+        if not copy or copy.moved or copy.from_snapshot or copy.host.load.draining:
+            return None
+        is_parked = copy.stream.sent > slot.marks.stage.released
+        return (
+            copy
+            if copy.host.reachable and (is_parked or (copy.stream.attached and copy.is_connected))
+            else None
+        )
 
     def starting(self, slot: Slot) -> Copy | None:
         """The second copy, if it only has to begin its turn before it can stand in."""
@@ -157,8 +173,9 @@ class Repeats:
         copy = slot.working
         if slot.second or slot.repeating.losses >= _EARLY_TRIES or not copy:
             return False
-        replay_s = max(slot.step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
         group = slot.marks.group
+        step_cost_s = slot.step_cost_s if slot.cpu_s >= _TIMED_FROM_S else copy.host.step_cost_s(group)
+        replay_s = max(step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
         if replay_s < _EARLY_FROM_S or slot.purity.takers(self._hosts.candidates(group), group):
             return False
         if copy.host.rations(group):  # with images, it loses little if it must give its seats up again
@@ -178,7 +195,6 @@ class Repeats:
 
     def tick(self) -> None:
         exact, now_s = self._exact, self._clock.now_s
-        self._ageing.note(exact.end_step if exact.is_complete else exact.saved_step, now_s)
         if exact.is_complete:
             self._complete_s = min(self._complete_s, now_s)
         for slot in self._roster.slots:
@@ -247,10 +263,10 @@ class Repeats:
 
     def _roomy(self, slot: Slot) -> Iterator[Host]:
         for host in self._hosts.candidates(slot.marks.group):
-            if host.name == slot.last_host and not host.is_self_contained(slot.marks.group):
+            if host.name == slot.last_host and not (host.steady and host.is_self_contained(slot.marks.group)):
                 continue
             wanted_bytes = host.load.reserved_bytes + host.demand(slot.marks.group)[1]
-            if host.steady and wanted_bytes <= _EARLY_MEMORY_SHARE * host.offer.memory_bytes:
+            if wanted_bytes <= _EARLY_MEMORY_SHARE * host.offer.memory_bytes:
                 yield host
 
     def _reserve(
@@ -326,8 +342,23 @@ class Repeats:
             self._replace(copy)
         elif copy.is_queued:
             self._tend_queued(copy)
-        elif not copy.is_connected and host.connected and copy.stream.sent <= exact.saved_step:
+        elif not exact.is_complete and self._should_part(copy):
+            slot.repeating.line += not copy.is_pure  # from an image it could audit nothing
+            self._roster.release(copy)
+        elif copy.stream.sent > slot.marks.stage.released:  # it is parked
+            if exact.is_complete:
+                self._roster.release(copy)
+        elif not copy.is_connected and host.connected and copy.worked_step <= max(exact.saved_step, 0):
             self._roster.attach(copy)
+
+    def _should_part(self, copy: Copy) -> bool:
+        """Whether one death would take both copies, though another host has come since they were placed."""
+        if not (working := copy.slot.working) or working.host is not copy.host or not _is_level(copy.slot):
+            return False
+        together_s = self._clock.now_s - max(copy.placed_s, working.placed_s)
+        others = (host for host in self._roomy(copy.slot) if host is not copy.host)
+        untried = (host for host in others if not copy.slot.repeating.lost_on[host])
+        return any(host.steady_s < together_s + _OFFERING_S for host in untried)
 
     def _is_in_the_way(self, copy: Copy) -> bool:
         host, group = copy.host, copy.slot.marks.group
@@ -406,24 +437,33 @@ class Repeats:
             self.feed(member)
 
     def feed(self, copy: Copy) -> None:
-        exact, stream, state = self._exact, copy.stream, copy.slot.repeating
-        rests = not exact.is_complete and self._clock.now_s < state.level_s + _REST_S
+        stream, state = copy.stream, copy.slot.repeating
+        has_all = copy.slot.marks.stage.released >= self._exact.end_step
+        rests = not has_all and self._clock.now_s < state.level_s + _REST_S
         if copy.is_sample:
             if stream.attached:
                 self._follow_sample(copy)
         elif not (rests or self._awaits_cohort(copy)):
-            restored = copy.slot.successor or copy.slot.working
-            is_urgent = restored and restored.needs_confirming  # as it is about to audit that one
-            saved = exact.end_step if exact.is_complete else exact.saved_step - _TRAIL_STEPS * (not is_urgent)
-            if copy.placed_s < self._complete_s or copy.placed_s == self._begun_s:
-                saved = min(saved, self._ageing.step)
+            limit = self._limit(copy)
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
             half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1
             sent = stream.sent
-            self._feeder.feed(copy, min(saved, (done // half + 2) * half))
-            if sent < saved <= stream.sent:
+            self._feeder.feed(copy, min(limit, (done // half + 2) * half))
+            if sent < limit <= stream.sent:
                 state.level_s = self._clock.now_s
+
+    def _limit(self, copy: Copy) -> int:
+        """Only a pure group, which reads no clock, may take a step twice in the same moment."""
+        slot, end_step = copy.slot, self._exact.end_step
+        limit = min(slot.marks.stage.released, end_step)
+        is_early = copy.placed_s < self._complete_s or copy.placed_s == self._begun_s
+        if not is_early or (slot.purity.holds and limit <= slot.purity.step):
+            return limit
+        restored = slot.successor or slot.working
+        is_urgent = restored and restored.needs_confirming  # as it is about to audit that one
+        slot.ageing.note(slot.marks.real, self._clock.now_s)
+        return min(limit - _TRAIL_STEPS * (limit < end_step and not is_urgent), slot.ageing.step)
 
 
 def reached_step(slot: Slot) -> int:

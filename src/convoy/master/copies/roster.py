@@ -20,6 +20,7 @@ from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.stepping import (
     SNAPSHOT_MARGIN_STEPS,
     Attach,
+    Attached,
     Detach,
     Release,
     Reserve,
@@ -122,6 +123,7 @@ class Roster:
         person, share = zlib.crc32(job.submitted_by.encode()), self._around.shares.get(job.customer, 1.0)
         reserve = Reserve(copy.name, *place, rank, cores, memory_bytes, *flags, person, share)
         reserve.one_of_many, reserve.is_short = job.is_one_of_many, job.plan.steps <= _SHORT_STEPS
+        reserve.is_early = role is Role.SECOND and not self._exact.is_complete
         self.send(copy, reserve)
         return copy
 
@@ -158,6 +160,12 @@ class Roster:
         self._vacate(working)
         self._cast(working, Role.SECOND)
         working.stream.session, working.repeats = _NO_SESSION, True
+        working.worked_step = working.stream.sent
+
+    def park(self, second: Copy, attached: Attached) -> None:
+        """Ends the turn of one that has rows which a new master has yet to get from the working copy."""
+        second.restored_step = attached.restored_step
+        second.stream.session, second.stream.sent = _NO_SESSION, attached.step
 
     def retire(self, copy: Copy) -> None:
         """Release it once its successor's place is saved. Until then, another master would look for it."""

@@ -8,6 +8,8 @@ A second copy that trails the run (repeats.py) spares the group those replays: i
 working copy.
 """
 
+from collections import Counter
+
 from convoy.master.copies import losses
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
@@ -65,6 +67,10 @@ def _is_back(copy: Copy) -> bool:
     return copy.stream.attached and copy.is_connected and copy.host.quiet_s < SUSPECT_S
 
 
+def _reached_step(second: Copy) -> int:
+    return second.stream.done if second.stream.attached else second.stream.sent
+
+
 def _place(copy: Copy) -> Place:
     return Place(copy.name, copy.host.name, copy.slot.history.lost_at)
 
@@ -94,7 +100,7 @@ class CopySupervisor:
         self._repeats, repeats.may_restore = repeats, self.may_restore
         self._changed = True  # since the record was last taken
         self._steps_per_s = 0.0  # the run's, at the last outlook
-        restored = {each.unit for each in record.recoveries if each.from_step}
+        restored = {each.unit for each in record.recoveries if each.is_restore}
         for slot, place in zip(roster.slots, record.places, strict=False):
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
@@ -248,7 +254,7 @@ class CopySupervisor:
     def _is_overtaken(self, copy: Copy) -> bool:
         """Whether a copy that is being rebuilt is behind the second."""
         second = copy.slot.history.lost_at is not None and self._repeats.stand_in(copy.slot)
-        return bool(second and not copy.from_snapshot and copy.stream.done < second.stream.done)
+        return bool(second and not copy.from_snapshot and copy.stream.done < _reached_step(second))
 
     def _start_standby(self, copy: Copy) -> None:
         slot, quiet_s = copy.slot, copy.host.quiet_s - HEARD_S
@@ -306,9 +312,8 @@ class CopySupervisor:
         if not candidates:
             return None
         orphan = role is not Role.MOVING
-        host = self._hosts.choose(
-            slot.marks.group, candidates, slot.history.lost_on, self._clock.now_s, orphan
-        )
+        shunned = slot.history.lost_on + Counter([slot.second.host] if slot.second else [])
+        host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan)
         awaits_audit = role in (Role.WORKING, Role.STANDBY) and self._would_restore(slot)
         awaits_audit &= _is_audited(slot.outlook) and not (slot.second or slot.successor)
         if awaits_audit and not self._repeats.hurry(slot, host, candidates):
@@ -344,6 +349,7 @@ class CopySupervisor:
         if beside and slot.marks.real < self._exact.end_step:
             successor = None if self._candidates(slot) else successor
         if not (slot.successor or self._would_restore(slot)) and (successor := self._repeats.stand_in(slot)):
+            successor.stood_in_step = _reached_step(successor)
             self._roster.enlist(successor)
         if successor:
             self._roster.promote(successor)
@@ -459,9 +465,10 @@ class CopySupervisor:
             history.lost_at, history.losses = None, 0
 
     def _list(self, entries: list[Recovery], copy: Copy, seconds: float) -> None:
-        steps, record = (copy.restored_step or 0, copy.stream.done), self._record
+        steps = copy.restored_step or copy.stood_in_step, max(copy.stream.done, copy.stood_in_step)
+        record = self._record
         number = 1 + max((each.number for each in record.recoveries[-1:] + record.moves[-1:]), default=0)
-        origin = copy.from_image, copy.from_image and copy.is_pure
+        origin = copy.from_image, copy.from_image and copy.is_pure, copy.stood_in_step > 0
         entries += [
             Recovery(unit, *steps, round(max(seconds, 0), 3), number, *origin)
             for unit in copy.slot.marks.units

@@ -25,6 +25,14 @@ class Stage:
     def units(self) -> list[str]:
         return [name for marks in self.groups for name in marks.units]
 
+    @property
+    def reach(self) -> list[Stage]:
+        """Itself, and every stage whose rows depend on its own."""
+        stages = [self]
+        for stage in stages:
+            stages += dict.fromkeys(each.stage for each in stage.readers if each.stage not in stages)
+        return stages
+
 
 @dataclass(slots=True, eq=False)
 class Marks:

@@ -61,6 +61,7 @@ class ExactRun:
         """Raises Unreadable if the log cannot be read yet. `unconfirmed` is as it was last saved."""
         self.plan = plan
         self.saved_step = self._adopted_step = saved_step
+        self.final_step = saved_step  # rows up to here have been let go to the log, and cannot be recalled
         self.kept_steps = 0  # so many saved rows stay in the sheet
         self.end_step = plan.steps  # lowered to the step before a failure, or to a stop
         self.sheet = sheet or Sheet(plan, max(saved_step, 0))
@@ -153,9 +154,15 @@ class ExactRun:
             reader.update_outer_limit()
         return True
 
-    def released(self) -> int:
+    @property
+    def ready_step(self) -> int:
+        """The last step that every stage has released."""
+        return min(self.end_step, *(stage.released for stage in self.stages))
+
+    def released(self, limit: int = UNLIMITED) -> int:
         """The last step that may be saved. Rows are first searched for a stop, so none is saved after it."""
-        last = min(self.end_step, *(stage.released for stage in self.stages))
+        last = min(self.ready_step, max(limit, self.final_step))
+        self.final_step = max(self.final_step, last)
         if self.plan.endings:
             self._look(self.sheet, last)
         return min(last, self.end_step)
@@ -235,6 +242,14 @@ class ExactRun:
             for first, count, _ in marks.unchecked
         )
 
+    def recall(self, stage: Stage, step: int) -> None:
+        """Takes back the rows from `step` on of all stages in its `reach`. Rewind those afterwards."""
+        assert step > max(self.final_step, 0)
+        for each in stage.reach:
+            each.released = min(each.released, step - 1)
+            for reader in each.readers:
+                reader.update_outer_limit()
+
     def rewind(self, stage: Stage) -> None:
         """Forget every row and failure that has not left the stage. Its units must then begin again."""
         for marks in stage.groups:
@@ -252,7 +267,8 @@ class ExactRun:
         assert self.end_step == self._end()
         assert not self.stop or self.saved_step <= self.stop.step <= min(s.released for s in self.stages)
         for stage in self.stages:
-            assert self.saved_step <= stage.released <= min(marks.checked for marks in stage.groups)
+            checked = min(marks.checked for marks in stage.groups)
+            assert max(self.saved_step, self.final_step) <= stage.released <= checked
             assert stage.released <= max(min(marks.confirmed for marks in stage.groups), self._adopted_step)
         for marks in self.groups:
             assert marks.checked <= marks.real <= marks.proven <= self.plan.steps

@@ -82,7 +82,7 @@ function unitsTab(signal, id, outline) {
       h("b", r.unit),
       what,
       status.units[r.unit].model,
-      r.from_step ? `snapshot of step ${whole(r.from_step)}` : "replay from the start",
+      r.from_step ? `${r.stood_in ? "second copy at" : "snapshot of"} step ${whole(r.from_step)}` : "replay from the start",
       whole(r.to_step),
       duration(r.seconds),
     ];

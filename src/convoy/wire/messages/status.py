@@ -31,7 +31,7 @@ class Warnings(Struct, frozen=True):
 
 
 class Recovery(Struct):
-    """A unit that was rebuilt and has caught up. `from_step` is the restored snapshot's step, or 0."""
+    """A unit that was rebuilt and has caught up. `from_step` is where it went on from."""
 
     unit: str
     from_step: int
@@ -40,6 +40,11 @@ class Recovery(Struct):
     number: int = 0  # counts up through a run's recoveries and moves together
     from_image: bool = False
     is_pure: bool = False  # of such an image: nothing but its inputs had reached it, so it needed no audit
+    stood_in: bool = False  # nothing was restored, as its second copy had come to `from_step`
+
+    @property
+    def is_restore(self) -> bool:
+        return self.from_step > 0 and not self.stood_in
 
 
 StopCause = Literal["noise", "integer", "last bits", "resolution"]

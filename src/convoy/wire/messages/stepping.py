@@ -93,6 +93,7 @@ class Reserve(ForCopy):
     share: CompanyShare = 1.0  # the customer's, as the operator has set it
     one_of_many: bool = False  # of a large batch, of which the host's queue holds only a few
     is_short: bool = False  # its run has few steps
+    is_early: bool = False  # a second copy beside the working one, which it paces
 
 
 class Start(ForCopy):
@@ -169,7 +170,7 @@ class Attach(ForCopy):
     epoch: int
     turn: int
     held_step: int
-    second: bool = False  # it only computes saved rows again, so it is not moved, nor restored from
+    second: bool = False  # it only computes rows again, so it is not moved, nor restored from
     saved_step: int = 0  # as in Inputs, so that a long replay need not send its compared rows again
 
 
@@ -262,6 +263,7 @@ class Attached(ForCopy):
     window_steps: Count = 0  # of its last Guess, from which a new master goes on
     from_image: bool = False
     is_pure: bool = False  # as in Outputs. Any image that it came through was shown to hold the same memory
+    worked_step: Count = 0  # the last that it took in an earlier turn, other than as a second copy
 
 
 class Outputs(ForCopy):

@@ -1,0 +1,134 @@
+"""A second copy that follows the first is compared before rows are saved, and stands in after a death."""
+
+import pytest
+from master.test_repeats import seconds, world_of
+from support import toys
+from support.stepping import Host, World
+
+from convoy.master.runlog import confirmed_step
+
+SUPPLIERS = ["ash", "birch", "cedar", "elm"]
+RING = toys.ring(["ash", "birch"], 450)  # a replay takes under 10 s
+
+
+@pytest.fixture(autouse=True, params=["pure", "contained", "open"])
+def kind(request, monkeypatch):
+    monkeypatch.setattr(Host, "has_images", request.param != "open")
+    monkeypatch.setattr(Host, "is_pure", request.param == "pure")
+    monkeypatch.setattr(Host, "computes_once", False)
+    return request.param
+
+
+@pytest.fixture
+def costly(monkeypatch):
+    """A toy's block seems to take 20 ms, however many steps it has. With this, none counts as cheap."""
+    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", 0.0)
+
+
+@pytest.fixture
+def own_vaults(monkeypatch):
+    """The hosts of a supplier who has set no `vault`."""
+    for name in "store", "fetch", "find":
+        shared = getattr(Host, name)
+        monkeypatch.setattr(
+            Host, name, lambda host, run, *more, call=shared: call(host, host.name + run, *more)
+        )
+    (world := world_of(vault="", exact_state=False)).run(3)
+    return world
+
+
+def err_once(monkeypatch, step, unit, spared=0):
+    """The unit's host errs in that step, once it has been taken so many times. Gives the list of takes."""
+    takes, advance = [], toys.ToyGroup.advance
+
+    def spoiling(group, *arguments, **more):
+        if any(each.name == unit for each in group.spec.units):
+            group.flaw = lambda what, k: (
+                (what, k) == ("step", step)
+                and not takes.append(k)
+                and len(takes) == 1 + spared * len(group.spec.units)
+            )
+        return advance(group, *arguments, **more)
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", spoiling)
+    return takes
+
+
+def kill_home(world, log):
+    (home := world.hosts[log.status().units["u1"].host]).kill()
+    return home
+
+
+@pytest.mark.parametrize("takeover", [None, "before", "with it"])
+def test_a_late_death_costs_no_replay_from_step_0_with_the_default_vault(own_vaults, takeover):  # bug 2055
+    world, scenario = own_vaults, RING
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= 300)
+    if takeover:
+        world.fail_over()
+        world.run(takeover == "before")
+    saved_step = log.status().saved_step
+    kill_home(world, log)
+    world.finish()
+    (recovery,) = log.status().recoveries
+    assert recovery.stood_in and saved_step - 100 < recovery.from_step <= recovery.to_step
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+def test_nor_does_the_other_hosts_death_once_the_first_is_back(own_vaults):
+    world, scenario = own_vaults, toys.ring(["ash", "birch"], 900)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= 300)
+    first = kill_home(world, log)
+    world.until(lambda: log.status().saved_step >= 400)
+    first.start()
+    world.until(lambda: log.status().saved_step >= 700)
+    assert seconds(world) == [first]
+    kill_home(world, log)
+    world.finish()
+    assert [
+        each.from_step // 100 >= least for each, least in zip(log.status().recoveries, (2, 6), strict=True)
+    ] == [True] * 2
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+@pytest.mark.parametrize("spared", [0, 1], ids=["the first copy's", "the second copy's"])
+def test_a_host_that_errs_for_a_moment_costs_only_time(monkeypatch, kind, spared):  # bug 20
+    world = World()
+    for name in SUPPLIERS:
+        world.supplier(name, hosts=3, round_trip_s=0.06 if kind == "pure" else 0.01)
+    err_once(monkeypatch, 70, "u1", spared)
+    world.run(3)
+    log = world.submit(RING, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(RING))
+    (note,) = log.status().notes
+    assert f"at step 70. A further replay {'gave the same' if spared else 'agreed with it'}" in note
+
+
+@pytest.mark.parametrize("has_faults", [False, True])
+@pytest.mark.parametrize("seed", range(12))
+def test_a_wrong_row_is_taken_back_from_all_that_read_it(monkeypatch, costly, seed, has_faults):
+    """Beside other faults it may be saved first. The run then fails, and serves only the rows before."""
+    world = World(seed)
+    random = world.random
+    for name in SUPPLIERS:
+        world.supplier(
+            name, hosts=3, round_trip_s=random.uniform(0.002, 0.004), scouts=random.random() < 0.85
+        )
+    scenario = toys.random_scenario(random, SUPPLIERS, 600)
+    step, unit = random.randint(2, 600), random.choice(sorted(scenario.units))
+    takes = err_once(monkeypatch, step, unit, spared=random.random() < 0.25)
+    world.run(3)
+    log = world.submit(scenario)
+    world.until(lambda: takes)
+    for host in random.sample(sorted(world.hosts), 2 * has_faults):
+        world.run(random.uniform(0, 1.5))
+        random.choice([world.fail_over, world.hosts[host].kill])()
+    world.finish()
+    right = toys.lockstep(scenario)
+    if has_faults and log.status().state == "failed":
+        served = log.status().saved_step if (last := confirmed_step(log)) is None else last
+        assert log.rows()[: served + 1] == right[: served + 1]
+    else:
+        assert (log.status().state, log.rows()) == ("finished", right)
