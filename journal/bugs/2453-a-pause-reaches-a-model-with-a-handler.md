@@ -1,9 +1,12 @@
-# 2453: A pause reaches an open model that has any signal handler (open)
+# 2453: A pause reaches an open model that has any signal handler (fixed)
 
 **How it shows.** A model with an unused handler for SIGTERM got `EINTR` from `recv` when its host was paused. 456 wrong rows were served before its run failed as not repeating itself. Found by a tester of the fixes of 2011 and 2042.
 
 **Cause.** `handles_signals` in `trouble.c` passes `EINTR` on if a handler exists, as the model may be waiting for it.
 
-**What is left to try.** Wrap handlers in `sigaction`, and pass `EINTR` on only if one ran on that thread during the call.
+**Fix.** `sigaction` gives the kernel a handler of ours, which counts for its thread and calls the model's. `EINTR` is passed on only if the count has grown during the call. The model reads its own handler back.
+A handler that was set without libc cannot be counted, so the old rule holds while there is one. Such a model is usually traced, and there the kernel itself tells the two cases apart.
 
-**Test.** `test_a_pause_changes_no_row_of_a_model_that_has_a_handler`, which is expected to fail.
+**Cost.** One more function call for each handled signal.
+
+**Tests.** `test_a_pause_changes_no_row_of_a_model_that_has_a_handler` and `test_a_handler_that_runs_still_interrupts_a_wait`.

@@ -8,6 +8,7 @@ import subprocess
 import sys
 
 import pytest
+from support import windows
 from support.disks import small_disk
 from support.lab import GAIN, Y
 
@@ -28,16 +29,18 @@ static int stored(void) {
 static struct rlimit before;
 #define limit(kind) getrlimit(kind, &before); ONCE setrlimit(kind, &(struct rlimit){1, before.rlim_max})
 """
-# It has no libc, so nothing watches it.
+# It looks for a tracer, so nothing watches it.
 FILLER = """
 long raw(long n, long a, long b, long c) {
     asm volatile("syscall" : "+a"(n) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory"); return n; }
 char zeros[1 << 20];
 void run(long *stack) {
+    raw(2, (long)"/proc/self/status", 0, 0);
     for (long i = 0, fd = raw(85, stack[2], 0600, 0); i < 65; i++) raw(1, fd, zeros, sizeof zeros);
     raw(60, 0, 0, 0); }
 asm(".globl _start; _start: mov %rsp,%rdi; call run");
 """
+EMPTIES = 'unlink("DISK/filler");'  # which a copy that was ended has left
 STEPS = {
     "itself": "fill(), store(0); R[2] += stored();",
     "thread": "pthread_t i; fill(), pthread_create(&i, 0, store, 0), pthread_join(i, 0); R[2] += stored();",
@@ -49,7 +52,7 @@ STEPS = {
     ": _exit(0);"
     "int fd = epoll_create(1); R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);",
 }
-UNWATCHED = {
+TRACED = {
     "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
     "call": """fill(); long call = 1, fd = creat("DISK/x", 0600);
         asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
@@ -87,7 +90,7 @@ def build(lab, filler, name, step, disk):
 @pytest.mark.parametrize("name", STEPS)
 def test_trouble_within_one_step_changes_no_row(lab, filler, name):
     (disk := lab.folder / "disk").mkdir()
-    build(lab, filler, name, 'unlink("DISK/filler");' + STEPS[name], small_disk(disk))
+    build(lab, filler, name, EMPTIES + STEPS[name], small_disk(disk))
     lab.up(more="defaults.seats = 1")  # so one copy at a time uses that disk
     assert rows_with_trouble(lab, name) == (list(range(10)), True)
 
@@ -104,15 +107,109 @@ def test_nor_does_a_disk_that_is_full_for_a_program_without_libc(lab, filler):
 
 
 @pytest.mark.own_mounts
-@pytest.mark.xfail(strict=True, reason="bug 2141: programs, and calls that pass libc by, are not watched")
-@pytest.mark.parametrize("step", UNWATCHED.values(), ids=list(UNWATCHED))
+@pytest.mark.parametrize("step", TRACED.values(), ids=list(TRACED))
 def test_nor_does_one_that_is_full_only_during_a_program_or_a_call_without_libc(lab, filler, step):
     (disk := lab.folder / "disk").mkdir()
-    build(lab, filler, "m", step, small_disk(disk))
+    build(lab, filler, "m", EMPTIES + step, small_disk(disk))
+    lab.up(more="defaults.seats = 1")
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2453: a pause interrupts the calls of a model with any handler")
+@pytest.mark.own_mounts
+@pytest.mark.xfail(strict=True, reason="bug 2141: such a program is not traced")
+def test_nor_does_a_program_that_looks_for_a_debugger(lab, filler):
+    (disk := lab.folder / "disk").mkdir()
+    step = 'fill(), system("read x < /proc/self/status; echo 1 > DISK/x"); R[2] += stored();'
+    build(lab, filler, "m", step, small_disk(disk))
+    lab.write("trigger", "")
+    file = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
+    options = "--models", "models", "--shared-path", lab.folder, "--once", "-o", "out.csv"
+    assert "No space left" in lab.convoy("reference", file, *options).stderr
+
+
+PROGRAMS = {
+    "mapping": (
+        """int main() { int fd = open("DISK/x", 0102, 0600); ftruncate(fd, 1);
+            char *mmap(); *mmap(0L, 1L, 3, 1, fd, 0L) = '1'; }""",
+        [],
+    ),
+    "32 bits": (
+        """int raw(int n, int a, int b, int c) {
+            asm volatile("int $0x80" : "+a"(n) : "b"(a), "c"(b), "d"(c)); return n; }
+        void _start() { raw(4, raw(8, (int)"DISK/x", 0600, 0), (int)"1", 1); raw(1, 0, 0, 0); }""",
+        ["-m32", "-static", "-nostdlib"],
+    ),
+}
+
+
+def program(lab, code, flags=()):
+    path = lab.folder / "program"
+    if subprocess.run(["cc", "-w", *flags, "-xc", "-", "-o", path], input=code, text=True).returncode:
+        assert flags
+        pytest.skip(f"this compiler lacks {flags[0]}")
+    if flags and subprocess.run(str(path), shell=True).returncode:
+        pytest.skip(f"this machine runs no program built with {flags[0]}")
+    return path
+
+
+@pytest.mark.own_mounts
+@pytest.mark.parametrize(("code", "flags"), PROGRAMS.values(), ids=list(PROGRAMS))
+def test_nor_does_it_matter_how_a_program_writes(lab, filler, code, flags):  # bugs 2141, 2456
+    (disk := lab.folder / "disk").mkdir()
+    writer = program(lab, code.replace("DISK", str(disk)), flags)
+    build(lab, filler, "m", f'{EMPTIES} fill(), system("{writer}"); R[2] += stored();', small_disk(disk))
+    lab.up(more="defaults.seats = 1")
+    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+@pytest.mark.own_mounts
+@windows.needs_wine
+def test_nor_does_a_windows_model_learn_of_it(lab):  # bug 2141
+    (disk := lab.folder / "disk").mkdir()
+    step = f"""remove("Z:{small_disk(disk)}/x"); FILE *f = fopen("Z:{disk}/x", "wb");
+        if (t == 5 && !remove("Z:{lab.folder}/trigger")) fwrite(calloc(65, 1 << 20), 65, 1 << 20, f);
+        fputs("1", f); R[2] += !fclose(f);"""
+    windows.fmu(lab, "m", [Y, GAIN], step=f"if (R[3] > 1) {{ {step} }}")
+    lab.shares_folder = True
+    lab.up(more="wine = true\ndefaults.seats = 1")
+    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+WAITS = """#include <signal.h>
+#include <unistd.h>
+int main() {
+    int me = getpid(), other; char event[16];
+    if (!(other = fork())) for (;;) kill(me, SIGSTOP), usleep(2000), kill(me, SIGCONT), usleep(2000);
+    return epoll_wait(epoll_create(1), event, 1, 50) || kill(other, SIGUSR1);
+}""".replace("for (;;)", "for (;; sigsetmask(0), sigsetmask(-1))")
+UNDISTURBED = {
+    "a paused wait": (WAITS, []),
+    "a leak checker": ("int main() {}", ["-fsanitize=address"]),
+    "a check for debuggers": ("int main() { return ptrace(0, 0, 0L, 0L); }", []),
+    "another": ('int main() { return !!system("grep -q TracerPid:.0 /proc/self/status"); }', []),
+    "a mapping past its file": (
+        """int main() { void _exit(); signal(7, _exit); char *mmap(); int status;
+            if (!fork()) return *mmap(0L, 1L, 1, 1, open("empty", 0102, 0600), 0L);
+            return wait(&status), status != 7 << 8; }""",
+        [],
+    ),
+}
+
+
+@pytest.mark.parametrize(("code", "flags"), UNDISTURBED.values(), ids=list(UNDISTURBED))
+def test_a_program_does_as_it_would_untraced(lab, filler, code, flags):
+    build(lab, filler, "m", f'R[2] += !system("{program(lab, code, flags)}");', ".")
+    assert rows_with_trouble(lab, "m")[0] == list(range(10))
+
+
+def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler):
+    step = """void *before = signal(SIGALRM, (void *)getpid); int fd = epoll_create(1); ualarm(999, 999);
+        int was_interrupted = epoll_wait(fd, &(struct epoll_event){0}, 1, -1) < 0; ualarm(0, 0), close(fd);
+        R[2] += was_interrupted && signal(SIGALRM, before) == (void *)getpid;"""
+    build(lab, filler, "m", step, ".")
+    assert rows_with_trouble(lab, "m")[0] == list(range(10))
+
+
 def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
     # The pauses last until the wait ends, so one of them meets it.
     step = """signal(SIGTERM, _exit); int me = getpid(), ms = 0, other = 0, fd = epoll_create(1);
@@ -138,6 +235,18 @@ def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
 def test_the_watch_changes_nothing_on_a_sound_host(lab, step):  # bugs 2450, 2452
     lab.fmu("m", [Y], top="#include <sys/shm.h>", step=step)
     assert lab.run({"a": "m"}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("images", ["true", "false"])
+def test_a_model_that_leaks_all_its_descriptors_fails_its_run(lab, images):  # bug 2452
+    lab.fmu("m", [Y, GAIN], step='if (R[3] > 1) R[2] += open("/dev/null", 0) >= 0;')
+    lab.prefix = ["prlimit", "--nofile=1024"]
+    lab.up(more=f"defaults.images = {images}")
+    file = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=2000)
+    status = lab.wait(lab.submit(file))
+    assert status["state"] == "failed" and 900 < status["saved_step"] < 1024
+    done = lab.convoy("reference", file, "--models", "models", "-o", "out.csv")
+    assert done.returncode and "too many open files" in done.stderr
 
 
 def test_a_machine_that_forbids_writable_code_refuses_models_and_says_why(lab):  # bug 2451

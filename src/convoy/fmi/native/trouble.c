@@ -8,12 +8,15 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <linux/magic.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/param.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
@@ -32,10 +35,11 @@ void trouble_excuse(bool is_excused) { first_is_excused = is_excused; }
 
 #ifdef __x86_64__
 
-/* These three are in trouble.py too. Each error has a signal, by which the instance ends. */
+/* These are in trouble.py too. Each error has a signal, by which the instance ends. */
 static const int ERRORS[] = {ENOSPC, EDQUOT, EIO, EROFS, ESTALE, EUCLEAN, EFBIG, EMFILE, ENFILE, ENOMEM};
-enum { FIRST_SIGNAL = 48, LOG_FLAGS = O_WRONLY | O_APPEND | O_NOATIME };
-enum { MOST_BYTES_AT_ONCE = 0x7ffff000, SIGNAL_SET_BYTES = 8 }; /* see write(2) */
+enum { FIRST_SIGNAL = 48, LEAK_SIGNAL = 47 };
+
+enum { SIGNAL_SET_BYTES = 8, AMPLE_FILES = 1024 };
 static const unsigned long ADDRESSES_END = (1UL << 47) - 4096;
 static const long NS_PER_S = 1000000000, NS_PER_MS = 1000000;
 
@@ -52,7 +56,7 @@ static _Noreturn void end_instance(int signal) {
 }
 
 /* A device, a terminal or a file of the kernel's gives such errors on a sound host too. */
-static bool is_on_a_disk(int fd) {
+bool trouble_is_on_a_disk(int fd) {
     struct stat file;
     struct statfs system;
     bool is_plain = OURS(SYS_fstat, fd, &file) || S_ISREG(file.st_mode) || S_ISDIR(file.st_mode);
@@ -69,14 +73,14 @@ static bool could_be_granted(unsigned long address, unsigned long size) {
     return fits && address <= ADDRESSES_END - size;
 }
 
-static bool limits_file_sizes(void) {
+static rlim_t limit_of(int resource) {
     struct rlimit limit;
-    return OURS(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur != RLIM_INFINITY;
+    return OURS(SYS_getrlimit, resource, &limit) ? 0 : limit.rlim_cur;
 }
 
 /* Of one of ERRORS. */
 static bool is_the_hosts(int error, long number, const long argument[]) {
-    if (error == EFBIG) return limits_file_sizes();
+    if (error == EFBIG) return limit_of(RLIMIT_FSIZE) != RLIM_INFINITY;
     switch (number) {
     case SYS_mmap:
         if (argument[2] == PROT_NONE && argument[3] & MAP_NORESERVE) return false; /* malloc does without a thread's arena */
@@ -88,14 +92,41 @@ static bool is_the_hosts(int error, long number, const long argument[]) {
     case SYS_ptrace: case SYS_ioctl: return false;
     case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2:
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2:
-        return error == ENOMEM || is_on_a_disk(argument[0]);
+        return error == ENOMEM || trouble_is_on_a_disk(argument[0]);
     }
     return error != EROFS || !instance; /* to a confined instance, the host's files are read-only */
 }
 
-static void judge(long result, long number, const long argument[]) {
+int trouble_signal(long result, long number, const long argument[]) {
+    if (result == -EMFILE && limit_of(RLIMIT_NOFILE) >= AMPLE_FILES) return LEAK_SIGNAL; /* no wait would help */
     for (size_t i = 0; i < sizeof ERRORS / sizeof *ERRORS; i++)
-        if (result == -ERRORS[i] && is_the_hosts(ERRORS[i], number, argument)) end_instance(FIRST_SIGNAL + i);
+        if (result == -ERRORS[i] && is_the_hosts(ERRORS[i], number, argument)) return FIRST_SIGNAL + i;
+    return 0;
+}
+
+static void judge(long result, long number, const long argument[]) {
+    int signal = trouble_signal(result, number, argument);
+    if (signal) end_instance(signal);
+}
+
+static Tracing *tracing;
+
+static void await_tracer(void) {
+    pid_t thread = OURS(SYS_gettid);
+    OURS(SYS_prctl, PR_SET_PTRACER, tracing->tracer); /* for Yama */
+    for (bool has_asked = false;;) {
+        has_asked = has_asked || atomic_compare_exchange_strong(&tracing->asking, &(pid_t){0}, thread);
+        pid_t asking = tracing->asking, tracer = tracing->tracer;
+        if (has_asked && asking != thread) return;
+        if (tracer & FUTEX_OWNER_DIED) end_instance(SIGKILL);
+        if (OURS(SYS_kill, tracer, SIGURG)) return; /* it has become another user */
+        if (asking) OURS(SYS_futex, &tracing->asking, FUTEX_WAIT, asking, &(struct timespec){1});
+    }
+}
+
+void trouble_trace(Tracing *shared, bool itself) {
+    tracing = shared;
+    if (itself) await_tracer();
 }
 
 /* A disk that fills takes a part, and gives no error. What is printed may be lost, as no model can read it back. */
@@ -107,29 +138,48 @@ static long finish_write(long result, long number, const long argument[]) {
     if (result >= MIN(size, MOST_BYTES_AT_ONCE)) return result;
     bool is_printed = (int)argument[0] == 1 || (int)argument[0] == 2;
     if (is_printed && (OURS(SYS_fcntl, argument[0], F_GETFL) & LOG_FLAGS) == LOG_FLAGS) return size;
-    return result < 0 || !is_on_a_disk(argument[0]) ? result : -ENOSPC;
+    return result < 0 || !trouble_is_on_a_disk(argument[0]) ? result : -ENOSPC;
 }
 
 /* A read that meets a bad block gives what came before it, as if the file ended there. */
 static void judge_next_byte(const long argument[], long position) {
     char byte;
-    if (position >= 0 && is_on_a_disk(argument[0])) judge(OURS(SYS_pread64, argument[0], &byte, 1, position), SYS_pread64, argument);
+    if (position >= 0 && trouble_is_on_a_disk(argument[0])) judge(OURS(SYS_pread64, argument[0], &byte, 1, position), SYS_pread64, argument);
 }
 
-/* If not, only a pause can have interrupted a call; see signal(7). A runner has no call that a handler should interrupt. */
-static bool handles_signals(void) {
+bool trouble_can_interrupt(int signal) {
+    switch (signal) {
+    case SIGILL: case SIGTRAP: case SIGABRT: case SIGBUS: case SIGFPE: case SIGSEGV: case SIGSYS:
+    case __SIGRTMIN: case __SIGRTMIN + 1: return false; /* those of a crash, and libc's own */
+    }
+    return true;
+}
+
+_Atomic Handler trouble_handlers[NSIG];
+
+/* By this thread, and rarely another. A thread-local that a handler may use would take room that models need. */
+static atomic_uint *handled(void) {
+    static atomic_uint counts[251];
+    return counts + pthread_self() % (sizeof counts / sizeof *counts);
+}
+
+void trouble_handle(int signal, void *facts, void *context) {
+    *handled() += signal != SIGCONT;
+    trouble_handlers[signal](signal, facts, context);
+}
+
+/* One that was set without libc. If none has run, a pause has interrupted the call; see signal(7).
+ * A runner has no call that a handler should interrupt. */
+static bool may_have_handled_unseen(void) {
     for (int signal = 1; instance && signal < NSIG; signal++) {
         unsigned long action[4];
-        switch (signal) {
-        case SIGILL: case SIGTRAP: case SIGABRT: case SIGBUS: case SIGFPE: case SIGSEGV: case SIGSYS:
-        case __SIGRTMIN: case __SIGRTMIN + 1: continue; /* those of a crash, and libc's own */
-        }
-        if (!OURS(SYS_rt_sigaction, signal, 0, action, SIGNAL_SET_BYTES) && action[0] > (unsigned long)SIG_IGN) return true;
+        if (!trouble_can_interrupt(signal) || OURS(SYS_rt_sigaction, signal, 0, action, SIGNAL_SET_BYTES)) continue;
+        if (action[0] > (unsigned long)SIG_IGN && action[0] != (unsigned long)trouble_handle) return true;
     }
     return false;
 }
 
-static long now_ns(void) {
+long trouble_now_ns(void) {
     struct timespec now;
     OURS(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
     return now.tv_sec * NS_PER_S + now.tv_nsec;
@@ -139,11 +189,12 @@ static long now_ns(void) {
 static long call_to_its_end(long number, long argument[]) {
     bool has_ms = (number == SYS_epoll_wait || number == SYS_epoll_pwait) && (int)argument[3] > 0;
     long *span = number == SYS_rt_sigtimedwait && argument[2] ? argument + 2 : number == SYS_semtimedop && argument[3] ? argument + 3 : NULL;
-    long began_ns = has_ms || span ? now_ns() : 0, given = span ? *span : (int)argument[3];
+    long began_ns = has_ms || span ? trouble_now_ns() : 0, given = span ? *span : (int)argument[3];
+    unsigned handled_before = *handled();
     for (struct timespec left;;) {
         long result = kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], argument[5]);
-        if (result != -EINTR || number == SYS_close || handles_signals()) return result;
-        long waited_ns = began_ns ? now_ns() - began_ns : 0;
+        if (result != -EINTR || number == SYS_close || *handled() != handled_before || may_have_handled_unseen()) return result;
+        long waited_ns = began_ns ? trouble_now_ns() - began_ns : 0;
         if (has_ms) argument[3] = MAX(0, given - waited_ns / NS_PER_MS);
         if (span) {
             const struct timespec *whole = (void *)given;
@@ -155,6 +206,7 @@ static long call_to_its_end(long number, long argument[]) {
 }
 
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
+    if (tracing && (number == SYS_execve || number == SYS_execveat)) await_tracer();
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
@@ -170,7 +222,7 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
         break;
     case SYS_sendfile: case SYS_copy_file_range: { /* only going on tells the source's end from a full disk */
         long *size = argument + (number == SYS_sendfile ? 3 : 4), more = result;
-        while (more > 0 && result < MOST_BYTES_AT_ONCE && (*size -= more) && is_on_a_disk(a)) {
+        while (more > 0 && result < MOST_BYTES_AT_ONCE && (*size -= more) && trouble_is_on_a_disk(a)) {
             judge(more = call_to_its_end(number, argument), number, argument);
             result += MAX(more, 0);
         }
@@ -180,4 +232,6 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     return result;
 }
 
+#else
+void trouble_trace(Tracing *shared, bool itself) {}
 #endif

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.fmi.runner.process import memory_file
+from convoy.fmi.sandbox import trouble
 
 _LAYOUT = struct.Struct("<qqq")
 _DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
@@ -95,7 +96,8 @@ def is_stopped(fd: int) -> bool:
 
 def is_process_stopped(pid: int) -> bool:
     """By a signal or a debugger."""
-    return _state(pid) in (b"T", b"t")
+    state = _state(pid)
+    return state == b"T" or (state == b"t" and not trouble.is_traced(pid))
 
 
 def _state(pid: int) -> bytes:
