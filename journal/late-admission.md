@@ -106,7 +106,6 @@ Most of a tiny run's cost is commits and wake-ups, which runs share only when ma
 - Sweeps over `[constants]`, tables or text are resolved in full for each case, so they fit into the 135 s only up to some tens of thousands.
 - A run whose members lose their majority in the moment of its admission waits for them or for an override, though it has no data yet.
 - `status` gives no forecast for a batch with waiting runs. `explain`, `compare` and `status --json` fetch every status.
-- Waiting runs' disk is reserved evenly over the brokers, though uneven sites fill unevenly. A run that then finds no room waits.
 - Suppliers' hosts get a receipt for every entry, so up to 10 a second while a campaign runs.
 
 ## The stages

@@ -17,6 +17,9 @@ In the second case one broker lacks data, which is within the promises, and the 
 | Hosts' receipts | They are sent after the client was answered, so in the second case no host need have one. Waiting for a host before each answer would stop submissions whenever the suppliers are out, and put 80 ms on every save. |
 | A timer | That was [bug 8](008-restores-go-unnoticed.md). |
 
+**Tried in code.** A rebooted broker trusted its store unless its count of commits showed it to be old, and a majority's answers ended the doubt. The two then finished their run.
+In the second case they answered "there is no run or batch" for a batch that had been accepted. Their disks, and all that reaches them, can be the same in both cases, so no rule can serve in one and wait in the other. Waiting is the only safe thing.
+
 An operator who knows that no disk was restored ends the wait with `convoy broker override`, and five replicas do not help, as after a power cut every member must answer.
 
 **Test.** `test_two_whole_brokers_go_on_after_a_power_cut` in `tests/broker/restore/test_startup_check.py` is expected to fail. The test beside it shows the second case.

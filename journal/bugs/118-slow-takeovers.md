@@ -23,5 +23,7 @@ Passing for dead discards nothing. With 105 runs on a fleet, and one broker's co
 disk gives just that: the election is on time, and the first save comes at 6.8 s. Nothing was recorded that could prove that this was the cause.
 
 If it was, no fix is possible. With one of three replicas gone, a row is saved only once both other disks have it. Calling it saved sooner would leave it on one disk.
+If that broker then died, and the cut one returned, the other two would elect a master without the row, and a step that was shown as saved would be withdrawn. No disk need be lost for that.
+Nor can a fourth broker stand in, as a change of members needs a majority of the old ones, and so the stalled disk. These are two faults at once among three replicas, and waiting is the only safe thing. Five replicas bear both.
 
 **Tests.** The last four of `tests/log/test_liveness.py`. The very last is expected to fail.

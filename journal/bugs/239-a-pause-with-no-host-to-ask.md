@@ -16,6 +16,9 @@ that the real cluster never has. Only an outsider can tell the cases apart.
 | Doubt only after a longer pause | An override needs no longer absence, so that leaves a window for a lost batch. Making it wait would rest on clocks that a pause can stop. |
 | Serve reads only | They would deny the real cluster's new runs, and serve members whom it has revoked. |
 
+**Tried in code.** A majority's answers ended the doubt, in place of every broker's. Customers were then served after either kind of pause. But in both twins, the written-off brokers accepted a batch
+that the real cluster never had. So waiting is the only safe thing, as long as one broker can write off two.
+
 Two brokers that are cut off together and never pause do serve on, as [guarantees.md](../../docs/guarantees.md) says. That is no reason to add cases.
 
 **Tests.** In `tests/broker/restore/test_startup_check.py`, `test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away` is expected to fail.
