@@ -8,7 +8,8 @@ Release 0.5.0 refused them all. Found by a tester (a model) of the fix of [1661]
 **Fix.** A simulator's clock is named as one, as `cpu_time` is. A bracket counts only if it is a known unit or a rate, and a dot does not count. Any unit of time among the words overrules the name.
 So do the cells, if they are clock times or stamps, or end early together with a used column. None of those files that 0.5.0 refuses is read now. The cost is a `time` line for a rising `car.x` with no manifest.
 
-**What remains,** as in 0.5.0. Two tables of one length, with no empty column between them, are read as one if the second's times are headed like a quantity or a simulator's clock, as `Slope X` or `wall_time` are.
-The same bytes are an ordinary log.
+**Tables of one length** were still read as one if the second's times were headed like a quantity or a simulator's clock, as `Slope X` or `wall_time` are.
+Now no name excuses a rising column that stands and starts as such times do: after other values, before a used column, and from the table's first time. Only a unit that is none of time does.
+The cost is a `time` line for a log such as `time,speed,distance,grade`, if `distance` is unused and has no unit.
 
-**Test.** In `tests/scenario/read/tables/test_blocks_and_times.py`, by this bug's number.
+**Test.** In `tests/scenario/read/tables/test_blocks_and_times.py` and `test_lookalikes.py`, by this bug's number.

@@ -15,6 +15,7 @@ from convoy.text import quoted
 NAME_HEADINGS = ("name", "case", "run")
 QUANTITY = re.compile(r"(?s)(.*?\d)\s([^\s\d].*|1/.+)")  # as a spreadsheet's number format writes it
 _NUMBERED = re.compile(r"# \d\S*")
+_TIGHT = re.compile(r"#+(?![#\d ]|$|N/A|[A-Z/0]+[!?])")  # "#2" is a name, and "#REF!" an error
 _LONE_NUMBER = re.compile(r"(?:^|[,;|:\s])[-+\u2212]?\.?\d")
 
 
@@ -111,6 +112,12 @@ def without_comments(sheet: Sheet, name_place: int | None, places: Collection[in
     """
     comments, numbered, has_numbered_cases = set(), set(), False
     for line, cells in sheet.rows:
+        for place in {0, name_place or 0}:
+            if _TIGHT.match(cells[place]) and (place not in places or " " in cells[place]):
+                raise Refused(
+                    f"line {line}: {quoted(cells[place])} may be a case or a comment; "
+                    "remove the # if it is a case, and otherwise put a space after it"
+                )
         for place in (each for each in {0, name_place or 0} if spreadsheet.COMMENT.match(cells[each])):
             if is_numbered := place not in places and _NUMBERED.fullmatch(cells[place]):
                 numbered.add(line)

@@ -124,13 +124,43 @@ def test_so_are_no_stamps_that_are_only_ever_late(rate_hz):  # bug 2490
     assert np.array_equal(meant(times_s), times_s)
 
 
-PRINTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2491: text has lost their grid")
-
-
-@pytest.mark.parametrize(("cut_s", "form"), [(100, "%.17g"), pytest.param(600, "%f", marks=PRINTED)])
+@pytest.mark.parametrize(("cut_s", "form"), [(100, "%.17g"), (600, "%f")])
 def test_shifted_singles_are_mended_wherever_they_were_cut(cut_s, form):
     times = (cut_s + np.arange(2001) / 100).astype("f4") - np.float32(cut_s)
     assert np.abs(meant(printed(times, form)) - np.arange(2001) / 100).max() < 1e-12
+
+
+@pytest.mark.parametrize("form", ["%f", "%s", "%.7g", "%.17g"])
+@pytest.mark.parametrize("hz", [10, 50, 100])
+def test_also_once_they_are_printed(form, hz):  # bug 2491
+    for cut_s in 3, 10, 20, 40, 100, 250, 500, 1000, 3600:
+        times = (cut_s + np.arange(2001) / hz).astype("f4") - np.float32(cut_s)
+        if (cut_s, form, hz) != (3, "%.7g", 10):  # too few of those miss: see the next test
+            assert_on_steps(printed(times, form), np.arange(2001), hz)
+
+
+def test_a_held_table_is_refused_if_too_few_times_miss_to_tell_why(tmp_path):  # bug 2491
+    times = (3 + np.arange(2001) / 10).astype("f4") - np.float32(3)
+    (tmp_path / "c.csv").write_text("time,v\n" + "".join(f"{t:.7g},{n}\n" for n, t in enumerate(times)))
+    assert "may be a rounded" in refusal(tmp_path, driven("c.csv"))
+
+
+def test_each_remedy_for_such_a_time_works(tmp_path):
+    def scenario(rows):
+        (tmp_path / "c.csv").write_text("\n".join(["time,v", "0,1", *rows.split(), "1,3", "2,4"]))
+        return driven("c.csv")
+
+    assert "line 3: 0.4000001 s may be a rounded 0.4 s" in refusal(tmp_path, scenario("0.4000001,2"))
+    for rows, values in {"0.4,2": [2, 2], "0.4,1 0.4000001,2": [1, 2], "0.4000001,1": [1, 1]}.items():
+        assert fed(*plans(tmp_path, scenario(rows)))[40:42] == values
+
+
+@pytest.mark.parametrize("start_s", [0.1, 5, 100.3, 3600, -2.5])
+@pytest.mark.parametrize("how", ["double", "single", "counted"])
+def test_a_double_clock_that_adds_a_single_may_start_anywhere(start_s, how):  # bug 2660
+    period_s, first = float(np.float32(0.1)), round(start_s * 10)
+    start = {"double": start_s, "single": float(np.float32(start_s)), "counted": first * period_s}[how]
+    assert_on_steps(np.cumsum([start, *[period_s] * 300]), first + np.arange(301), 10)
 
 
 def test_a_long_binary_clock_is_left_alone():  # bug 2326

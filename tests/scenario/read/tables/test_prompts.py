@@ -9,7 +9,6 @@ from convoy.scenario.read import table_file
 from convoy.scenario.read.tables.entry import TableEntry
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 2429: no prompt is read")
 def test_a_unit_in_the_prompt_of_the_times_heading_is_not_ignored(tmp_path):
     book = openpyxl.Workbook()
     for row in ["time", "v"], [0, 1], [2, 3]:

@@ -111,7 +111,7 @@ class Workbook:
             yield line, cells
 
     def notes(self, name: str, header_line: int) -> list[tuple[str, str]]:
-        """The sheet's name, its cells' notes, and the words that the number formats of headings show."""
+        """The sheet's name, its cells' notes and prompts, and the words that headings' formats show."""
         from openpyxl.packaging.relationship import get_dependents, get_rels_path
 
         sheet, package, found = self._values[name], self._values._archive, [("the sheet's name", name)]
@@ -121,6 +121,10 @@ class Workbook:
                 found += [
                     (f"a format in line {header_line}", number_formats.beside_text(each)) for each in forms
                 ]
+            with sheet._get_source() as source:
+                for _, rule in _elements(source, "dataValidation"):
+                    where = f"the prompt of {rule.get('sqref', 'a cell')}"
+                    found += [(where, rule[key]) for key in ("promptTitle", "prompt") if key in rule]
             parts, links = set(package.namelist()), get_rels_path(sheet._worksheet_path)
             for link in get_dependents(package, links) if links in parts else ():
                 if link.Type.endswith("/comments") and link.target in parts:

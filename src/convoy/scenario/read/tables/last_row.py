@@ -56,7 +56,7 @@ def _sums_up(times_s: _Floats, values: _Floats) -> bool:
     """From five rows on, the time is enough. Of four, 0, 10, 20, 30 and 0, 5, 55, 60 are ordinary."""
     above, total_s = values[:-1][~np.isnan(values[:-1])], times_s[:-1].sum()
     last, total = values[-1], above.sum()
-    if len(times_s) > 4 and math.isclose(times_s[-1], total_s, rel_tol=_NEAR):
+    if math.isclose(times_s[-1], total_s, rel_tol=_NEAR) and (len(times_s) > 4 or _picks(times_s, values)):
         return True
     if math.isclose(times_s[-1], total_s, rel_tol=_ROUGHLY):
         return any(
@@ -64,3 +64,11 @@ def _sums_up(times_s: _Floats, values: _Floats) -> bool:
         )
     is_no_chance = np.count_nonzero(above) >= _NO_CHANCE and abs(last) > np.abs(above).max()
     return bool(is_no_chance) and math.isclose(last, total, rel_tol=_NEAR)  # beside a count of the rows
+
+
+def _picks(times_s: _Floats, values: _Floats) -> bool:
+    """Whether the last of four values is one of the others, as their least, greatest and median are."""
+    if len(values) != 4 or values[-1] not in values[:-1]:
+        return False
+    is_even, is_trapezoid = np.allclose(np.diff(times_s, 2), 0), values[1] == values[2]
+    return not (is_even or is_trapezoid)

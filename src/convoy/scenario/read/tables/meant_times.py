@@ -20,6 +20,7 @@ _RATES_HZ = (1, 10, 100, 1_000, 10_000, 100_000)
 _FINE_HZ = 1_000
 _NO_CHANCE = 8  # nobody types so many times that each just miss a round one, by different amounts
 _EARLIEST = 32
+_NARROW = 1e-3  # of a tick: few of a solver's events lie so near one
 _MOST = 0.75  # the others may be a solver's events
 
 
@@ -29,23 +30,39 @@ def meant(times_s: _Floats) -> _Floats:
         return times_s
     distinct, places = np.unique(times_s, return_inverse=True)
     if (ticks := _exact_ticks(distinct)) is not None:
-        period_s = _as_decimals((distinct[-1:] - distinct[0]) / max(ticks[-1], 1), _UNITS_S[:1])
-        return times_s if period_s is None else (distinct[0] + ticks * period_s)[places]
+        return _with_decimal_period(distinct, ticks)[places]
     distinct = _without_drift(distinct)
     decimals = _as_decimals(distinct)
     found = distinct if decimals is None else decimals
-    grid_s = _binary_grid(distinct[:_EARLIEST])  # singles that were shifted keep that of their old place
+    early = distinct[:_EARLIEST]  # singles that were shifted keep the grid of their old place
+    grid_s = _binary_grid(early, _PRINTED_S * (len(early) == _EARLIEST))
     shifted_s = 2 * grid_s * (grid_s <= _COARSEST_SHIFTED_S)
     own_hz = round(1 / max(np.median(np.diff(found[:_EARLIEST])), _HARMLESS_S)) if len(found) > 1 else 0
     for rate_hz in sorted({*_RATES_HZ, own_hz} - {0}):
         is_fine = rate_hz >= _FINE_HZ
         is_computed = bool((np.abs(found - found.round(9)) > _harmless_s(found)).any())
         found = _on_ticks(found, rate_hz, _SUMMED * np.abs(found), is_fine and is_computed)
-        early = distinct[:_EARLIEST]  # a task that waits for a binary clock is never early
+        # A task that waits for a binary clock is never early.
         is_two_sided = bool((early < np.rint(early * rate_hz) / rate_hz - _HARMLESS_S).any())
         reach_s = _SINGLE * (np.abs(found) + abs(found[0])) + _PRINTED_S + shifted_s * is_two_sided
         found = _on_ticks(found, rate_hz, reach_s, is_fine and decimals is not None)
+        if (found == np.rint(found * rate_hz) / rate_hz).all():
+            break  # a finer clock could only move them off these ticks
     return found[places] if (np.diff(found) > 0).all() else times_s
+
+
+def narrowly_missed(times_s: _Floats) -> dict[int, float]:
+    """By place: the tick that a time follows as closely as rounding would, though most times are on ticks."""
+    for rate_hz in _RATES_HZ if np.abs(times_s).max() < 1e12 else ():
+        ticks_s = np.rint(times_s * rate_hz) / rate_hz
+        late_s, harmless_s = times_s - ticks_s, _harmless_s(times_s)
+        reach_s = np.minimum(_SINGLE * np.abs(times_s) + _PRINTED_S, _NARROW / rate_hz)
+        is_on = np.abs(late_s) <= harmless_s
+        misses = (late_s > harmless_s) & (late_s <= reach_s)
+        if is_on.mean() >= _MOST and misses.any():
+            misses &= ~np.isin(ticks_s, ticks_s[is_on])  # 10 and 10.000001 make a jump
+            return {int(place): float(ticks_s[place]) for place in np.flatnonzero(misses)}
+    return {}
 
 
 def _harmless_s(times_s: _Floats) -> _Floats:
@@ -61,6 +78,23 @@ def _exact_ticks(times_s: _Floats) -> _Floats | None:
     ticks = np.rint(since_s / max(np.diff(times_s).min(), _HARMLESS_S))
     off_s = np.abs(since_s - ticks * since_s[-1] / max(ticks[-1], 1))
     return ticks if off_s.max() <= _harmless_s(times_s).max() else None
+
+
+def _with_decimal_period(times_s: _Floats, ticks: _Floats) -> _Floats:
+    """An exact clock stays, unless its period is a single. Its start may be one too, or so many periods."""
+    start_s, count = times_s[:1], max(ticks[-1], 1)
+    single_s = ((times_s[-1:] - start_s) / count).astype(np.float32).astype(np.float64)
+    harmless_s, period_s = _harmless_s(times_s).max(), _as_decimals(single_s, _UNITS_S[:1])
+    if period_s is None:
+        return times_s
+    as_single_s, as_decimal_s = (abs(start_s + count * each - times_s[-1]) for each in (single_s, period_s))
+    if not as_single_s <= 4 * np.spacing(np.abs(times_s).max()) < as_decimal_s:
+        return times_s
+    if abs(start_s - (earlier := np.rint(start_s / single_s)) * single_s) <= harmless_s:
+        start_s = earlier * period_s
+    elif (decimal_s := _as_decimals(start_s, _UNITS_S[:1])) is not None:
+        start_s = decimal_s
+    return np.asarray(start_s + ticks * period_s)
 
 
 def _without_drift(times_s: _Floats) -> _Floats:
@@ -88,9 +122,12 @@ def _as_decimals(times_s: _Floats, units_s: tuple[float, ...] = _UNITS_S) -> _Fl
     return None
 
 
-def _binary_grid(numbers: NDArray[np.floating]) -> float:
-    """The largest power of two, up to 1, that divides them all. It is 0 if that is tiny."""
-    return next((2.0**-bits for bits in range(24) if not (numbers * 2**bits % 1).any()), 0.0)
+def _binary_grid(numbers: NDArray[np.floating], slack: float = 0.0) -> float:
+    """The largest power of two, up to 1, that divides them all but for `slack`. It is 0 if that is tiny."""
+    for grid in (2.0**-bits for bits in range(24)):
+        if (np.abs(numbers - np.rint(numbers / grid) * grid) <= slack * (grid > 2 * slack)).all():
+            return grid
+    return 0.0
 
 
 def _on_ticks(times_s: _Floats, rate_hz: int, reach_s: _Floats, is_rounded: bool) -> _Floats:

@@ -34,11 +34,15 @@ def is_no_time(heading: str, unit: str | None) -> bool:
         ),
         f"{heading} {unit or ''}",
     )
-    words, ending = _WORD.findall(own), re.split("[_.]", heading)[-1]
+    words = _WORD.findall(own)
     if any(_TIME.fullmatch(word) or measures.of_time(word) for word in words):
         return False
-    has_unit = unit_words.is_unit(unit or ending) or _RATE.search(unit or "")
-    return bool(has_unit or any(map(_OTHER.fullmatch, words)))
+    return has_unit(heading, unit) or any(map(_OTHER.fullmatch, words))
+
+
+def has_unit(heading: str, unit: str | None) -> bool:
+    """In brackets, or at the end of its name."""
+    return bool(unit_words.is_unit(unit or re.split("[_.]", heading)[-1]) or _RATE.search(unit or ""))
 
 
 def is_cost(heading: str) -> bool:

@@ -56,6 +56,8 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
         name: _column(sheet, place, meant_s, units[place], mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
+    if entry.interpolation == "hold" and sheet.header.line:  # a MAT-file has no lines, and has lost no digits
+        _refuse_narrow_misses(sheet, list(columns.values()))
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     doubt = last_row.doubt(sheet, block, entry, list(columns.values()))
     series = replace(samples.series(entry, columns, ends_count=True), doubt=doubt)
@@ -115,6 +117,16 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
     return times_s, unit or "s"
 
 
+def _refuse_narrow_misses(sheet: Sheet, columns: list[Samples]) -> None:
+    """Which row a step gets would depend on a guess."""
+    for place, tick_s in meant_times.narrowly_missed(columns[0].times_s).items():
+        if place and any(each.values[place] != each.values[place - 1] for each in columns):
+            raise Refused(
+                f"line {sheet.rows[place].line}: {columns[0].times_s[place]} s may be a rounded {tick_s} s; "
+                f"round the times if so, and otherwise add a row at {tick_s} s with the earlier values"
+            )
+
+
 def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[float]) -> None:
     """Two tables with no empty column between them look like one, but the second has times of its own.
 
@@ -127,11 +139,14 @@ def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[f
     last = sheet.rows[-1].cells
     for place in reversed(range(start, stop)):
         is_shorter = not last[place] and not all(last[each] for each in used if each > place)
+        is_between = block.time + 1 < place < max(used)
         if (
             place not in used
             and place != block.time
             and cells[place]
-            and time_columns.may_start_table(sheet, place, block.units[place], mark, times_s, is_shorter)
+            and time_columns.may_start_table(
+                sheet, place, block.units[place], mark, times_s, is_shorter, is_between
+            )
         ):
             own = range(min(used), place + 1) if place > max(used) else range(place, block.columns.stop)
             second = cell_range.line_to_add(own, sheet.header.line)

@@ -113,17 +113,26 @@ def _keep_rising(numbers: Sequence[float]) -> bool:
 
 
 def may_start_table(
-    sheet: Sheet, place: int, unit: str | None, mark: Mark, times_s: Sequence[float], is_shorter: bool
+    sheet: Sheet,
+    place: int,
+    unit: str | None,
+    mark: Mark,
+    times_s: Sequence[float],
+    is_shorter: bool,
+    is_between: bool,
 ) -> bool:
     """Whether an unused column may hold a second table's times: it rises as times do, or is another clock.
 
     A clock that is headed like `time` must start alike. So must any column that `is_shorter` than the table,
-    together with a used one.
+    together with a used one. If it `is_between` other values and used ones, and starts as the times do,
+    only a unit rules times out, and no name.
     """
     heading = sheet.header.cells[place]
-    if other_columns.is_cost(heading):
+    name_counts = not (is_between and _number(sheet.rows[0].cells[place], mark) == times_s[0])
+    if other_columns.is_cost(heading) and name_counts:
         return is_shorter
-    if other_columns.is_no_time(heading, unit):  # unless its cells say otherwise
+    has_unit = measures.usual(unit or "") or other_columns.has_unit(heading, unit)
+    if other_columns.is_no_time(heading, unit) and (name_counts or has_unit):  # its cells may say otherwise
         return runs_apart(sheet, place, unit, mark, times_s, is_shorter)
     scale = measures.COMMON[measures.of_time(unit or "") or "s"].factor
     numbers, beside_s = [], []
