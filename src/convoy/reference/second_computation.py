@@ -93,11 +93,12 @@ class _Repeated:
         except Uncontained:
             pass  # an open model, which the cluster checks
         except (ConvoyError, OSError) as error:
-            self._note_failure(error.detail if isinstance(error, ModelError) else str(error))
+            self._note_failure(error)
         self._let_go()
 
-    def _note_failure(self, cause: str) -> None:
-        if self._alike_rows:
+    def _note_failure(self, error: Exception) -> None:
+        kind, cause = (error.kind, error.detail) if isinstance(error, ModelError) else ("", str(error))
+        if self._alike_rows or kind == "nan":  # a NaN is an output, so the model did start
             detail = _FAILS.format(step=progress.read(self._progress_fd).step, cause=cause)
             self.difference = ModelError(self._name, self._alike_rows, "drifted", detail)
         else:  # hosts run a model that starts in no runner as an open one

@@ -75,3 +75,9 @@ def test_a_unit_that_starts_in_no_runner_is_said_to_be_unchecked(lab):  # bug 24
     lab.fmu("m", [Y], leave=f"if {IN_RUNNER} return 3;")
     status, said = reference(lab, {"a": "m"})
     assert status == 0 and "a was computed only once" in said
+
+
+def test_a_nan_in_only_the_second_row_0_fails_the_scenario(lab):  # bug 2662
+    lab.fmu("m", [Y], leave=f"if {IN_RUNNER} R[2] = NAN;")
+    status, said = reference(lab, {"a": "m"})
+    assert status == 1 and "only its second computation failed, at step 0" in said
