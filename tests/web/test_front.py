@@ -76,3 +76,12 @@ async def test_stalled_uploads_hold_up_no_colleague(poster):  # bug 2057
     poster.woken.set()
     assert await asyncio.gather(*stalled) == [200] * 4
     assert await poster.post("colleague") == 200
+
+
+@on_uvloop
+async def test_a_post_takes_no_effect_once_its_key_was_told_to_wait(poster):  # bug 2663
+    stalled = [await poster.stall(key, size_bytes=UPLOAD_BYTES) for key in "abcd"]
+    assert await poster.post("a") == 429
+    poster.woken.set()
+    assert await asyncio.gather(*stalled) == [503, 200, 200, 200]
+    assert await poster.post("a") == 200

@@ -99,12 +99,10 @@ class Front:
         try:
             asked = read_query(request.query, SubmitQuery)
             packed = await self._read_form(who.company, request)
-        except _Busy as error:
-            return failure(429, str(error))
-        except Refused as error:
+        except (Refused, _Busy) as error:
             with suppress(Refused):  # the log refuses an empty submission, which voids earlier posts
                 await self._decide(who, rq.Submit(key, b"", ticket=issued.ticket))
-            return failure(413 if isinstance(error, _TooLarge) else 400, str(error))
+            return failure({_Busy: 429, _TooLarge: 413}.get(type(error), 400), str(error))
         self._token(request)  # it may have ended meanwhile
         submit = rq.Submit(key, packed, asked.priority, asked.scouts, asked.cold, ticket=issued.ticket)
         reply = await self._decide(who, submit)
