@@ -4,6 +4,8 @@
 
 **Cause.** The fix of 2012 mends such times in the client, and the broker hashes what it gets.
 
-**Open.** Not tried yet: marking the batches of this release, so that earlier ones get the refusal that names the upgrade.
+**Fix.** A batch's details now hold the edition of the readers. If an earlier batch's digest differs, the refusal names the upgrade and the batch, and warns against a new key. Equal digests still give the batch back.
 
-**Test.** `test_a_key_outlasts_the_upgrade_with_single_precision_times` is expected to fail.
+**Cost.** A few bytes a batch. An earlier key with truly other scenarios gets that wording too.
+
+**Test.** `test_a_key_outlasts_the_upgrade_with_single_precision_times`, which now stores its first batch as 7361b0ec did.

@@ -248,10 +248,9 @@ def test_a_rerun_gives_the_same_bits(night, stored, facts):
 def test_a_key_from_before_the_upgrade_names_its_batch(night, stored, release):  # bug 496
     logs = b"".join(path.read_bytes() for path in stored.glob("fleet/nodes/b*/data/**/*") if path.is_file())
     key = re.search(rb"\xa3key\xd9 ([0-9a-f]{32})", logs)[1].decode()
-    if release < (0, 6, 0):  # those hashed scenarios otherwise
-        refusal = r"before the upgrade.* see convoy status \w+\. A new key would"
-    else:
-        refusal = r"used for other scenarios, in batch \w+ of engineer"
+    refusal = r"before the upgrade.* see convoy status \w+\. A new key would"
+    if release >= (0, 6, 0):  # that recorded who submitted
+        refusal = rf"(?=.*batch \w+ of engineer){refusal}"
     with pytest.raises(Refused, match=refusal):
         night.client.submit(stored / "finished.toml", key=key)
 

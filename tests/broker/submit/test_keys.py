@@ -54,17 +54,20 @@ def test_a_key_of_0_5_0_names_the_upgrade_and_its_batch(monkeypatch):
     assert "before the upgrade" in refusal and batch in refusal and "choose a new key" not in refusal
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="bug 2329: the client now mends such times before they are hashed",
-)
-def test_a_key_outlasts_the_upgrade_with_single_precision_times():
+def test_a_key_outlasts_the_upgrade_with_single_precision_times(monkeypatch):  # bug 2329
+    def pack_as_then(details):
+        kept = {key: getattr(details, key) for key in ("slots", "notes", "later")}
+        return zstandard.compress(msgpack.encode(kept))
+
     def request(times_s):
         table = Series(("v",), (None,), times_s.tobytes(), times_s.tobytes(), "hold", True)
         scenario = structs.replace(ring(1), tables={"t": table})
         return structs.replace(cluster.submission([scenario]), key="night")
 
     cluster, times_s = Cluster(), (np.arange(99) / 100).astype("f4").astype(float)
-    cluster.demand(request(times_s))  # as 7361b0ec read them
+    with monkeypatch.context() as then:
+        then.setattr("convoy.broker.directory.batches.pack", pack_as_then)
+        cluster.demand(request(times_s))  # as 7361b0ec read them
     assert "other scenarios" not in str(cluster.ask(request(meant(times_s))))
+    assert "before the upgrade" in cluster.refusal(request(meant(times_s)))
+    assert cluster.demand(request(times_s)).batch

@@ -43,6 +43,7 @@ class Details(Struct, frozen=True):
     slots: tuple[Slot, ...]  # of the runs that got their logs at once, then of the tables and the parts
     notes: list[str]
     later: Later = field(default_factory=Later)
+    readers: int = 2  # the edition of the code that read its files. Earlier ones stored none.
 
 
 class DiskUse(Struct, frozen=True, array_like=True):
@@ -79,9 +80,9 @@ class Batch(Struct, frozen=True, tag=True, gc=False):
 
     @property
     def has_older_digest(self) -> bool:
-        """Releases before 0.6.0 hashed scenarios otherwise. Only their details lack the key "later"."""
+        """Earlier releases read or hashed scenarios otherwise. Only their details lack "readers"."""
         keys = msgspec.msgpack.decode(zstandard.decompress(self.packed), type=dict[str, Raw])
-        return "later" not in keys
+        return "readers" not in keys
 
     def kind(self, index: int) -> Slot:
         """Like `slot`, but the name and members may be missing."""
