@@ -185,3 +185,14 @@ def test_so_does_one_whose_host_changed_a_file_before_the_image(model, contained
     restore(group, tmp_path / "image")
     with pytest.raises(guard.Uncontained, match="not as it was"):
         take(group, [0])
+
+
+def test_statx_works_through_libc_and_makes_a_model_open_otherwise(model, contained):  # bug 2640
+    step = """long facts[32] = {0}; char *file = resource("a");
+        if (u == 2) raw(332, 0, 0, 0);
+        u ? syscall(332, -100, file, 0, 512, facts) : statx(-100, file, 0, 512, facts);
+        y = facts[5];"""
+    group = contained(model(WITHOUT_LIBC, step=step, files={"resources/a": "123"}))
+    assert take(group, [0, 1]) == [3, 3]
+    with pytest.raises(guard.Uncontained, match="statx"):
+        take(group, [2])

@@ -20,6 +20,7 @@
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include "own_call.h"
 
@@ -52,8 +53,21 @@ static long list_folder(long fd, long entries, long room) {
     return size;
 }
 
+/* It tells what `fstatat` does, as a file system with no further facts would. An image keeps only those. */
+static long stat_as_statx(long folder, long path, int flags, struct statx *to) {
+    struct stat s;
+    long result = trouble_call(SYS_newfstatat, folder, path, (long)&s, flags & ~AT_STATX_SYNC_TYPE, 0, 0);
+    if (result || !to) return result ?: -EFAULT;
+#define TIME(t) {t.tv_sec, t.tv_nsec}
+    *to = (struct statx){STATX_BASIC_STATS, s.st_blksize, .stx_nlink = s.st_nlink, s.st_uid, s.st_gid, s.st_mode,
+                         .stx_ino = s.st_ino, s.st_size, s.st_blocks, .stx_atime = TIME(s.st_atim), .stx_ctime = TIME(s.st_ctim),
+                         TIME(s.st_mtim), major(s.st_rdev), minor(s.st_rdev), major(s.st_dev), minor(s.st_dev)};
+    return 0;
+}
+
 static long call(long number, long a, long b, long c, long d, long e, long f) {
     if (f != OWN_CALL_MARK) switch (number) {
+        case SYS_statx: return with_errno(b ? stat_as_statx(a, b, c, (void *)e) : -EFAULT); /* so Rust asks if there is one */
         case SYS_getdents64: return with_errno(list_folder(a, b, c));
         case SYS_open: case SYS_openat: case SYS_creat: f = THROUGH_LIBC; break;
         case SYS_rt_sigaction:
@@ -171,7 +185,8 @@ static void find_restorer(void) {
     X(mmap, call, mmap, a, b, (int)c, (int)d, (int)e, f) X(mremap, call, mremap, a, b, c, (int)d, (int)d & ~MREMAP_MAYMOVE ? e : 0)
 
 #ifdef RUNNER /* The guard answers these, so a signal can interrupt them. */
-#define MORE_CALLS(X) X(getpid, call, getpid, 0) X(getuid, call, getuid, 0) X(geteuid, call, geteuid, 0) X(uname, call, uname, a)
+#define MORE_CALLS(X) X(getpid, call, getpid, 0) X(getuid, call, getuid, 0) X(geteuid, call, geteuid, 0) X(uname, call, uname, a) \
+    X(statx, call, statx, a, b, c, d, e)
 #define OTHER_CALLS(X) X(getenv) X(sigaction) X(syscall)
 #else
 #define MORE_CALLS(X)                                                                                                    \

@@ -92,8 +92,7 @@ def _filter() -> bytes:
     for name, (index, bits, values) in ALLOWED_IF.items():
         rules += [bpf.on([name], *(bpf.when(bpf.equals(low[index], each, bits), allow) for each in values))]
     # With restartable sequences the kernel writes into the process. glibc does without, as on an old kernel.
-    # So do those who would rather call `statx`.
-    rules += [bpf.on(["rseq", "statx"], bpf.give(bpf.FAIL | errno.ENOSYS))]
+    rules += [bpf.on(["rseq"], bpf.give(bpf.FAIL | errno.ENOSYS))]
     rules += [bpf.on(["close"], bpf.unless(bpf.at_least(low[0], script.CONTROL_FD), allow)), notify]
     return b"".join(rules)
 
