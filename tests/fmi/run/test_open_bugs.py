@@ -1,4 +1,4 @@
-"""What a group's scouts give away, and what its saved state lacks."""
+"""What a group's scouts give away, and what its saved state holds."""
 
 import pytest
 from fmi.run.test_fits import fitted, waving
@@ -14,8 +14,7 @@ def test_a_scouts_answer_does_not_state_its_models_gain_and_time_constant(bench,
     assert model.step_response(3) != pytest.approx([2, 3, 3.5], rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2426: a saved state lacks errno")
-def test_a_restored_unit_has_the_errno_that_it_left(bench, tmp_path):
+def test_a_restored_unit_has_the_errno_that_it_left(bench, tmp_path):  # bug 2426
     fmu = Lab(tmp_path).fmu("m", [U, Y], top="#include <errno.h>", step="R[2] = errno; errno = ERANGE;")
     model = unpack(fmu, tmp_path / "m")
     first, second = (started(bench.group(unit(model))) for _ in range(2))

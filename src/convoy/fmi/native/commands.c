@@ -168,6 +168,20 @@ static bool set_random48(Call *call) {
     return true;
 }
 
+static bool get_errno(Call *call) {
+    int64_t index;
+    Unit *unit;
+    return take(call, "n", &index) && (unit = unit_at(call, index)) && give(call, "n", (int64_t)unit->error_number);
+}
+
+static bool set_errno(Call *call) {
+    int64_t index, number;
+    Unit *unit;
+    if (!take(call, "nn", &index, &number) || !(unit = unit_at(call, index))) return false;
+    unit->error_number = number;
+    return true;
+}
+
 static bool close_units(Call *call) {
     Loop *loop = call->loop;
     for (size_t i = 0; i < loop->unit_count; i++) unit_close(loop, loop->units[i]);
@@ -229,6 +243,8 @@ static const struct {
     {"set_state", set_state},
     {"get_random48", get_random48},
     {"set_random48", set_random48},
+    {"get_errno", get_errno},
+    {"set_errno", set_errno},
     {"close", close_units},
 };
 

@@ -41,6 +41,7 @@ def save(loop: Loop, spec: GroupSpec, in_python: bool, path: Path) -> None:
             except ValueError as error:
                 raise Unsaved(f"{unit.name} gave no state at step {loop.step}: {error}") from None
         _write(file, msgspec.msgpack.encode(generators))
+        _write(file, msgspec.msgpack.encode([loop.ask("get_errno", at)[0] for at in range(len(spec.units))]))
 
 
 def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
@@ -49,6 +50,7 @@ def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
         _read_header(file, path, spec, _MAGIC)
         own, *units = (_read(file, path) for _ in range(1 + len(spec.units)))
         generators = msgspec.msgpack.decode(_read(file, path), type=_Generators)
+        errnos = msgspec.msgpack.decode(_read(file, path), type=list[int]) if file.peek(1) else []  # if older
     if len(own) != len(loop.get_state()):
         raise Refused(f"{path}: this state was saved by a release that kept less of it")
     for index, state in enumerate(units):
@@ -58,6 +60,8 @@ def restore(loop: Loop, spec: GroupSpec, path: Path) -> None:
         loop.set_random48(index, random48)
         if random:
             importlib.import_module("random").setstate(random)
+    for index, number in enumerate(errnos):
+        loop.ask("set_errno", index, number)
 
 
 def save_parts(spec: GroupSpec, parts: Sequence[bytes], path: Path) -> None:
