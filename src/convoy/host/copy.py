@@ -106,6 +106,7 @@ class HostedCopy:
         is_barred = any(map(leave.runner_obstacle, models))  # their probes may be older than that
         self.fits_runner = not is_barred and all(model.is_contained for model in models)
         self.leaves = list(map(leave.of, place.spec.units, models))
+        self._grants = leave.grants(place.run, models)
         self.has_images = may_use_runner and self.fits_runner
         if not self.has_images:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
@@ -294,6 +295,8 @@ class HostedCopy:
         meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
         self._answered_s = now_s
         for message in messages:
+            if type(message) is Attached or type(message) is Reading:
+                message.grants = self._grants
             if type(message) is Outputs:
                 self._is_pure = message.is_pure
                 meter.step_cpu_s += message.cpu_s

@@ -144,9 +144,12 @@ def test_a_running_unit_loses_what_it_could_reach(lab, key):
         assert not was_reached()
 
 
+FORGETS = pytest.mark.xfail(strict=True, reason="bug 2454: a new master does not know what was withdrawn")
+
+
 @needs_namespaces
-@pytest.mark.xfail(strict=True, reason="bug 2454: a model that misses what was withdrawn fails its run")
-def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab):
+@pytest.mark.parametrize("has_new_master", [False, pytest.param(True, marks=FORGETS)])
+def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_new_master):
     needs = f'while (t == 200) if (usleep(9999), access("{lab.write("table", "")}", W_OK)) return 3;'
     lab.fmu(
         "m", [Y, GAIN], step=f"if (R[3] > 1) {{ usleep(9999); {needs} }}"
@@ -154,9 +157,15 @@ def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab):
     lab.up(more=f'defaults.hang_timeout_s = 600\ndefaults.shared_paths = ["{lab.folder}"]')
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=300))
     lab.wait(run, lambda now: now["saved_step"])
-    change(lab, shared_paths=None)
+    undo = change(lab, shared_paths=None)
+    if has_new_master:
+        lab.wait(run, lambda now: now["state"] == "stalled")
+        lab.fleet("kill", "broker-1")
+        lab.fleet("start", "broker-1", "--wait")
     status = lab.wait(run, lambda now: now["state"] == "stalled" and "shared_paths" in str(now), 60)
     assert status["state"] == "stalled"
+    change(lab, **undo)
+    is_rebuilt(lab, run)
 
 
 def test_a_lower_hang_timeout_holds_for_a_step_under_way(lab):

@@ -169,6 +169,7 @@ class Slot:
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
+    grants: frozenset[int] = frozenset()  # of its last working copy
     repeating: Repeating = field(default_factory=Repeating)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows
     cpu_s: float = 0.0

@@ -90,6 +90,11 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
     """For a unit that could not do on this host what it has done before."""
     if mishap.kind == "disk_full":
         sentence = f"{', '.join(marks.units)} could not be started on {host}, as its disk is full."
+    elif mishap.kind == "withdrawn":
+        sentence = (
+            f"{', '.join(marks.units)} cannot go on, as {host} allows less in `shared_paths`, `forward` or "
+            "`network` than this run has had."
+        )
     else:
         deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
         sentence = _sentence(marks, mishap, deed)
@@ -112,7 +117,7 @@ def stuck(copy: Copy | None) -> str | None:
 
 def not_repeated(marks: Marks, count: int, host: str, mishap: Mishap) -> str:
     """For a group whose second copies keep being lost."""
-    known = mishap.unit >= 0 or mishap.kind == "disk_full"
+    known = mishap.unit >= 0 or mishap.kind in ("disk_full", "withdrawn")
     reason = trouble(marks, host, mishap) if known else futility(marks, count, host, mishap.reference)
     return f"Its rows cannot be computed a second time. {reason}"
 

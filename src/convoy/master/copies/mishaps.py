@@ -22,6 +22,10 @@ class Mishap(NamedTuple):
     nan_outputs: tuple[str, ...] | None = None
 
 
+WITHDRAWN = Mishap(Event.TROUBLE, "withdrawn")
+"""The copy may reach less than the last one, and nothing in its place. Its model might go on regardless."""
+
+
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:
     if isinstance(message, Declined):
         return Mishap(Event.DECLINED)

@@ -245,6 +245,7 @@ class Reading(ForCopy):
     unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
     unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
     warned: Annotated[tuple[int, ...], Meta(max_length=limits.UNITS)] = ()  # with row 0: units that have
+    grants: tuple[int, ...] = ()  # as in Attached
 
 
 class Resumed(ForCopy):
@@ -264,6 +265,7 @@ class Attached(ForCopy):
     from_image: bool = False
     is_pure: bool = False  # as in Outputs. Any image that it came through was shown to hold the same memory
     worked_step: Count = 0  # the last that it took in an earlier turn, other than as a second copy
+    grants: tuple[int, ...] = ()  # a digest for each path, server and network that a unit may reach
 
 
 class Outputs(ForCopy):
