@@ -179,7 +179,6 @@ def test_a_large_batchs_forecast_leaves_out_each_of_several_pauses_once(monkeypa
     assert remaining_s(5000) == remaining_s(0) > 0
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2382: only runs that have begun record a pause")
 def test_a_large_batchs_forecast_leaves_out_a_pause_between_its_runs(monkeypatch):
     monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
 

@@ -1,6 +1,7 @@
 """A batch with too many runs to list. Each is judged once after its end and counted, and some are kept."""
 
 import bisect
+import itertools
 import threading
 import time
 from collections import Counter
@@ -13,6 +14,7 @@ from convoy.wire.messages.status import ENDED, RunStatus
 LISTED_RUNS = 10_000  # a batch with more is large
 _KEPT_RUNS = 3000  # of those that passed with no warning, and as many of the others
 _PAGE_RUNS = 1000
+_MOST = 0.9
 _LOOK_S = 3.0  # for so long one request goes on to further pages
 
 
@@ -26,6 +28,7 @@ class Tally:
         self.unchecked = self.recoveries = 0
         self.ended_at = 0.0
         self._paused: list[tuple[float, float, float]] = []  # see `_lives`
+        self._busy: list[tuple[float, float]] = []  # see `_joined`
         self._kept: dict[bool, list[str]] = {True: [], False: []}  # by whether all is well with them
         self._looked = 0  # at so many of the first runs...
         self._open: list[str] = []  # ...of which these had not ended
@@ -42,6 +45,11 @@ class Tally:
             sums_s.append(max(sums_s[-1], own_s + sums_s[bisect.bisect(ends, started_at) - 1]))
             ends.append(ended_at)
         return sums_s[-1]
+
+    def idle_s(self, others: Iterable[RunStatus], ended: int) -> float:
+        """The time between its runs, when none was there to record a pause. It takes most of the `ended`."""
+        spans = _joined(self._busy, others) if self.verdicts.total() >= _MOST * ended else []
+        return sum(later[0] - earlier[1] for earlier, later in itertools.pairwise(spans))
 
     def advance(self, client: Client, ids: Sequence[str]) -> None:
         """Runs are admitted in order, so it looks no further once a page's worth is queued."""
@@ -61,6 +69,7 @@ class Tally:
         reports = client.verdicts([run for run in ended if run.state == "finished"]).runs
         judged = {each.id: each for each in reports}
         self._paused += _lives(ended)
+        self._busy = _joined(self._busy, ended)
         for run in ended:
             report = judged.get(run.id)
             self.verdicts[report.verdict if report else "did not finish"] += 1
@@ -78,3 +87,19 @@ def _lives(runs: Iterable[RunStatus]) -> list[tuple[float, float, float]]:
     return [
         (r.ended_at or float("inf"), r.started_at, r.paused_s) for r in runs if r.started_at and r.paused_s
     ]
+
+
+def _joined(spans: list[tuple[float, float]], runs: Iterable[RunStatus]) -> list[tuple[float, float]]:
+    """The spans in which any run was under way, apart and in order."""
+    lives = [
+        (r.started_at, max(r.ended_at or 0.0, r.started_at) if r.state in ENDED else float("inf"))
+        for r in runs
+        if r.started_at
+    ]
+    joined: list[tuple[float, float]] = []
+    for start, end in sorted(spans + lives):
+        if joined and start <= joined[-1][1]:
+            joined[-1] = joined[-1][0], max(joined[-1][1], end)
+        else:
+            joined.append((start, end))
+    return joined

@@ -107,7 +107,8 @@ class Nights:
             len(r.recoveries) for r in summary.runs if r.state not in ENDED
         )
         if whole.states.keys() & {"queued", "running", "stalled"} == {"queued", "running"} and whole.done:
-            age_s = night.started_at and night.now - night.started_at - tally.paused_s(summary.runs)
+            idle_s = tally.idle_s(summary.runs, sum(whole.states.get(state, 0) for state in ENDED))
+            age_s = night.started_at and night.now - night.started_at - tally.paused_s(summary.runs) - idle_s
             whole.remaining_s = age_s and age_s * (1 / whole.done - 1)
         if summary.unlisted and not whole.states.keys() & {"running", "stalled"}:
             night.waits = night.waits or summary.unlisted[0].waits_for
