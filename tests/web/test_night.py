@@ -5,8 +5,6 @@ from collections import Counter
 from functools import partial
 from types import SimpleNamespace
 
-import pytest
-
 from convoy.client.progress.forecast import rivals
 from convoy.client.reports.report import assemble
 from convoy.web import large_batch, night

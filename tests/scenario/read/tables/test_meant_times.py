@@ -145,6 +145,12 @@ def test_a_held_table_is_refused_if_too_few_times_miss_to_tell_why(tmp_path):  #
     assert "may be a rounded" in refusal(tmp_path, driven("c.csv"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2491: so few times show no grid")
+def test_so_are_a_few_printed_ones():
+    times = (600 + np.arange(20) / 100).astype("f4") - np.float32(600)
+    assert_on_steps(printed(times, "%f"), np.arange(20), 100)
+
+
 def test_each_remedy_for_such_a_time_works(tmp_path):
     def scenario(rows):
         (tmp_path / "c.csv").write_text("\n".join(["time,v", "0,1", *rows.split(), "1,3", "2,4"]))
