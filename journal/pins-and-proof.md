@@ -26,7 +26,7 @@ the supplier. A run that is accepted after that needs the owner's file or one ho
 
 | Option | Verdict |
 | --- | --- |
-| A secret that a supplier's hosts share | The only one that holds against an operator too. But hosts cannot reach each other, and one joins with a single command: a secret that must be carried by hand would be missing by default, and takeovers with it. |
+| A secret that a supplier's hosts share | The only one that holds against an operator too. But hosts cannot reach each other, and one joins with a single command: a secret that must be carried by hand would be missing by default, and takeovers with it. It was [added later](bugs/2422-an-operator-can-sign-snapshots.md). |
 | Hosts sign with their own keys | Taken for snapshots, and for a build's terms. The object carries the certificate, so a reader needs only the authority's. The signature covers the object's name. |
 | The hash that a run pins | Taken for builds. Brokers accept a hash only from a host of that supplier, so a file that has it is what such a host offered. |
 

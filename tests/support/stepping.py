@@ -167,6 +167,7 @@ class Host:
             name=name, supplier=interface.supplier, data=Path(), credentials=Path(), models=Path(),
             brokers={"broker": "broker:1"}, scouts=interface.scouts, exact_state=interface.exact_state,
             **{"cores": 1.0, "memory_bytes": 1 << 30, "recovery_target_s": 1.0, "vault": "/v", **settings},
+            vault_secret="s" * 32,
         )  # fmt: skip
         self.agent, self.link, self.cut = None, None, False
         self.unoffered = {}

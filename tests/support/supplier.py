@@ -12,7 +12,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from convoy.host.owner.config import S3, HostConfig, Policy
+from convoy.host.owner.config import INHERITED_FILE, S3, HostConfig, Policy
 from convoy.host.snapshots.open_vault import open_store
 from convoy.objects.store import Entry
 from convoy.wire.trust.authority import Authority
@@ -34,6 +34,7 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
         "models": folder / "models",
         "brokers": {"broker-1": "127.0.0.1:1"},
         "vault": str(folder / "vault"),
+        "vault_secret": "s" * 32,
         "link_mbit_s": 100_000,
         "defaults": Policy(customers=("*",)),
     }
@@ -41,6 +42,7 @@ def host_config(folder: Path, name="voltcell-1", **keys) -> HostConfig:
     if not (config.credentials / CERTIFICATE_FILE).exists() and "credentials" not in keys:
         identity = Identity("host", config.supplier, name)
         Authority.create(folder / "authority").issue(identity, config.credentials)
+        (config.credentials / INHERITED_FILE).touch()  # as joining does
     return config
 
 

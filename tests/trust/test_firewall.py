@@ -212,10 +212,11 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     hosts = {}
     for name in "ash-1", "ash-2":
         options = "--invitation", invitation, "--models", models, "--name", name, "--vault", inside / "vault"
-        options += "--customers", "korvath", "--no-scouts"
+        options += "--customers", "korvath", "--no-scouts", "--vault-secret", "s" * 32
         options += tuple(f"--broker-network={address}" for address in BROKERS.values())
         with serve(name, *options) as joined:
             joined.terminate()
+        assert not (inside / name / "credentials/vault-inherited").read_text(), "bug 2422"
         config = inside / name / "host.toml"
         config.write_text("exact_state = true\nrecovery_target_s = 1e-4\n" + config.read_text())
         hosts[name] = serve(name)

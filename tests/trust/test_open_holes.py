@@ -1,4 +1,4 @@
-"""What docs/security.md admits, and Convoy should prevent. Each test ends in the one check that fails."""
+"""Old keys, old intermediates and the operator's word open nothing (bugs 2420 to 2422)."""
 
 import shutil
 
@@ -59,7 +59,6 @@ async def test_the_dashboard_talks_to_no_broker_of_a_replaced_intermediate(tmp_p
             await Tunnel(load(profile), own.ca).find_broker()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2422: hosts trust the operator's word")
 def test_a_host_loads_no_snapshot_of_a_host_that_only_the_operator_vouches_for(tmp_path):
     config = host_config(tmp_path)
     unknown = Authority.load(tmp_path / "authority").issue(Identity("host", "voltcell", "x"), tmp_path / "x")

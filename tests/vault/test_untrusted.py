@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import time
+from functools import partial
 
 import msgspec
 import pytest
@@ -31,10 +32,10 @@ def config(tmp_path, monkeypatch):
     return host_config(tmp_path)
 
 
-def write(config, step, size_bytes, credentials=None, run="run"):
+def write(config, step, size_bytes, credentials=None, run="run", secret="a guess"):
     file, storage = config.models / "state", Storage(config)
     file.write_bytes(random.Random(step).randbytes(size_bytes))
-    signer = credentials and Signer(lambda: credentials)
+    signer = credentials and Signer(lambda: credentials, lambda: [secret])
     series = Series(storage.vault, "snapshots", series_name(f"{run}/0"), signer)
     asyncio.run(series.write(step, file, storage.share(1)))
 
@@ -50,11 +51,12 @@ def fetched_step(config, revoked=()):
 def test_a_snapshot_is_loaded_only_if_a_host_of_this_supplier_signed_it(config, tmp_path, size_bytes):
     ours, theirs = Authority.load(tmp_path / "authority"), Authority.create(tmp_path / "another")
     colleague = ours.issue(Identity("host", "voltcell", "voltcell-2"), tmp_path / "2", lifetime_s=-60)
-    write(config, 1, size_bytes, colleague)
+    inside = partial(write, secret=config.vault_secret)
+    inside(config, 1, size_bytes, colleague)
     write(config, 2, size_bytes)
-    write(config, 3, size_bytes, theirs.issue(colleague.identity, tmp_path / "3"))
+    inside(config, 3, size_bytes, theirs.issue(colleague.identity, tmp_path / "3"))
     for step, party in enumerate([("host", "rival"), ("customer", "voltcell"), ("broker", "voltcell")], 4):
-        write(config, step, size_bytes, ours.issue(Identity(*party, "voltcell-2"), tmp_path / str(step)))
+        inside(config, step, size_bytes, ours.issue(Identity(*party, "voltcell-2"), tmp_path / str(step)))
     assert fetched_step(config) == 1
     assert fetched_step(config, [Revocation("voltcell", "voltcell-3", time.time())]) == 1
     assert fetched_step(config, [Revocation("voltcell", "voltcell-2", time.time())]) is None
@@ -62,11 +64,11 @@ def test_a_snapshot_is_loaded_only_if_a_host_of_this_supplier_signed_it(config, 
 
 @SIZES
 def test_a_signed_snapshot_cannot_be_moved_to_another_step_or_run(config, tmp_path, size_bytes):
-    write(config, 1, size_bytes, config.load_credentials(), run="other")
+    write(config, 1, size_bytes, config.load_credentials(), "other", config.vault_secret)
     for folder in list(tmp_path.glob("vault/*/snapshots*/*")):
         folder.rename(folder.with_name(series_name("run/0")))
     assert fetched_step(config) is None
-    write(config, 2, size_bytes, config.load_credentials())
+    write(config, 2, size_bytes, config.load_credentials(), secret=config.vault_secret)
     assert fetched_step(config) == 2
     for path in list(tmp_path.glob("vault/*/snapshots/*/*02-*")):
         path.rename(path.with_name(path.name.replace("02-", "03-", 1)))
@@ -98,6 +100,39 @@ def test_a_build_is_loaded_only_if_a_run_pins_its_hash(config, tmp_path):
     asyncio.run(main())
 
 
+@pytest.mark.parametrize("secret", [None, "s" * 32])
+def test_no_build_is_loaded_that_only_a_host_without_the_secret_vouches_for(tmp_path, secret):  # bug 2422
+    config = host_config(tmp_path, vault_secret=secret)
+    planter, file = VaultBuilds(host_config(tmp_path, "x", vault_secret=None)), config.models / "lag.fmu"
+
+    async def main():
+        await VaultBuilds(config).keep(*(own := put(config, "old")), file)
+        await planter.keep(*(planted := put(config, "new")), file)
+        for each in own, planted:
+            await planter.mark(*each, ())
+        for reader in map(VaultBuilds, (config, host_config(tmp_path))):  # as it is given the secret later
+            assert await reader.fetch(*own, tmp_path / "fetched")
+            assert not await reader.fetch(*planted, tmp_path / "fetched")
+
+    asyncio.run(main())
+
+
+def test_an_upgraded_host_trusts_only_the_builds_and_signers_that_it_first_found(
+    config, tmp_path, monkeypatch
+):
+    def loaded_after_a_start(step):
+        stranger = host_config(tmp_path, f"x{step}", vault_secret=None)
+        key = put(config, ["old", "new"][step - 1])
+        asyncio.run(VaultBuilds(stranger).keep(*key, config.models / "lag.fmu"))
+        with monkeypatch.context() as earlier:
+            earlier.setattr(Signer, "tags", lambda *_: [b""])
+            write(config, step, 100, stranger.load_credentials())
+        return asyncio.run(VaultBuilds(config).fetch(*key, tmp_path / "fetched")), fetched_step(config)
+
+    (config.credentials / "vault-inherited").unlink()
+    assert [loaded_after_a_start(step) for step in (1, 2)] == [(True, 1), (False, 1)]
+
+
 def with_checksum(packed):
     return chunks.digest(packed) + packed
 
@@ -119,6 +154,7 @@ def test_junk_with_a_right_checksum_is_only_a_damaged_copy(config, tmp_path, kin
     store.put(f"models/{label}/0-{'0' * 16}.{kind}", JUNK[junk])
     store.put(f"models/{label}/0-{'0' * 16}.done", b"")
     store.put(f"models-chunks/{label}/{CHUNK}", chunks.seal(b"x"))
+    asyncio.run(VaultBuilds(config).mark("lag", "0" * 64, ()))
     assert not asyncio.run(VaultBuilds(config).fetch("lag", "0" * 64, tmp_path / "fetched"))
     assert (tmp_path / "fetched").stat().st_size < 1000
 

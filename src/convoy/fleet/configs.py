@@ -23,7 +23,7 @@ from convoy.scenario.model import toml_file
 from convoy.wire.link.route import split_address
 from convoy.wire.trust.authority import Authority
 from convoy.wire.trust.identity import ISSUED_FILE, Credentials, Identity
-from convoy.wire.trust.key_files import write_secret
+from convoy.wire.trust.key_files import lasting_secret, write_secret
 
 T = TypeVar("T", bound=Struct)
 Settings = dict[str, Any]
@@ -54,6 +54,13 @@ def host_settings(section: Struct) -> Settings:
     return {key: value for key, value in settings.items() if key in HostConfig.__struct_fields__}
 
 
+def _with_vault_secret(settings: Settings, authority: Authority, supplier: str) -> Settings:
+    """Makes one for a vault that has none. It lies beside the root, which no broker gets."""
+    if not settings.get("vault") or settings.get("vault_secret"):
+        return settings
+    return settings | {"vault_secret": lasting_secret(authority.folder / f"vault-secret-{supplier}")}
+
+
 def check_host_settings(settings: Settings, place: str) -> None:
     """Refuses now what each host would refuse at its start."""
     rest = {"name": "a", "supplier": "a", "credentials": ".", "data": ".", "brokers": {"a": "a:1"}}
@@ -82,6 +89,7 @@ def write_host(
 ) -> None:
     _ensure_credentials(folder / CREDENTIALS, authority, identity)
     head = {"name": identity.name, "supplier": identity.company, "credentials": CREDENTIALS}
+    settings = _with_vault_secret(settings, authority, identity.company)
     _write(folder / "host.toml", head | settings | {"brokers": dict(brokers)})
 
 

@@ -16,6 +16,7 @@ from convoy.errors import Refused
 from convoy.fleet import configs, edits, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
+from convoy.host.owner.config import INHERITED_FILE
 from convoy.wire.messages.survival import Survival
 from convoy.wire.trust.authority import ROOT_KEY_FILE, Authority
 from convoy.wire.trust.identity import Identity
@@ -133,7 +134,10 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
             folder, identity = out / "machines" / machine, Identity("host", company, name)
             settings = configs.host_settings(supplier) | {"data": _data(supplier.data, name)}
             settings["defaults"] = {"customers": described.customers} | settings.get("defaults", {})
+            is_new = not (folder / name).exists()
             configs.write_host(folder / name, authority, identity, public, settings)
+            if is_new:
+                write_secret(folder / name / configs.CREDENTIALS / INHERITED_FILE, b"")
             _write_unit(folder, described, identity, supplier.data, systemd.HOST)
             machines.setdefault(machine, []).append(name)
 

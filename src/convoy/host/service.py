@@ -248,6 +248,7 @@ class Service:
     async def run(self) -> None:
         config = self._config
         try:
+            self._snapshots.inherit()
             await self._watcher.load()
             # Only brokers can give a probe its seat.
             await self._library.refresh(0 if self._agent.seats.in_force else _START_PATIENCE_S)
@@ -300,6 +301,7 @@ class Service:
             sum(range(_PROBE_SIZE))
             self._agent.meter.note_probe(time.thread_time() - began_s)
             self._agent.tick()
+            self._snapshots.tend()
             if not self._links and any(isinstance(each.problem, Barred) for each in self._dialers.values()):
                 self._evict_all()  # no broker will ever release them
             settled = (

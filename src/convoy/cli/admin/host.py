@@ -54,6 +54,12 @@ def host(
     ] = None,
     name: Annotated[str | None, typer.Option(help="When joining [default: SUPPLIER-HOSTNAME].")] = None,
     vault: Annotated[str | None, typer.Option(help="When joining: a shared folder, or s3://BUCKET.")] = None,
+    secret: Annotated[
+        str | None,
+        typer.Option(
+            "--vault-secret", envvar="CONVOY_VAULT_SECRET", help="When joining: the same on all hosts."
+        ),
+    ] = None,
     proxy: Annotated[str | None, typer.Option(help="When joining [default: $HTTPS_PROXY].")] = None,
     ca_file: Annotated[Path | None, typer.Option(help="When joining: a TLS-inspecting proxy's CA.")] = None,
     networks: Annotated[
@@ -64,6 +70,7 @@ def host(
     ] = None,
 ) -> None:
     """Run a supplier's host agent, or with a command, look after it."""
+    os.environ.pop("CONVOY_VAULT_SECRET", None)  # so that it reaches no model
     path = context.obj = path or Path("host.toml")
     if context.invoked_subcommand:
         return
@@ -77,7 +84,7 @@ def host(
                 customers = [typer.prompt(f"{joining.CUSTOMERS_COST}\nWhich companies are your customers")]
             if scouts is None:
                 scouts = typer.confirm(f"{joining.SCOUTS_COST}\nAllow scouts", default=None)
-        answers = joining.Answers(models, name, vault, proxy, ca_file, customers, scouts, networks)
+        answers = joining.Answers(models, name, vault, proxy, ca_file, customers, scouts, networks, secret)
         asyncio.run(joining.join(invitation, answers, path))
         if unit := systemd.write_for_invited_host(config.load(path), path.absolute()):
             advice = "to run it as a service, stop it, and as root: systemctl enable --now %s"
@@ -95,6 +102,8 @@ def host(
     settings = config.load(path)
     cpu_mask.restart_masked(settings.mask_cpu_features)
     settings.load_credentials()
+    if settings.lacks_vault_secret:
+        logging.getLogger(__name__).warning(config.NO_VAULT_SECRET)
     from convoy.host.service import serve
 
     serve(settings, path.absolute())

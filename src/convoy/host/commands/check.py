@@ -22,7 +22,7 @@ from convoy.host import policy_watcher
 from convoy.host.models.library import Library
 from convoy.host.models.unpacked import ModelStore
 from convoy.host.owner import access_log, closings, status_file
-from convoy.host.owner.config import HostConfig, chosen
+from convoy.host.owner.config import NO_VAULT_SECRET, HostConfig, chosen
 from convoy.host.snapshots.open_vault import Storage
 from convoy.scenario.model.patterns import fits
 from convoy.text import listed, quoted, suggestion
@@ -152,7 +152,9 @@ async def vault(config: HostConfig) -> list[Finding]:
     share_mbit_s = config.link_mbit_s * config.upload_share
     text = f"{config.vault} works; all hosts' uploads together keep within {share_mbit_s:g} Mbit/s"
     found = [Finding("ok", "vault", text)]
-    if not config.shares_vault:
+    if config.lacks_vault_secret:
+        found.append(Finding("note", "vault", NO_VAULT_SECRET))
+    elif not config.shares_vault:
         text = (
             "it is not shared, so if this host dies, its units replay from step 0. Use a shared folder or S3"
         )

@@ -23,6 +23,7 @@ _HEADER = """\
 # Written by `convoy host --invitation`. The policy can be changed while the agent runs.
 # Keys that you may want to add above the first [table]:
 #   vault = "/mnt/shared/convoy"   where all your hosts keep snapshots, or "s3://BUCKET/PREFIX"
+#   vault_secret = "..."           32 random characters or more, the same on all those hosts
 #   link_mbit_s = 200              the link to it; uploads keep within a tenth
 #   exact_state = ["MODEL"]        for one that has no images, after `convoy qualify MODEL.fmu`
 
@@ -50,6 +51,7 @@ class Answers(Struct):
     customers: list[str] | None = None  # each may hold several names, between commas
     scouts: bool | None = None
     broker_networks: list[str] | None = None
+    vault_secret: str | None = None
 
     def customer_names(self) -> list[str]:
         names = [name for text in self.customers or () for name in text.replace(",", " ").split()]
@@ -95,6 +97,7 @@ async def join(text: str, answers: Answers, path: Path) -> None:
             raise
         logger.warning("going on with the credentials in %s: %s", settings.credentials, error)
     if document is not None:
+        (settings.credentials / config.INHERITED_FILE).touch(0o600)
         # The file's brokers count as the owner's choice, and are dialled unvetted. The others are learnt.
         document["brokers"] = brokers = await enrolment.proven_brokers(invitation, route)
         if not brokers:

@@ -2,9 +2,10 @@
 
 models/NAME-SHA256/...     the file; NAME is a hash
 models-in-use/NAME-SHA256  its terms, signed, and written again every few minutes while a host needs it
+vouched/NAME-SHA256/TAG    empty; a host with the secret that gives this tag has had the build
 
 Nothing here says what to load. A host asks for a hash that one of its supplier's hosts offered and a run
-then pinned, and takes only a file that has it.
+then pinned, and takes only a file that has it and is vouched for, as an operator can enrol a host too.
 """
 
 import hashlib
@@ -27,6 +28,7 @@ MARK_EVERY_S = 600
 EXPIRE_EVERY_S = 900  # so that a host that needs a build marks it between two looks
 _KIND = "models"
 _MARKS = "models-in-use"
+_VOUCHERS = "vouched"
 _LABEL = re.compile(r"[0-9a-f]{32}-[0-9a-f]{64}")
 _CLAIM_S = 60  # that an upload may show no progress, before another host makes its own
 
@@ -74,6 +76,8 @@ class VaultBuilds:
         """
         label = _label(name, sha256)
         series = self._series(label)
+        if await self._vault.get(voucher := (await self._vouchers(label))[0]) is None:
+            await self._vault.put(voucher, b"")
         versions = await series.versions()
         if versions and (scratch is None or await self._is_intact(label, sha256, versions, scratch)):
             return True
@@ -88,6 +92,17 @@ class VaultBuilds:
             return True
         finally:
             await self._vault.delete([claim])
+
+    async def _vouchers(self, label: str) -> list[str]:
+        tags = await in_thread(partial(self._storage.signer.tags, f"convoy build {label}".encode()))
+        return [f"{_VOUCHERS}/{label}/{tag.hex()}" for tag in tags]
+
+    async def _is_vouched_for(self, name: str, sha256: str) -> bool:
+        """A mark will do, but each host writes over the others', which may have other secrets."""
+        if _label(name, sha256) in await self._storage.inherited():
+            return True
+        found = [await self._vault.get(key) for key in await self._vouchers(_label(name, sha256))]
+        return any(each is not None for each in found) or await self.terms(name, sha256) is not None
 
     async def _is_intact(self, label: str, sha256: str, versions: list[Version], scratch: Path) -> bool:
         objects: set[object] = {*await self._series(label).entries()}
@@ -113,6 +128,8 @@ class VaultBuilds:
     async def fetch(self, name: str, sha256: str, to: Path) -> bool:
         """A copy that seems damaged stays: it may be the only one, and the fault may have been the read's."""
         label = _label(name, sha256)
+        if not await self._is_vouched_for(name, sha256):
+            return False
         return await self._read(label, sha256, await self._series(label).versions(), to)
 
     async def _read(self, label: str, sha256: str, versions: list[Version], to: Path) -> bool:
@@ -144,7 +161,8 @@ class VaultBuilds:
                 continue
             if (label, at_s) in before:
                 await self._series(label).remove()
-                await self._vault.delete([f"{_MARKS}/{label}"])
+                vouchers = await self._vault.list(f"{_VOUCHERS}/{label}")
+                await self._vault.delete([*(each.key for each in vouchers), f"{_MARKS}/{label}"])
             else:
                 self._unwanted.add((label, at_s))
 

@@ -138,7 +138,10 @@ class VaultSync:
                     return  # it is on its way in from the folder
             fmu = await self._scratch()
             if not await self._builds.fetch(*key, fmu):
-                raise VaultDown("the vault has no intact copy; put its file back into the folder of models")
+                raise VaultDown(
+                    "the vault has no intact copy under this vault_secret; "
+                    "put its file back into the folder of models"
+                )
             if not await self._take_in(key, await self._builds.terms(*key), fmu):
                 raise OSError("it could not be prepared")
         except (VaultDown, OSError) as error:

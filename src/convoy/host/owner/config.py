@@ -33,6 +33,12 @@ Choice = bool | Names  # all models, none, or those named
 TEXT_BYTES = 256
 _MOST_FORWARDED = 256
 _HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
+# In `credentials`: what the vault held at the upgrade to 0.6.0. A host that is newer has an empty one.
+INHERITED_FILE = "vault-inherited"
+NO_VAULT_SECRET = (
+    "without vault_secret, this host loads no other host's snapshots or builds, so units replay from step 0. "
+    "Put the same one in each host.toml, such as from `openssl rand -hex 16`"
+)
 _CPU_FEATURE = re.compile(r"[A-Za-z0-9_]+")
 
 
@@ -185,6 +191,7 @@ class HostConfig(Struct, kw_only=True, dict=True):
     exact_state: Choice = False
     recovery_target_s: Positive = 5.0
     vault: str = ""  # a folder or s3://BUCKET/PREFIX; by default a folder in `data`
+    vault_secret: Annotated[str, Meta(min_length=32)] | None = None  # the same on all hosts that share it
     vault_proxy: str | None = None  # None: `proxy`
     s3: S3 = S3()
     link_mbit_s: Annotated[float, Meta(ge=1, le=1e12)] = 1000.0
@@ -219,6 +226,14 @@ class HostConfig(Struct, kw_only=True, dict=True):
 
     @property
     def shares_vault(self) -> bool:
+        return bool(self.vault_secret) and self._vault_is_outside
+
+    @property
+    def lacks_vault_secret(self) -> bool:
+        return not self.vault_secret and self._vault_is_outside
+
+    @property
+    def _vault_is_outside(self) -> bool:
         return not Path(self.vault).is_relative_to(self.data.absolute())
 
     @property

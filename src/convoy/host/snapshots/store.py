@@ -8,6 +8,7 @@ import secrets
 import shutil
 import time
 from collections.abc import Coroutine, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -30,6 +31,7 @@ _SWEEP_EVERY_S = 3600
 _LINK_EFFICIENCY = 0.9
 _ROUND_TRIPS_S = 0.25  # the listing, the manifest and the first chunk
 _COMPLAIN_EVERY_S = 60
+_INHERIT_AGAIN_S = 5
 _MOST_DELTAS = 64  # then a chain gets a new base, as it does once they are half its base's size
 _MOST_DELTA_BYTES = 16 << 20  # before it is compressed
 _CHAIN_IDLE_S = 600
@@ -85,6 +87,7 @@ class Snapshots:
         self._tasks = Background()
         self._next_sweep_s = time.monotonic() + random.uniform(0, _SWEEP_EVERY_S)
         self._next_complaint_s = 0.0
+        self._inheriting: asyncio.Task[None] | None = None
 
     async def fetch(
         self, run: str, group: int, at_most_step: int, to: Path, origin: Path | None = None
@@ -95,6 +98,7 @@ class Snapshots:
         """
         series = self._series(run, group)
         try:
+            await self._storage.inherited()
             tried = set()
             for version in await self._versions(series, at_most_step):
                 if version.key in tried:
@@ -180,6 +184,8 @@ class Snapshots:
 
     def close(self) -> None:
         self._tasks.cancel()
+        if self._inheriting:
+            self._inheriting.cancel()
         for key in list(self._chains):
             self._drop_chain(key)
 
@@ -256,7 +262,23 @@ class Snapshots:
             if is_large:
                 await self._hold((run, group), name, file, stored[0].fetch_bytes, [])
         await series.clean()
-        if time.monotonic() > self._next_sweep_s:
+        self.tend(0.0)
+
+    def inherit(self) -> None:
+        """Call it at the start, so that an upgraded host trusts nothing that is put in the vault later."""
+
+        async def insist() -> None:
+            while True:
+                with suppress(VaultDown, OSError):
+                    await self._storage.inherited()
+                    return
+                await asyncio.sleep(_INHERIT_AGAIN_S)
+
+        self._inheriting = asyncio.create_task(insist())
+
+    def tend(self, late_s: float = _SWEEP_EVERY_S) -> None:
+        """Sweeps orphans away, if that has been due for so long. A host that uploads nothing must too."""
+        if time.monotonic() > self._next_sweep_s + late_s:
             self._next_sweep_s = time.monotonic() + _SWEEP_EVERY_S
             self._start(sweep(self._storage.vault, KIND, ORPHAN_AGE_S, _SWEEP_EVERY_S))
 

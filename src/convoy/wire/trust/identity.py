@@ -296,9 +296,7 @@ class Credentials:
         lasts = new.starts_unix_s <= old.starts_unix_s and new.expires_unix_s >= old.expires_unix_s
         if not (key and new.key == key.public_key() and lasts and new.number >= old.number):
             return
-        if (
-            self.identity.role == "broker"
-        ):  # any other must use no unsaved key, which would void the saved one
+        if self.identity.role == "broker":  # a member's unsaved key would void its saved one
             self._take(new, key)
         with locked(self.folder / _RENEWAL_LOCK):
             if not self.reload():

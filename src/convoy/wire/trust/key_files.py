@@ -1,6 +1,7 @@
 """Reads and writes keys, certificates and other secrets."""
 
 import os
+import secrets
 import shutil
 import tempfile
 from contextlib import suppress
@@ -25,6 +26,13 @@ def write_secret(path: Path, data: bytes) -> None:
     descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
     with replacing(path, Path(draft)), open(descriptor, "wb") as file:
         file.write(data)
+
+
+def lasting_secret(path: Path) -> str:
+    """A random one, which is made at the first call."""
+    if not path.exists():
+        write_secret(path, secrets.token_hex(16).encode())
+    return path.read_text(errors="replace").strip() or secrets.token_hex(16)
 
 
 def rewrite(path: Path, data: bytes) -> None:
