@@ -1,12 +1,14 @@
-# 2472: after `reopen --all`, a mended FMU is put on hold for the old loss
+# 2472: after `reopen --all`, a mended FMU was put on hold for the old loss (fixed)
 
-**Open. Found by** a tester of the fixes of 2224 and 2227.
+**Found by** a tester of the fixes of 2224 and 2227.
 
-**How it shows.** Two hosts share a folder with a refused FMU. A loss is accepted, and one host reopens all. The file is mended later, and the other host prepares it first.
-The new build is then on hold. A submission is refused with the wrong reason, that no host has the models, the memory and the seats. Another `reopen` ends that.
+**How it showed.** Two hosts shared a folder with a refused FMU. A loss was accepted, and one host reopened all. The file was mended later, and the other host prepared it first. The new build was then on hold.
 
-**Cause.** A host's first build of a model that it came back with counts as older than the loss. `Holds.release` ends that only for the host that reopens.
+**Cause.** A host's first build of a model that it came back with counted as older than the loss. A statement did not say whether a file was refused or was being prepared.
 
-**Why it is open.** Ending it for all hosts would open a closed build that a spare is still preparing when another host reopens the model. A statement does not say whether a file is refused or is being prepared.
+**Fix.** After a loss, a statement names the hashes of its refused files. Only that very build then counts as old, should it be prepared after all, as when a licence returns.
+Ending the doubt for all hosts at a `reopen` would have opened a closed build that a spare was still preparing.
 
-**Test.** In `tests/broker/directory/test_returning_hosts.py`, by this bug's number. It is expected to fail.
+**Cost.** One field in the statement.
+
+**Test.** `test_a_file_that_is_mended_after_the_reopening_is_not_held`. Its host now says that the file is refused, which the stand-in could not.

@@ -58,3 +58,12 @@ def test_a_wide_loop_reads_only_a_few_windows_ahead(monkeypatch):
     while loop.wants_rows:
         loop.add(loop.end_step + 1, np.zeros((10, plan.row_cells), np.uint64))
     assert 10 < loop.end_step < 50
+
+
+@pytest.mark.parametrize(
+    ("keys", "last_read"), [({}, 99), ({"delay_steps": 30}, 70), ({"sample_steps": 50}, 50)]
+)
+def test_no_guess_is_a_row_that_the_earlier_runs_units_never_read(keys, last_read):  # bug 2423
+    loop = begun(plan := plan_of(Wire("u0.switch", "u1.level", **keys)), plan)
+    loop.add(0, np.arange(101, dtype=np.uint64)[:, None].repeat(plan.row_cells, 1))
+    assert np.frombuffer(loop.after(0, 1000), np.uint64).max() == last_read

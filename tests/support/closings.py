@@ -2,6 +2,7 @@
 
 from functools import partial
 from pathlib import Path
+from types import MappingProxyType
 
 from msgspec import msgpack
 
@@ -21,6 +22,7 @@ class PolicyHost:
 
     other_models = ()
     is_prepared = True
+    refused = MappingProxyType({})
     has_looked = True
     on_hold = frozenset()
 

@@ -42,6 +42,7 @@ from convoy.wire.messages.stepping import (
 
 TICK_S = 0.5
 _STRAY_TICKS = 4
+_DEPOSIT_TICKS = 40
 _RECOVERIES_FIRST_S = 3.0  # its memory is at first for the runs that lost it with this host
 
 
@@ -131,11 +132,16 @@ class Agent(Hosting):
                     self.shell.send(master, Lost(place.copy))
             else:
                 hosted.pause(self._is_on_hold(place))
+        self.delete_barred_images()
         reserved = [place for place, _ in self._reservations.values()]
         starting = [place for place in reserved if place.copy in self._unseated]
         waiting = [place for place in reserved if not (place.urgent or place.copy in self._unseated)]
         self.seats.recount([*starting, *(hosted.place for hosted in self.copies.values())], waiting)
         self._review_due = True
+
+    def delete_barred_images(self) -> None:
+        """Also of runs that have no copy here any more, as in a pause."""
+        self.deposits.delete_images(lambda model: self.config.policy_of(model).images is False)
 
     def _is_outdated(self, hosted: HostedCopy, before: HostConfig) -> bool:
         """Whether it would now be started otherwise, and so must be rebuilt. Legal unless it is refused."""
@@ -247,6 +253,7 @@ class Agent(Hosting):
             (hosted.snapshotting.cost.replay_s for hosted in self._firsts()), self._heir_cores
         )
         for hosted in list(self.copies.values()):
+            self._note_deposit(hosted)
             # Time that this host spent paused does not count against a model.
             hosted.tick(min(elapsed_s, 2 * TICK_S), replays)
         stuck = ((copy, why) for copy, hosted in self.copies.items() if (why := hosted.stuck))
@@ -270,6 +277,8 @@ class Agent(Hosting):
         strays = {}
         if self._ticks % _STRAY_TICKS == 0:
             strays = {name: hosted.place.run for name, hosted in self.copies.items() if not hosted.master}
+        if self._ticks % _DEPOSIT_TICKS == 0:  # the answer says whether their runs are over
+            strays |= self.deposits.runs_besides(self.copies)
         before, self._was_draining = self._was_draining, (self.draining, self.disk_failed)
         for broker in self._pulses:
             if not self._rests_s.get(broker) or before != self._was_draining:

@@ -13,6 +13,8 @@ from convoy.host.copy import HostedCopy
 from convoy.host.load.host_load import Meter
 from convoy.host.models.library import Library
 from convoy.host.owner.config import HostConfig, chosen
+from convoy.host.snapshots.deposits import Deposits
+from convoy.host.snapshots.sample import series_of
 from convoy.host.workers.start_parts import StartParts
 from convoy.scenario.model.plan import GroupSpec
 from convoy.wire.messages import seat_times
@@ -55,6 +57,7 @@ class Hosting:
         self.lost_scouts: set[str] = set()  # builds that lost theirs in a run. Later runs still try.
         self.on_unfaithful: Callable[[], None] = lambda: None  # one of those three has grown
         self.on_room: Callable[[], object] = lambda: None  # a `review` is due before the next tick
+        self.deposits = Deposits(shell)
         self.copies: dict[str, HostedCopy] = {}
         self._by_run: dict[str, list[HostedCopy]] = {}
         self._reservations: dict[str, tuple[Reserve, str]] = {}  # with the broker that made each
@@ -222,11 +225,20 @@ class Hosting:
                 hosted.snapshotting.forget()
                 if hosted.sample and (message.run_over or hosted.place.second):
                     hosted.sample.forget()
+                if not hosted.sample:
+                    self.deposits.by_copy.pop(message.copy, None)
         elif hosted and isinstance(message, Detach) and hosted.master == broker:
             hosted.master = None
+        elif not hosted and isinstance(message, Release) and message.run_over:
+            self.deposits.delete(message.copy)
+
+    def _note_deposit(self, hosted: HostedCopy) -> None:
+        samples = {series_of(hosted.place.run)} if hosted.sample else set()
+        self.deposits.note(hosted.place, hosted.snapshotting.stored | samples, hosted.fits_runner)
 
     def evict(self, hosted: HostedCopy, hands_over: bool = False) -> None:
         place = hosted.place
+        self._note_deposit(hosted)
         del self.copies[place.copy]
         self._by_run[place.run].remove(hosted)
         if not self._by_run[place.run]:

@@ -198,6 +198,8 @@ class PolicyWatcher:
         self.unstated = unstated
         present = Statement(0, terms, absent, tuple(sorted(replaced)), tuple(sorted(files)))
         present = structs.replace(present, losses=self._newest.generation[0])
+        if present.losses:
+            present = structs.replace(present, refused=tuple(sorted(library.refused.values())))
         # An edit opens nothing before a look at the folder, where a file may just have been replaced.
         is_new = self._own.restate(present, config.terms_of, may_open=library.has_looked)
         self._agent.statement = self._own.current

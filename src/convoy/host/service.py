@@ -20,6 +20,7 @@ from pathlib import Path
 import uvloop
 
 from convoy.host.agent import TICK_S, Agent
+from convoy.host.base import checked_file
 from convoy.host.base.io_interface import Transferred, WorkerEvents
 from convoy.host.base.worker_messages import TRANSIT
 from convoy.host.distrusted_builds import DistrustedBuilds
@@ -35,6 +36,7 @@ from convoy.host.owner.closings import OLD_BUILD_ON_HOLD
 from convoy.host.owner.config import HostConfig
 from convoy.host.policy_watcher import PolicyWatcher
 from convoy.host.probe_seats import ProbeSeats
+from convoy.host.snapshots.deposits import Deposit
 from convoy.host.snapshots.store import Snapshots
 from convoy.host.workers.orphans import WORK, end_of_probes
 from convoy.host.workers.supervisor import Process, Supervisor
@@ -263,7 +265,9 @@ class Service:
             self._follow_brokers()
             gc.freeze()
             jobs = self._do_chores, receipts.follow, self._watch_models, self._watch_policy, self._note_usage
-            await asyncio.gather(self._beat(), *map(_persist, (*jobs, self._inputs.follow)))
+            await asyncio.gather(
+                self._beat(), *map(_persist, (*jobs, self._keep_deposits, self._inputs.follow))
+            )
         finally:
             self._agent.on_room = lambda: None
             self._evict_all()  # for the audit log
@@ -329,6 +333,18 @@ class Service:
             await self._publish_report()
             self._chore_beats = 0
             await asyncio.sleep(_CHORES_S)
+
+    async def _keep_deposits(self) -> None:
+        path, deposits = self._config.data / "deposits", self._agent.deposits
+        saved = await in_thread(partial(checked_file.read, path, dict[str, Deposit])) or {}
+        deposits.by_copy = saved | deposits.by_copy
+        self._agent.delete_barred_images()
+        while True:
+            await asyncio.sleep(_CHORES_S)
+            if (now := dict(deposits.by_copy)) != saved:
+                with suppress(OSError):
+                    await in_thread(partial(checked_file.write, path, now))
+                    saved = now
 
     async def _note_usage(self) -> None:
         while True:

@@ -155,7 +155,6 @@ def test_a_cancelled_run_leaves_no_snapshots(is_paused):  # bug 1710
     assert not cluster.vault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1890")
 def test_a_run_that_is_cancelled_while_its_hosts_are_away_leaves_no_snapshots():
     cluster = Cluster()
     runs = [cluster.demand(cluster.submission(cases(1, 4000), scouts=False)).runs[0].id]

@@ -79,7 +79,6 @@ def test_a_model_that_is_newer_than_the_backup_is_not_shown_until_it_is_reopened
     assert list(ash.catalogue.visible("a")) == ["ash/secret", "ash/toy"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2311: only whole models are hidden")
 def test_a_build_that_is_newer_than_the_backup_is_not_shown_until_it_is_reopened(ash):
     _, spare = ash.hosts.values()
     ash.down = {spare}
@@ -93,19 +92,18 @@ def test_a_build_that_is_newer_than_the_backup_is_not_shown_until_it_is_reopened
     assert "2" not in [msgpack.decode(each, type=Interface).sha256 for each in shown]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2472: it counts as older than the loss")
-def test_a_file_that_is_mended_after_the_reopening_is_not_held(ash):
+@pytest.mark.parametrize(("refused", "served"), [("toy/broken", "ab"), ("toy/2", "")])
+def test_a_file_that_is_mended_after_the_reopening_is_not_held(ash, refused, served):  # bug 2472
     one, two = ash.hosts.values()
-    two.is_prepared = False
+    two.is_prepared, two.refused = False, {"toy": refused}
     ash.settle(two.start())
     ash.accept_loss(list(ash.log))
     ash.settle(one.reopen())
-    two.is_prepared = True
+    two.is_prepared, two.refused = True, {}
     ash.settle(two.install("2"))
-    assert two.serves() == "ab"
+    assert two.serves() == served
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2310: it counts as newer than the loss")
 @pytest.mark.parametrize("backup_has_supplier", [True, False])
 def test_a_loss_opens_no_closed_model_that_only_a_new_host_brings(ash, backup_has_supplier):
     backup, (one, two) = list(ash.log) if backup_has_supplier else [], ash.hosts.values()
@@ -118,3 +116,15 @@ def test_a_loss_opens_no_closed_model_that_only_a_new_host_brings(ash, backup_ha
     new.other_models = ["secret"]
     ash.settle(new.start())
     assert "secret" in new.on_hold
+    ash.settle(new.watcher.reopen([new.label], ["secret"]))
+    assert not new.on_hold
+
+
+def test_a_new_hosts_build_is_held_while_a_host_that_may_have_closed_it_is_away(ash):  # bug 2310
+    one, two = ash.hosts.values()
+    ash.down = {two}
+    ash.accept_loss(list(ash.log))
+    ash.settle(one.reopen())
+    assert (ash.add("ash-3").serves(), ash.add("ash-4", build="2").serves()) == ("ab", "")
+    ash.revoke(two)
+    assert ash.add("ash-5", build="3").serves() == "ab"

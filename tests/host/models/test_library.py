@@ -61,6 +61,7 @@ def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     assert offered(library) == [("my lag (v2) 100%", sha256(fmus["lag2"]), True)]
     assert sorted(library.problems) == ["bell\a", "folder", "junk"]
     assert "copy it again" in library.problems["junk"]
+    assert library.refused == {"junk": "junk/" + sha256(b"not a zip")}, "bug 2472"
     assert "lag" not in library.model("my lag (v2) 100%", sha256(fmus["lag2"])).folder
 
 

@@ -173,7 +173,8 @@ class Catalogue:
     def _offered_first(self, models: Iterable[str]) -> Iterator[tuple[str, catalogue_limit.Versions]]:
         """With the versions that are worth remembering."""
         for model in sorted(models, key=lambda model: (model not in self._current, model)):
-            yield model, self.versions(model)[:_REMEMBERED_VERSIONS]
+            if versions := self.versions(model):
+                yield model, versions[:_REMEMBERED_VERSIONS]
 
     def forget_unoffered(self, supplier: str) -> None:
         """Of a supplier one of whose hosts was revoked, so that the directory does not learn them now."""
@@ -197,9 +198,14 @@ class Catalogue:
         The known current version stays so while any host calls it current, so that hosts that disagree
         (in the middle of a roll-out, or on two platforms) do not make it flap. If all those hosts
         are draining, it yields to the same build on a host that would take a run.
+        A build that is hidden after a loss counts as not on offer, so the directory does not learn it.
         """
         known = self._recorded(model)
-        votes = self._current.get(model)
+        votes, offered = self._current.get(model), self._offered.get(model, Counter())
+        supplier, _, name = model.partition("/")
+        if votes and (hidden := self.statements.hidden(supplier)):
+            held = Counter({v: n for v, n in offered.items() if f"{name}/{self._build(v)}" in hidden})
+            votes, offered = votes - held, offered - held
         if votes and known and model in self._stand_ins:
             votes = votes - self._outdated(model, self._build(known[0]))
         if votes and len(votes) > 1:  # a host with a closed build's file must not close the model
@@ -211,7 +217,7 @@ class Catalogue:
             serving = {v: count - self._drained[v] for v, count in votes.items() if count > self._drained[v]}
             alike = [version for version in serving if self._build(version) == self._build(current)]
             current = max(alike, key=lambda v: (serving[v], v), default=current)
-        return (current, *sorted({*self._offered[model], *self._returning(model)} - {current}))
+        return (current, *sorted({*offered, *self._returning(model)} - {current}))
 
     def _build(self, version: Version) -> str:
         return self._decoded(version).sha256
@@ -336,9 +342,9 @@ class Catalogue:
 
     def hosts_offering(self, model: str) -> int:
         """How many connected hosts have the current build on its platform, whatever else their probes say."""
-        if model not in self._current:
+        if model not in self._current or not (versions := self.versions(model)):
             return 0
-        current, offered = self._decoded(self.versions(model)[0]), self._offered[model]
+        current, offered = self._decoded(versions[0]), self._offered[model]
         alike = (each for each in offered if self._build(each) == current.sha256)
         return sum(
             offered[each] for each in alike if platforms.agree(self._decoded(each).platform, current.platform)

@@ -93,10 +93,12 @@ class Closings:
         subjects = {*self.holders, *self.by_subject, *besides}
         self.holds.begin(losses, self.position, subjects, self.statements, self.known_hosts)
 
-    def hold_unknown(self, host: str, statement: Statement) -> None:
+    def hold_unknown(self, host: str, statement: Statement, doubts_new_hosts: bool) -> None:
         """Call it before `take`."""
         last = self.statements.get(host) or self._left.get(host, Statement(0, {}))
-        self.holds.meet(host, statement, last.revision, {*self.holders, *self.by_subject}, self.position)
+        known = {*self.holders, *self.by_subject}
+        suspects = self.holds.suspects(statement, known, self.statements) if doubts_new_hosts else set()
+        self.holds.meet(host, statement, last.revision, known, self.position, suspects)
 
     def take(self, host: str, statement: Statement) -> None:
         """Closes first, so that a build which is replaced opens with nothing that this statement lifts."""

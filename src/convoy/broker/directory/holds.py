@@ -2,6 +2,7 @@
 
 That is all that may be older than the loss: what the directory knew then, what it learns before the supplier
 has reopened anything, and what is in the folder of a host that comes back from before the loss.
+So is a model that only a new host brings, and while a host is still away, a build.
 """
 
 from collections.abc import Container, Iterable, Mapping
@@ -22,6 +23,7 @@ class Holds:
         self._released: set[str] = set()
         self._away = away or set()  # hosts that have yet to say that they know of the loss
         self._unprepared: dict[str, set[str]] = {}  # by host: models that it came back with, but no build yet
+        self._refused: set[str] = set()  # builds that a host came back with, and could not prepare
         self._replaced: set[tuple[str, str]] = set()  # hosts, with builds whose replacement was not lost
 
     def begin(
@@ -44,18 +46,33 @@ class Holds:
         self._losses, self._began, self._is_answered = losses, position, False
         self._released, self._away = set(), hosts
 
+    def suspects(self, statement: Statement, known: Container[str], hosts: Iterable[str]) -> set[str]:
+        """The models of a new or emptied host that one which it never met may have closed."""
+        if statement.recorded:
+            return set()
+        is_any_away = not self._away.isdisjoint(hosts)
+        return {model for model in statement.held if is_any_away or model not in known}
+
     def meet(
-        self, host: str, statement: Statement, revision: int, known: Container[str], position: Position
+        self,
+        host: str,
+        statement: Statement,
+        revision: int,
+        known: Container[str],
+        position: Position,
+        suspects: set[str],
     ) -> None:
         """Holds what the statement brings from before the loss. `revision` is of the host's last one here."""
         is_back = host in self._away or statement.recorded_after(revision) or not self._is_answered
-        models = self._unprepared.pop(host, set()) | (statement.held if is_back else set())
+        models = self._unprepared.pop(host, set()) | (statement.held if is_back else suspects)
+        self._refused.update(label for label in statement.refused if model_of(label) in models)
         for subject in statement.subjects:
-            is_old = is_back or model_of(subject) in models or model_of(subject) in self.since
+            model = model_of(subject) or subject
+            is_old = is_back or model in models or model in self.since or subject in self._refused
             if is_old and subject not in known and subject not in self._released:
                 self.since.setdefault(subject, self.since.get(model_of(subject), self._began or position))
                 self.unknown.add(subject)
-        if unprepared := models - set(map(model_of, statement.files or ())):
+        if unprepared := models - set(map(model_of, (*(statement.files or ()), *statement.refused))):
             self._unprepared[host] = unprepared
         if (statement.losses or 0) >= self._losses:
             self._away.discard(host)

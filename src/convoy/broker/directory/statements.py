@@ -29,6 +29,7 @@ class _InForce(NamedTuple):
     unsaved: list[Shared]
     terms: dict[str, tuple[Terms, ...]]  # of both, by subject
     files: list[str]
+    hidden: set[str]  # after a loss
 
 
 class Statements:
@@ -80,10 +81,9 @@ class Statements:
 
     def hidden(self, supplier: str) -> set[str]:
         """What is on hold after a loss, or may be once it is saved, and may never have been open."""
-        saved = self._saved(supplier)
-        unsaved = self._unsaved(supplier) if self._generation != FIRST_GENERATION else {}
-        new = {name for each in unsaved.values() for name in each.held if name not in saved.holders}
-        return new | saved.holds.unknown
+        if self._generation == self._directory.suppliers.generation == FIRST_GENERATION:
+            return set()
+        return self._closings(supplier).hidden
 
     def _follow_directory(self) -> None:
         if self._version != self._directory.suppliers.statements_version:
@@ -107,7 +107,9 @@ class Statements:
                 if subject not in statement.recorded  # else this directory lags, and it may have been lifted
             ]
             files = sorted({file for each in closings.statements.values() for file in each.files or ()})
-            self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]), files)
+            stated = (name for each in self._unsaved(supplier).values() for name in each.subjects)
+            hidden = {name for name in stated if name not in closings.holders} | closings.holds.unknown
+            self._in_force[supplier] = _InForce(saved, unsaved, by_subject([*saved, *unsaved]), files, hidden)
         return self._in_force[supplier]
 
     def terms(self, supplier: str, subject: str) -> tuple[Terms, ...]:
@@ -126,7 +128,7 @@ class Statements:
 
     def greet(self, supplier: str, host: str) -> Elsewhere:
         """The first message on a host's link."""
-        closings, (saved, unsaved, _, files) = self._saved(supplier), self._closings(supplier)
+        closings, (saved, unsaved, _, files, _) = self._saved(supplier), self._closings(supplier)
         revision = closings.statements[host].revision if host in closings.statements else 0
         message = Elsewhere(saved, self._known(supplier, host), closings.position, unsaved, revision, files)
         message.generation, message.hosts = self._generation, closings.lasting

@@ -97,7 +97,7 @@ class SupplierRecords:
         if is_early and statement.generation == self.generation:
             early.take(host, statement)
         elif not is_early or early.awaited:
-            self.closings[supplier].hold_unknown(host, statement)
+            self.closings[supplier].hold_unknown(host, statement, not self._is_early_generation)
 
     def forget_host(self, supplier: str, host: str) -> None:
         if host in self.statements.get(supplier, {}):

@@ -111,8 +111,8 @@ def _edits(last: Statement, terms_of: Callable[[str], Terms]) -> dict[Undone, No
 def _says_all(one: Statement, other: Statement) -> bool:
     """Whether `one` has the other's terms and builds, and all its acts."""
     return (
-        (one.terms, one.absent, one.builds, one.files)
-        == (other.terms, other.absent, other.builds, other.files)
+        (one.terms, one.absent, one.builds, one.files, one.refused)
+        == (other.terms, other.absent, other.builds, other.files, other.refused)
         and set(one.undone) >= set(other.undone)
         and one.reopened.items() >= other.reopened.items()
         and one.released.items() >= other.released.items()

@@ -62,6 +62,7 @@ class Snapshotting:
         self.cost = RecoveryCost(place.spec, config, shell.transfer_s)
         self.allowed = allowed
         self.is_second = False
+        self.stored: set[str] = set()  # the names under which it has sent any to the vault
         self.sends_deltas = False  # of its large snapshots, so they hold up no others
         self._place = place
         self._series: str | None = place.run  # under which name the vault has them, if it is to take any
@@ -208,6 +209,7 @@ class Snapshotting:
                 self.cost.note_stored(written.step, written.stepped_s, fetch_bytes)
                 self._not_before_step = written.step + SNAPSHOT_MARGIN_STEPS
 
+        self.stored.add(self._series)
         self._shell.store(self._series, self._place.group, written.step, file, self._origin, stored)
 
     def _discard(self) -> None:

@@ -12,6 +12,7 @@ from convoy.master.exact.sheet import Sheet
 from convoy.master.scouts.layout import named_inputs
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan, Source
+from convoy.scenario.model.schedule import Schedule
 
 _FIRST_STEPS, _FIRST_BYTES, _AHEAD_WINDOWS = 2048, 1 << 20, 3  # how far it reads ahead
 
@@ -39,6 +40,7 @@ class Precedent:
         ]
         self._cells = np.empty(0, np.intp)  # of its signals, in the earlier run's saved rows
         self._first_step, self._rows = stage.released + 1, np.empty((0, len(self._signals)), np.uint64)
+        self._schedules: set[Schedule] = set()  # by which the earlier run's units read those
         row_bytes = len(self._signals) * CELL_BYTES
         self._ahead_steps = self._least_ahead_steps = min(_FIRST_STEPS, _FIRST_BYTES // max(row_bytes, 1))
 
@@ -48,8 +50,14 @@ class Precedent:
         return self._first_step + len(self._rows) - 1
 
     @property
+    def usable_step(self) -> int:
+        """The last up to which the earlier run's real units have read, even if it has no further row."""
+        return min((each.rows(max(self.end_step, 0))[-1] for each in self._schedules), default=0)
+
+    @property
     def wants_rows(self) -> bool:
-        return not self.is_read and len(self._rows) < self._ahead_steps and self.end_step < self._plan.steps
+        is_short = self.usable_step + 1 - self._first_step < self._ahead_steps
+        return not self.is_read and is_short and self.end_step < self._plan.steps
 
     def begin(self, earlier: Plan) -> None:
         """A scout may see only what its supplier gave or was given then: a rival may have had its place."""
@@ -59,6 +67,7 @@ class Precedent:
         for key, signal in _inputs(self._plan, suppliers):
             if signal in places:
                 places[signal].add(starts[then[key][0]] + then[key][1] if key in then else -1)
+                self._schedules.add(key[-1].schedule)
         cells = [places[signal].pop() if len(places[signal]) == 1 else -1 for signal in self._signals]
         self._cells = np.array(cells, np.intp)
         if -1 in cells or earlier.step_s != self._plan.step_s:
@@ -84,7 +93,8 @@ class Precedent:
                 self.reused_steps += front + 1 - self._first_step
             self._first_step, self._rows = front + 1, self._rows[front + 1 - self._first_step :]
         self._ahead_steps = max(_AHEAD_WINDOWS * window_steps, self._least_ahead_steps)
-        rows = self._rows[:window_steps].tobytes() if self._first_step == front + 1 else b""
+        steps = max(min(window_steps, self.usable_step - front), 0)
+        rows = self._rows[:steps].tobytes() if self._first_step == front + 1 else b""
         self.is_in_use = bool(rows)
         return rows
 

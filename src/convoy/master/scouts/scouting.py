@@ -200,7 +200,7 @@ class Scouting:
         supply = min([self._feeder.ceiling, *[marks.outer_limit for marks in self._stage.groups]])
         earlier = self._earlier_rows(front)
         window_steps = self._thrift.window_steps or self.window.steps
-        wanted = min(front + window_steps, self.precedent.end_step if earlier else UNLIMITED)
+        wanted = min(front + window_steps, self.precedent.usable_step if earlier else UNLIMITED)
         self._starved |= wanted > supply
         # A block of inputs takes about as many rounds as a trickle does.
         trickle = self._end_step < supply < min(wanted, self._end_step + window_steps // 2, exact.end_step)

@@ -115,6 +115,7 @@ class Statement(Struct, frozen=True):
     reopened: dict[str, Position] = {}  # by build: the newest closings that it knew of, at `reopen`
     released: dict[str, Position] = {}  # likewise by subject, where it ends a hold and lifts nothing
     losses: Number | None = None  # the number of the generation that it has heard of. None before protocol 7
+    refused: Names = ()  # its owner's files that it cannot prepare, as builds. Only after a loss
     # Only in what protocol 6 stored. See `broker.directory.early_losses`.
     generation: GenerationId = FIRST_GENERATION
     recalled: Heard | None = None
