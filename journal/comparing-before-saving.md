@@ -40,6 +40,18 @@ Three bugs had one cause: most groups were computed a second time only after the
 
 In those cases the second computation still comes before the run can finish, and the disputed rows are withheld.
 
+## What it costs
+
+`python -m bench release night --runs 8 --steps 60000 --seed 270110`, in turns with 7361b0ec on one machine of 32 cores, three times each. Every result equalled its reference. The right column has all fixes up to b6cb4cc5.
+
+| | 7361b0ec | With early copies |
+| --- | --- | --- |
+| The batch, in seconds | 58.6, 58.8, 68.7 | 57.3, 57.9, 58.2 |
+| Workers' CPU seconds | 306, 307, 330 | 324, 326, 330 |
+| Brokers' CPU seconds | 41, 42, 50 | 41, 42, 42 |
+
+The machine was short of CPU during the slowest turn.
+
 ## Wrong guesses
 
 - That a crowded host's groups should get early copies sooner, as their replays share cores. More copies made it more crowded: 34 grew to 350 in 25 s on the fake clock.
