@@ -357,6 +357,7 @@ class Run:
 
     def _write_places(self) -> None:
         if record := self._supervisor.take_record():
+            record.notes = self._report.summary(self.opening, "cancelled").notes
             self.roster.note_places_written(self._saver.write_places(record))
 
     def _write(self, due: bool) -> None:

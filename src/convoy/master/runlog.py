@@ -128,7 +128,7 @@ class PlacesRecord(Struct):
     # Unix time since which all those copies are given up: it is paused, or has made way for other runs.
     paused_at: float | None = None
     earlier_paused_s: float = 0.0
-    notes: list[str] = []  # those of its status that hold for good, as of its last pause
+    notes: list[str] = []  # those of its status that hold for good
 
     def paused_s(self, unix_s: float) -> float:
         """In all, since the run's start."""
