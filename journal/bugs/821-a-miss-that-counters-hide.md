@@ -27,4 +27,6 @@ and so is a local port above 32767 once the instance has bound one by chance.
 **Tests.** `test_each_use_of_a_socket_that_is_not_declared_is_named` and `test_a_missed_server_is_named_beside_one_that_answers` in `tests/host/sandbox/test_fixed_ports.py`.
 
 **Open.** With `network = "own"` and no `forward`, a model that calls a server on the host finishes with 0 in place of 1, and nothing is said.
-`test_a_model_with_its_own_network_does_not_finish_without_its_server` is expected to fail. Watching those models too was not tried.
+`test_a_model_with_its_own_network_does_not_finish_without_its_server` is expected to fail. Watching those models too was tried, and mends that test, but three others in `test_fixed_ports.py` then fail.
+One sound model with a solver of its own was no longer offered, and the one that tests for interrupted calls gave other rows. A model that only tries an optional server also lost its way to say so.
+What is left to try is a separate value for "needs no server", once a watched call cannot be interrupted.
