@@ -92,8 +92,8 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
         sentence = f"{', '.join(marks.units)} could not be started on {host}, as its disk is full."
     elif mishap.kind == "withdrawn":
         sentence = (
-            f"{', '.join(marks.units)} cannot go on, as {host} allows less in `shared_paths`, `forward` or "
-            "`network` than this run has had."
+            f"The worker of {', '.join(marks.units)} cannot go on, as {host} allows less in "
+            "`shared_paths`, `forward` or `network` than this run has had."
         )
     else:
         deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
