@@ -1,6 +1,7 @@
-"""What tests of every package share: the `lab` fixture and the `own_mounts` mark."""
+"""What tests of every package share: fixtures, and the `own_mounts` mark."""
 
 import gc
+import math
 import os
 import subprocess
 import sys
@@ -21,6 +22,12 @@ def lab(tmp_path):
     lab = Lab(tmp_path)
     yield lab
     lab.down()
+
+
+@pytest.fixture
+def late_second_copies(monkeypatch):
+    """Toy models seem costly. With this their groups count as cheap, and are repeated only at the end."""
+    monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", math.inf)
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

@@ -246,7 +246,7 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
     serve(other)
     whole, failing = until(lambda: all(run["ended_at"] for run in status()) and status())
     assert (whole["state"], failing["state"]) == ("finished", "failed")
-    assert any(recovery["from_step"] > 0 for recovery in whole["recoveries"])
+    assert any(recovery["from_step"] > 0 and not recovery["stood_in"] for recovery in whole["recoveries"])
     cloud.convoy("results", "whole", "-o", outside / "whole.csv")
     cloud.convoy(
         "reference", "whole.toml", "--models", as_suppliers(models), "-o", tmp_path / "reference.csv"

@@ -37,7 +37,9 @@ def test_four_times_the_hosts_add_only_their_heartbeats():
     assert cost(3, 136)["lines"] < 1.25 * cost(3, 34)["lines"]
 
 
-def test_a_broker_with_many_runs_does_less_for_each_and_still_mends_a_lost_link_at_once(monkeypatch):
+def test_a_broker_with_many_runs_does_less_for_each_and_still_mends_a_lost_link_at_once(
+    monkeypatch, late_second_copies
+):
     def lines(many_runs):
         monkeypatch.setattr("convoy.master.masters._MANY_RUNS", many_runs)
         cluster.run(1)
@@ -122,7 +124,9 @@ def test_replicas_are_as_far_apart_and_as_many_are_up_as_without_teams():
             assert min(outcomes(with_teams)) >= min(expected), seed
 
 
-def test_drawn_hosts_share_a_batch_and_leave_out_those_that_drain_or_are_full(monkeypatch):
+def test_drawn_hosts_share_a_batch_and_leave_out_those_that_drain_or_are_full(
+    monkeypatch, late_second_copies
+):
     for limit in "_LEAST_AT_ONCE", "_MOST_AT_ONCE":
         monkeypatch.setattr(f"convoy.broker.submit.submission.{limit}", 0)
     cluster = Cluster(hosts=18)
