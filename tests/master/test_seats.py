@@ -477,6 +477,19 @@ def test_a_run_that_is_long_stalled_gives_its_seats_to_one_that_waits_and_is_nex
     assert third.status().saved_step < 20 and first.rows() == toys.lockstep(scenario)
 
 
+def test_a_run_that_gave_up_its_seats_is_next_as_soon_as_its_supplier_is_back():  # bug 2600
+    world = limited(LIMITS[0], {})
+    first = world.submit(toys.ring(["ash", "birch"], 200), scouts=False)
+    world.until(lambda: first.status().saved_step > 20)
+    world.hosts["birch-1"].kill()
+    short, long = (world.submit(toys.ring(["ash", "cedar"], steps), scouts=False) for steps in (300, 100_000))
+    world.until(lambda: states([short]) == ["running"])
+    world.hosts["birch-1"].start()
+    assert world.until(lambda: states([short]) == ["finished"]) < 40
+    world.run(5)
+    assert states([first, long]) == ["running", "queued"]
+
+
 def test_a_run_that_waits_for_cores_leaves_its_seats_to_a_more_urgent_one():
     world = limited(LIMITS[0], {"cores": 0.004})
     world.submit(toys.ring(["birch", "cedar"], 3000), scouts=False)

@@ -101,6 +101,11 @@ class SeatOwners:
         if run in self.record:
             self._given_back[run], self._has_news = max(until_s, self._given_back.get(run, 0.0)), True
 
+    def end_rest(self, run: str) -> None:
+        """It may ask again as soon as the record shows that it has given its seats back."""
+        if run in self._given_back:
+            self._given_back[run] = 0.0
+
     def forget(self, run: str) -> None:
         """This broker no longer leads it. It keeps its seats."""
         self._want(run, None)

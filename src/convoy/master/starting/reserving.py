@@ -101,6 +101,7 @@ class Reserving:
         elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
             if self.homeless():
                 self._give_seats_back()
+                self._around.seats.end_rest(self._job.id)  # a host's return will show that its stall is over
             else:
                 self.wants_admission = self._around.seats.ask(self._job, self._roster.rank, self._under_way)
             if self.wants_admission and self._under_way:
