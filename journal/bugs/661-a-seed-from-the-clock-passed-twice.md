@@ -15,4 +15,14 @@ for a model with no clock. So a batch of very short runs gets at most one a seco
 the time between the two starts. The [guarantees](../../docs/guarantees.md) assume that it does not.
 A seed that is drawn in mid-run was bug [702](702-a-clock-seed-in-mid-run.md), and another copy that served as the second within that second was bug [714](714-an-audit-in-the-same-second.md).
 
+**Why the date cannot be reached.** Two computations on one day cannot tell a model that draws its seed from the date from one that checks its licence against it. Only a false date could.
+
+| Option | Why not |
+| --- | --- |
+| One fixed date for every model | The rows would repeat for good, but no supplier's licence would ever expire. |
+| Another date for the second computation | A licence that is not valid then stalls a sound run, or fails it if the model falls back to a demo mode. Licence managers also take a clock that goes back for tampering. And a model that differs only on a third date still passes. |
+| Refusing models that read the clock | 21 of 101 public FMUs can read it. |
+
+A `rerun` on another day compares its rows with the first run's, and fails.
+
 **Test.** `test_a_seed_from_the_clock_fails_even_a_run_that_takes_less_than_a_second` in `tests/promises/test_computed_twice.py`.
