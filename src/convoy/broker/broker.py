@@ -314,7 +314,7 @@ class Broker:
 
     def _archive_trouble(self) -> str:
         of_a_batch = next(iter(self._archivist.troubles.values()), self._intake.trouble)
-        return self.ownership.access.trouble or of_a_batch
+        return self.ownership.access.trouble or of_a_batch or self.ownership.access.awaits_claim
 
     async def _take_stock(self) -> None:
         self._log_count = await self.disk_budget.update()

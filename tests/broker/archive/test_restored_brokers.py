@@ -292,6 +292,7 @@ def test_deleting_the_last_run_clears_a_folder_whose_index_does_not_say_who_dele
     cluster.restore(backups)
     cluster.accept_loss()
     cluster.run(20)
+    cluster.demand(admin.ClaimArchive(), who=OPERATOR)
     cluster.demand(rq.Delete(runs[1]))
     cluster.until(lambda: not cluster.stores[0].files())
 
@@ -317,6 +318,7 @@ def test_any_broker_that_survives_a_write_off_keeps_the_archive_for_its_cluster(
     cluster.run(8)
     cluster.demand(admin.Override(lost, True), who=OPERATOR)
     cluster.run(10)
+    cluster.demand(admin.ClaimArchive(), who=OPERATOR)
     cluster.demand(rq.Delete(batch_of(runs)))
     cluster.until(lambda: not cluster.stores[0].files())
 
@@ -356,6 +358,7 @@ def test_batches_newer_than_the_backup_are_read_past_a_dead_archive_and_can_be_d
     assert bool(batches(cluster)[batch_of(runs)].kept) != has_record
     assert not has_record or cluster.demand(submission).batch == batch_of(runs)
     cluster.stores[0].fault = None
+    cluster.demand(admin.ClaimArchive(), who=OPERATOR)
     cluster.demand(rq.Delete(batch_of(runs)))
     cluster.until(lambda: not any(store.list(batch_of(runs)) for store in cluster.stores))
 
@@ -374,7 +377,35 @@ def test_another_clusters_archive_is_neither_taken_in_nor_written_to():
     assert cluster.stores[0].objects == before
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2110: nothing tells a whole clone from a restore in place")
+def test_after_an_override_batches_are_archived_but_no_file_is_replaced_until_a_claim():
+    cluster = ArchivingCluster()
+    backups, runs, [store] = back_up(cluster), archived(cluster, [ring()] * 2), cluster.stores
+    before = store.list(batch_of(runs))
+    cluster.restore(backups)
+    cluster.accept_loss()
+    archived(cluster, [ring(1)])
+    cluster.demand(rq.Delete(runs[0]))
+    cluster.run(30)
+    assert store.list(batch_of(runs)) == before and "claim-archive" in trouble(cluster)
+    cluster.demand(admin.ClaimArchive(), who=OPERATOR)
+    cluster.until(lambda: not any("/rows-" in each.key and each.key in store.objects for each in before))
+    assert cluster.rows(runs[1]) == ROWS and not trouble(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2622: it equals a start after a power cut")
+def test_a_clone_that_needs_no_override_deletes_nothing_while_the_real_brokers_are_down():
+    cluster, clone = ArchivingCluster(), ArchivingCluster(archives=0)
+    runs = archived(cluster, [ring()])
+    cluster.run(5)
+    clone.use(cluster.archives)
+    cut(clone, clone.hosts)
+    clone.restore(back_up(cluster))
+    clone.run(15)
+    clone.ask(rq.Delete(batch_of(runs)))
+    clone.run(30)
+    assert cluster.stores[0].files()
+
+
 def test_a_trial_on_cloned_machines_deletes_nothing_while_the_real_brokers_are_down():
     cluster = ArchivingCluster()
     backups = back_up(cluster)

@@ -232,6 +232,8 @@ class Archiving(Operations):
             return whole and not any(has_traces(store, run) for run in self.deleted)
 
         self.wait(is_archived, "brokers without logs")
+        if any(cluster[name].logs.overrides for name in self.names):
+            self.insist(admin.ClaimArchive())
         self.wait(lambda: all(map(is_tidy, cluster.stores)), "archives with all that was not deleted, only")
         if self.finished:
             self.wait(lambda: set(self.states(self.finished).values()) == {"finished"}, "the finished runs")

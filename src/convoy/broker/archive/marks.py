@@ -43,3 +43,8 @@ def bid(era: str) -> str:
 def refusal(bid: str) -> str:
     """The file by which an owner that is still running answers a bid."""
     return f"refused-{bid}"
+
+
+def claim(era: str) -> str:
+    """The file that says that an operator has called this cluster the real one."""
+    return f"claimed-{era}"

@@ -34,6 +34,10 @@ _SUSPENDED = (
     "Open invitations are void, and the retention, if there is one, is suspended until `convoy broker "
     "retention` sets it again. After a restore, first have customers repeat each `keep` since the backup."
 )
+_INHERITED = (
+    "takes new batches, but nothing in it is deleted or mended since the override. If these brokers are the "
+    f"real ones, and not on trial, run {_CLAIM}"
+)
 _TROUBLES: dict[_Right, str] = {
     "heir": "is only read until the brokers have taken it over, in a few seconds",
     "stranger": "is only read, as these brokers were restored or moved, or are of another cluster than its "
@@ -66,9 +70,10 @@ class Access(NamedTuple):
 
     readable: dict[str, str]  # those that answered, each with the `archive_id` of its mark
     owned: list[str]  # those of them that may be changed
-    trouble: str  # unless that is all
+    trouble: str  # unless all take new batches
     was_taken_over: bool = False
     is_contested: bool = False  # some archive's mark is another cluster's, or of a later time
+    awaits_claim: str = ""  # says which only take new batches, as a clone's override looks like a real one
 
 
 class Ownership:
@@ -119,6 +124,8 @@ class Ownership:
         for name, (right, listing) in (await self._look()).items():
             if right != "owner":
                 await self._mark(name, listing, takes_over=True)
+            if self.era:
+                await self._put(name, marks.claim(self.era))
         if not (access := await self.survey()).owned:
             raise Unavailable(access.trouble)
         rest = f". Repeat this once the rest is back: {access.trouble}" if access.trouble else ""
@@ -137,12 +144,16 @@ class Ownership:
             rights = await self._begin(listings, troubles)
         troubles += (f"{name} {_TROUBLES[right]}" for name, right in rights.items() if right in _TROUBLES)
         tops = {name: found[-1] for name, listing in listings.items() if (found := marks.among(listing))}
+        bid, claim = marks.bid(self.era), marks.claim(self.era)
+        open_to_us = [name for name, right in rights.items() if right not in _TROUBLES]
+        inherited = [name for name in open_to_us if bid in listings[name] and claim not in listings[name]]
         self.access = Access(
             {name: tops[name].archive_id if name in tops else "" for name in listings},
-            [name for name, right in rights.items() if right not in _TROUBLES],
+            [name for name in open_to_us if name not in inherited],
             "; ".join(troubles),
             any(rights[name] == "owner" and top.term > 1 for name, top in tops.items()),
             "stranger" in rights.values(),
+            "; ".join(f"{name} {_INHERITED}" for name in inherited),
         )
         return {name: (rights[name], listing) for name, listing in listings.items()}
 
