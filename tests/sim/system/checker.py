@@ -196,6 +196,10 @@ class Checker(checker.Checker):
                 require(status.state == "stalled", f"{name} is {status.state} without a saved step")
                 return
             require(status.saved_step >= shown_step, f"{name} went from {shown_step} to {status.saved_step}")
+            require(
+                run.end or status.state not in ("finished", "failed"),
+                f"{name} shows what is not its saved end",
+            )
             require(status.saved_step <= run.saved_step, f"{name} shows unsaved step {status.saved_step}")
             if shown_ended or status.state in ENDED:
                 logged = structs.replace(status, submitted_by=None, cancelled_by=None, cancelled_at=None)
