@@ -316,7 +316,6 @@ CHAIN = (Wire("d.x", "e.a"),)
 LOOP = Wire("d.x", "e.a", 30), Wire("e.x", "d.b", 30)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 712: a block that reaches past a failure cannot be checked")
 @pytest.mark.parametrize("error_at", [1500, 1777])
 @pytest.mark.parametrize("wires", [CHAIN, LOOP], ids=["chain", "loop"])
 def test_a_takeover_beside_a_lost_producer_rebuilds_no_reader_that_ran_past_a_failure(

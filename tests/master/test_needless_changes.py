@@ -27,7 +27,6 @@ def test_a_run_that_has_not_begun_keeps_its_platform_through_a_short_absence():
     assert {unit.platform for group in groups for unit in group.spec.units} == {"first"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2346: it is replayed, only to fail again")
 def test_a_takeover_rebuilds_no_unit_whose_own_step_has_failed(late_second_copies):
     for moment in range(10):
         world = World()

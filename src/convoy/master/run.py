@@ -216,7 +216,8 @@ class Run:
         resending = any(slot.working and slot.working.is_resending for slot in self.roster.slots)
         for stage in self.exact.stages:
             if not resending and self.exact.overshoots(stage):
-                self._rebuild(stage)
+                self._recall_scouts(stage)
+                self._blame.ask_again(stage)
         try:
             self._dataflow.tick(reviews)
             if reviews or self._saver.due:
@@ -265,7 +266,8 @@ class Run:
             self._rewind(error)
         except Recalled as recalled:
             for stage in recalled.stages:
-                self._rebuild(stage)
+                self._recall_scouts(stage)
+                self._blame.rebuild(stage)
         except Deadlocked:
             self._give_up_places()
         except Unreadable:  # it then sends these rows again
@@ -339,10 +341,9 @@ class Run:
             case Outlook():
                 self._supervisor.note_outlook(copy, message, self._saver.steps_per_s)
 
-    def _rebuild(self, stage: Stage) -> None:
+    def _recall_scouts(self, stage: Stage) -> None:
         if loop := self._dataflow.loops.get(stage):
             loop.recall()  # its guesses lie beyond the step that the stage goes back to
-        self._blame.rebuild(stage)
 
     def _rewind(self, error: Inconsistent) -> None:
         stage = error.stage

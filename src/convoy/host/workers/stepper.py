@@ -183,7 +183,7 @@ class Stepper:
                 self._is_second = message.second
                 self._inputs.keep(message.saved_step + 1)
                 self._outputs.keep(message.saved_step + 1)
-                self._begin_turn(message.turn, message.held_step)
+                self._begin_turn(message.turn, message.held_step, message.failed_step)
             case Inputs() | Guess():
                 if message.turn == self._turn and not self._broke:
                     self._queue.append(message)
@@ -211,7 +211,7 @@ class Stepper:
         except ModelError as error:
             self._fail(error, b"")
 
-    def _begin_turn(self, turn: int, held_step: int) -> None:
+    def _begin_turn(self, turn: int, held_step: int, failed_step: int = 0) -> None:
         """Send every kept row again. No block mixes rows that the master holds with rows that it lacks."""
         self._turn = turn
         self._queue.clear()
@@ -224,6 +224,8 @@ class Stepper:
             # A block is checked only whole, so small ones first let saving go on while other groups catch up.
             graded = held_step + 1 - first if first <= held_step else _RESEND_GROWTH * (first - held_step) - 2
             count = min(end - first, most, graded)
+            if first <= failed_step:
+                count = min(count, max(failed_step - first, 1))
             consumed = digest(first, self._inputs.get(first, count))
             rows = pack_rows(count, self._outputs.get(first, count))
             warned = pack(self._warned.get(first, count))

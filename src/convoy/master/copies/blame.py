@@ -235,6 +235,21 @@ class Blame:
         names = {copy.name for copy in (slot.working, slot.successor) if copy}
         return any(d.copy in names and d.rivals and d.rivals.restored for d in self._differences.open(slot))
 
+    def ask_again(self, stage: Stage) -> None:
+        """Takes its unreleased rows anew, as a new master would, but in blocks that end at the failure."""
+        slots = [self._roster.slots[marks.index] for marks in stage.groups]
+        if any(map(self._differences.open, slots)):  # its copies are in doubt
+            self.rebuild(stage)
+            return
+        failed_step = self._exact.end_step + 1
+        self._exact.rewind(stage)
+        for slot in slots:
+            self._roster.input_sums.rewind(slot.marks.index)
+            if slot.successor:
+                self._supervisor.drop(slot.successor)
+            if slot.working and slot.working.is_connected:  # any other is attached when its host is back
+                self._roster.attach(slot.working, failed_step)
+
     def rebuild(self, stage: Stage) -> None:
         self._exact.rewind(stage)
         for marks in stage.groups:

@@ -127,12 +127,12 @@ class Roster:
         self.send(copy, reserve)
         return copy
 
-    def attach(self, copy: Copy) -> None:
+    def attach(self, copy: Copy, failed_step: int = 0) -> None:
         forgettable = max(min(self._exact.saved_step, copy.stream.done), 0)
         self._end_turn(copy)
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
-        turn, second = copy.stream.turn, copy.role is Role.SECOND
-        self.send(copy, Attach(copy.name, self._epoch, turn, copy.slot.marks.real, second, forgettable))
+        turn, held_step, second = copy.stream.turn, copy.slot.marks.real, copy.role is Role.SECOND
+        self.send(copy, Attach(copy.name, self._epoch, turn, held_step, second, forgettable, failed_step))
 
     def resume(self, copy: Copy, spec: GroupSpec, care: Care) -> None:
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
@@ -171,6 +171,10 @@ class Roster:
         """Release it once its successor's place is saved. Until then, another master would look for it."""
         self._vacate(copy)
         self._retired[copy] = None
+
+    def has_retired(self, slot: Slot) -> bool:
+        """Whether a copy of the group is retired, and not yet released."""
+        return any(copy.slot is slot for copy in self._retired)
 
     def release(self, copy: Copy, run_over: bool = False, rows_saved: bool = False) -> None:
         self._drop(copy)

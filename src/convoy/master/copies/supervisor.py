@@ -223,7 +223,10 @@ class CopySupervisor:
     def _tend(self, slot: Slot) -> None:
         copy, now_s = slot.working, self._clock.now_s
         if copy is None:
-            if now_s >= slot.history.retry_s:
+            # A failed copy that is not released yet may hold the licence that its replay needs.
+            if now_s >= slot.history.retry_s and not (
+                slot.history.replays and self._roster.has_retired(slot)
+            ):
                 self._rebuild(slot)
         elif copy.host.quiet_s >= DEAD_S:
             if any(host.steady for host in self._candidates(slot)):
@@ -376,8 +379,10 @@ class CopySupervisor:
         """Replace a working copy that has failed by one from step 0, on another host if there is one."""
         slot.history.replays = True
         self._record.drained_groups.append(slot.marks.index)  # no fault is known, so it is listed as a move
-        if slot.working:
-            self.drop(slot.working)
+        if copy := slot.working:
+            losses.note(copy, self._clock.now_s)
+            self._roster.retire(copy)
+            slot.history.lost_at, self._changed = slot.history.lost_at or self._clock.unix_s, True
 
     def shun(self, copy: Copy) -> None:
         losses.shun(copy.slot, copy.host, self._clock.now_s)

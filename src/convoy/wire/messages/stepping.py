@@ -172,6 +172,7 @@ class Attach(ForCopy):
     held_step: int
     second: bool = False  # it only computes rows again, so it is not moved, nor restored from
     saved_step: int = 0  # as in Inputs, so that a long replay need not send its compared rows again
+    failed_step: int = 0  # the run is to fail there, so the row of that step comes in a block of its own
 
 
 class Inputs(ForCopy):
