@@ -176,8 +176,12 @@ class Repeats:
         group = slot.marks.group
         step_cost_s = slot.step_cost_s if slot.cpu_s >= _TIMED_FROM_S else copy.host.step_cost_s(group)
         replay_s = max(step_cost_s * self._exact.end_step, copy.outlook.move_s if copy.outlook else 0.0)
-        if replay_s < _EARLY_FROM_S or slot.purity.takers(self._hosts.candidates(group), group):
+        if replay_s < _EARLY_FROM_S:
             return False
+        if not slot.purity.has_fallen and any(
+            h.is_like(copy.host, group) for h in self._hosts.candidates(group)
+        ):
+            return False  # a sample may do
         if copy.host.rations(group):  # with images, it loses little if it must give its seats up again
             has_images = self.may_restore(slot) and self._roster.image_step(slot) > 0
             most_share = _EARLY_SEAT_SHARE if is_new else _YIELD_SEAT_SHARE
