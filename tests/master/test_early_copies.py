@@ -1,11 +1,17 @@
 """A second copy that follows the first is compared before rows are saved, and stands in after a death."""
 
+import itertools
+from functools import partial
+
 import pytest
 from master.test_repeats import seconds, world_of
+from master.test_stops import stopping
+from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
 
-from convoy.master.runlog import confirmed_step
+from convoy.master.runlog import confirmed_step, saved_places
+from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch", "cedar", "elm"]
 RING = toys.ring(["ash", "birch"], 450)  # a replay takes under 10 s
@@ -132,3 +138,43 @@ def test_a_wrong_row_is_taken_back_from_all_that_read_it(monkeypatch, costly, se
         assert log.rows()[: served + 1] == right[: served + 1]
     else:
         assert (log.status().state, log.rows()) == ("finished", right)
+
+
+@pytest.mark.parametrize("step", [200, 202])
+def test_nothing_is_saved_while_a_differing_copy_is_asked_for_its_rows(monkeypatch, kind, step):  # bug 2721
+    monkeypatch.setattr("convoy.master.copies.repeats._TRAIL_STEPS", 1)
+    world, scenario = world_of(round_trip_s=0.15), toys.ring(["ash", "birch"], 230)
+    err_once(monkeypatch, step, "u1")
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+@pytest.mark.parametrize("stops", [False, True])
+def test_a_model_that_differs_in_an_unsaved_row_fails_at_that_step_unless_a_stop_comes_first(
+    costly, stops, takeover
+):  # bug 2720
+    world, draws = World(), itertools.count(1)
+    world.supplier("ash", round_trip_s=0.5)
+    world.supplier("birch", round_trip_s=0.01)
+    scenario = replace(toys.ring(["ash", "birch"], 400), connections=())
+    right = toys.lockstep(scenario)
+    if stops:
+        scenario, *_ = stopping(scenario, "u1", 100, 0)
+    for host in world.hosts["birch-1"], world.hosts["birch-2"]:
+        host.make_group = partial(toys.ToyGroup, files=host.files, flaw=lambda _, k: k == 300 and next(draws))
+    log = world.submit(scenario, scouts=False)
+    while takeover and not any(each.verdict for each in saved_places(log).differences):
+        assert not log.last(Kind.END)
+        world.run(0.001)
+    if takeover:
+        world.fail_over()
+    world.finish()
+    status = log.status()
+    assert (status.state, status.notes, status.confirmed_step) == (
+        "finished" if stops else "failed",
+        [],
+        None,
+    )
+    assert log.rows() == right[: status.steps + 1 if stops else 300] and bool(status.stopped_by) == stops

@@ -141,7 +141,7 @@ class Report:
             result.notes.append(
                 f"Before it began, {listed(moved)} got a new platform, as no host would take the first."
             )
-        result.notes += differences.notes(record, self._slots)
+        result.notes += differences.notes(record, self._slots, self._exact.end_step)
         if self._supervisor:
             result.notes += self._treatments(self._supervisor)
         if self._supervisor and not self._supervisor.exchange.settled:

@@ -13,7 +13,7 @@ from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.copies.table import ACTIONS, Action, Event
 from convoy.master.exact.marks import Stage
 from convoy.master.exact.run import ExactRun, Failure, Inconsistent
-from convoy.master.runlog import Rivals
+from convoy.master.runlog import Difference, Rivals
 from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import fingerprint
 
@@ -49,6 +49,8 @@ class Blame:
         self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
         self._rewinds: Counter[Stage] = Counter()
         self._recalled: set[Stage] = set()
+        for each in differences.condemning():
+            self._condemn_for(each)
 
     def note_repeated(self, copy: Copy, steps_per_s: float) -> None:
         """The copy has begun a turn, or has given more of its group's rows again."""
@@ -78,7 +80,11 @@ class Blame:
             if each.verdict == "snapshot":
                 self._supervisor.distrust_snapshots(slot, each.unit)
             elif each.verdict == "model":
-                self._condemn(slot, Mishap(Event.DIFFERED, unit=each.unit or 0, step=each.first_step))
+                self._condemn_for(each)
+
+    def _condemn_for(self, difference: Difference) -> None:
+        mishap = Mishap(Event.DIFFERED, unit=difference.unit or 0, step=difference.first_step)
+        self._condemn(self._roster.slots[difference.group], mishap)
 
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
@@ -164,7 +170,10 @@ class Blame:
         if self._supervisor.has_trusted_an_image(slot, mishap.step):
             self._supervisor.distrust_snapshots(slot, failure.culprit(slot.marks, mishap))
             sentence += " It had been restored from an image, so its build gets no more of those."
-        self._fail_now(sentence)
+        if mishap.step > max(self._exact.final_step, 0):  # a stop may yet come before it
+            self._exact.fail(Failure(mishap.step, slot.marks.index, sentence))
+        else:
+            self._fail_now(sentence)
 
     def _note_contradiction(self, copy: Copy, mishap: Mishap) -> None:
         """Keeps both rows, if they came from the same inputs. The rebuilt group then gives a third."""

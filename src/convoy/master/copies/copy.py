@@ -50,6 +50,7 @@ class Copy:
     repeats: bool = False  # what it gives counts as a second computation: other copies gave those rows first
     has_caught_up: bool = False  # of a copy that `trails`: it has come near the steps that are too young
     is_awaited: bool = False  # of a second copy: it was started to audit a restore
+    earlier_step: int = 0  # the last whose outputs came back in an earlier turn
     worked_step: int = 0  # of a second copy: the last that it took as the working one
     stood_in_step: int = 0  # of a working copy: how far it had come as the second one
     is_sample: bool = False  # of a second copy: it takes only its group's stretch

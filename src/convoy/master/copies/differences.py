@@ -33,6 +33,12 @@ class Differences:
         index, end_step = slot.marks.index, self._exact.end_step
         return [d for d in self._all if d.group == index and not d.verdict and d.first_step <= end_step]
 
+    def condemning(self) -> list[Difference]:
+        """Those that are a model's fault, in a row that is not saved."""
+        return [
+            d for d in self._all if d.verdict == "model" and d.first_step > max(self._exact.saved_step, 0)
+        ]
+
     def note(self, copy: Copy, first_step: int, last_step: int, unit: int | None = None) -> Difference:
         """Without a unit, it is a block's fingerprint that differs. The rows themselves then replace that."""
         marks, working = copy.slot.marks, copy.slot.working
@@ -98,8 +104,8 @@ def _deed(difference: Difference, units: list[str]) -> str:
     return f"{who}: a replay on {difference.host} gave other rows than before {when}."
 
 
-def notes(record: PlacesRecord, slots: list[Slot]) -> Iterator[str]:
+def notes(record: PlacesRecord, slots: list[Slot], end_step: int) -> Iterator[str]:
     """For status. A snapshot's fault has a note of its own, and a model's is the run's error."""
     for each in record.differences:
-        if sequel := _SEQUELS.get(each.verdict):
+        if each.first_step <= end_step and (sequel := _SEQUELS.get(each.verdict)):
             yield f"{_deed(each, slots[each.group].marks.units)} {sequel}"

@@ -109,8 +109,19 @@ class Repeats:
     def compared_step(self) -> int:
         """The last that every second copy which keeps up has given. Saving waits for no other."""
         self._overdue.note(self._exact.ready_step, self._clock.now_s)
-        heard = (s.second for s in self._roster.slots if s.second and s.second.host.quiet_s < SUSPECT_S)
-        return min((c.stream.done for c in heard if c.stream.done >= self._overdue.step), default=UNLIMITED)
+        return min((step for slot in self._roster.slots for step in self._holds(slot)), default=UNLIMITED)
+
+    def _holds(self, slot: Slot) -> Iterator[int]:
+        for copy in slot.second, slot.successor:
+            if copy and copy.host.quiet_s < SUSPECT_S:
+                step = max(copy.stream.done, copy.earlier_step)
+                if copy is slot.second and step >= self._overdue.step:
+                    yield step
+                for each in self._differences.open(
+                    slot
+                ):  # its fingerprint was wrong, and its rows are coming
+                    if each.copy == copy.name and each.last_step > self._exact.final_step:
+                        yield each.first_step - 1
 
     def is_owed(self, slot: Slot) -> bool:
         """Whether the run has all its rows, and waits for this group's to be given again."""

@@ -130,6 +130,7 @@ class Roster:
     def attach(self, copy: Copy, failed_step: int = 0) -> None:
         forgettable = max(min(self._exact.saved_step, copy.stream.done), 0)
         self._end_turn(copy)
+        copy.earlier_step = max(copy.earlier_step, copy.stream.done)
         copy.stream = self._stream(copy.slot, copy.host.session, next(self._numbers))
         turn, held_step, second = copy.stream.turn, copy.slot.marks.real, copy.role is Role.SECOND
         self.send(copy, Attach(copy.name, self._epoch, turn, held_step, second, forgettable, failed_step))
