@@ -13,6 +13,7 @@ SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
 NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c", "addresses.c"}
 NOT_UNDER_WINE = {
+    "blank_heap.c",
     "brought.c",
     "libc_names.c",
     "loader.c",

@@ -71,12 +71,20 @@ def test_a_host_that_starts_again_with_no_room_for_runners_does_without(lab):  #
     assert lab.run({"a": "m"}) == lab.reference()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1644: all runners have the same addresses")
-def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab):
+def test_a_late_use_of_an_address_fails_the_run_or_gives_the_references_rows(lab):  # bug 1644
     lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
     lab.up()
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
     assert lab.wait(run)["state"] == "failed" or lab.columns(run) == lab.reference()
+
+
+@WATCHED
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1644: a sample needs the same addresses")
+def test_a_late_use_of_an_address_is_found_under_compute_once(lab):
+    lab.fmu("m", [Y, GAIN], step="if (R[3] > 1 && t > 50) R[2] = (long)m;")
+    lab.up(more="defaults.compute_once = true")
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, stop=60))
+    assert lab.wait(run)["state"] == "failed"
 
 
 def test_the_reference_names_a_unit_whose_late_rows_follow_addresses_or_unset_memory(lab):  # bug 1644
@@ -87,7 +95,9 @@ def test_the_reference_names_a_unit_whose_late_rows_follow_addresses_or_unset_me
     for name, habit in habits.items():
         lab.fmu(name, [Y, GAIN], step=f"if (R[3] > 1 && t > 49.5) {{ {habit} }}")
     for name in habits:
-        rows = lab.run({"a": (name, "parameters = { gain = 2 }")}, step=1, stop=60)
+        units = {"a": (name, "parameters = { gain = 2 }")}
+        rows = lab.run(units, step=1, stop=50)
+        lab.scenario("run", units, step=1, stop=60)
         done = lab.convoy("reference", "run.toml", "-o", "right.csv")
         assert done.returncode
         assert "a failed at step 51: it does not repeat itself" in " ".join(
@@ -99,15 +109,14 @@ def test_the_reference_names_a_unit_whose_late_rows_follow_addresses_or_unset_me
 
 STACK = "volatile double all[2000], *a = all + 500;"
 HEAP = "volatile double *a = malloc(1000); free((void *)a);"
-STILL_SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: a group shares these")
+DEEP_STACK = "volatile double all[20000], *a = all; for (int i = 0; i < 20000; i++) all[i] = {};"
 
 
 @pytest.mark.parametrize(
     ("unset", "leaves", "reads"),
-    [(STACK, "step", "step"), pytest.param(STACK, "new", "leave", marks=STILL_SHARED),
-     pytest.param(HEAP, "step", "step", marks=STILL_SHARED)],
+    [(STACK, "step", "step"), (STACK, "new", "leave"), (HEAP, "step", "step")],
     ids=["stack", "stack at the start", "heap"],
-)  # fmt: skip
+)
 def test_no_accepted_reference_differs_by_what_a_neighbour_left(lab, unset, leaves, reads):  # bug 1931
     fills = unset + "for (int i = 9; i < 120; i++) a[i] = {};"
     lab.fmu("unset", [U, Y, GAIN], **{reads: unset + "if (R[3] > 1) R[2] = a[64] == 7.5;"})
@@ -118,12 +127,42 @@ def test_no_accepted_reference_differs_by_what_a_neighbour_left(lab, unset, leav
     assert lab.convoy("reference", "run.toml", "-o", "right.csv").returncode or rows == lab.read("right.csv")
 
 
+def test_a_new_block_holds_nothing_that_a_neighbour_has_freed(lab):  # bug 1931
+    step = """for (int size = 64; size < 99999; size *= 4) {
+        void *all[] = {malloc(size), realloc(malloc(9), size), memalign(64, size), aligned_alloc(8, size), 0};
+        posix_memalign(all + 4, 64, size);
+        for (int n = 0; n < 5; free(all[n++]))
+            for (volatile char *a = all[n]; a < (char *)all[n] + size; *a++ = 1) R[2] += *a != 0;
+    }"""
+    lab.fmu("m", [U, Y], top="#include <malloc.h>", step=step)
+    rows = lab.run({"a": "m", "b": "m"}, [("a.y", "b.u"), ("b.y", "a.u")])
+    assert rows == lab.reference() and rows["a.y"][-1] == rows["b.y"][-1] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: a unit's part of the stack is small")
+def test_a_neighbour_with_a_deep_stack_changes_no_row(lab):
+    lab.fmu("deep", [U, Y], step=DEEP_STACK.format(7.5))
+    lab.fmu("unset", [U, Y, GAIN], step=STACK + "if (R[3] > 1) R[2] = a[64] == 7.5;")
+    units = {"a": "deep", "b": ("unset", "parameters = { gain = 2 }")}
+    assert not any(lab.run(units, [("a.y", "b.u"), ("b.y", "a.u")])["b.y"])
+
+
 def test_a_groups_sixteenth_unit_has_a_whole_stack(lab):  # bug 1931
     step = "volatile char a[7500 << 10]; for (int i = sizeof a - 1; i >= 0; i -= 1024) a[i] = 1; R[2] = 1;"
     lab.fmu("deep", [U, Y], step=step)
     lab.fmu("plain", [U, Y])
     wires = [(f"u{n:02}.y", f"u{(n + 1) % 16:02}.u") for n in range(16)]
     assert lab.run({f"u{n:02}": "plain" for n in range(15)} | {"u15": "deep"}, wires)["u15.y"][-1] == 1
+
+
+def test_a_contained_unit_whose_late_rows_follow_addresses_fails_its_run(lab):  # bug 1644
+    places = {"stack": "int x[1]", "globals": "static int x[1]", "heap": "void *x = m"}
+    for name, place in places.items():
+        lab.fmu(name, [Y, GAIN], step=f"{place}; if (R[3] > 1 && t > 50) R[2] = (long)x;")
+    lab.up(hosts=2)
+    files = [lab.scenario(name, {"a": (name, "parameters = { gain = 2 }")}, stop=60) for name in places]
+    for run in [*map(lab.submit, files)]:
+        assert "does not repeat itself" in (lab.wait(run)["error"] or "")
 
 
 def test_an_open_unit_whose_late_rows_follow_addresses_fails_its_run_on_one_host(lab):  # bug 1644

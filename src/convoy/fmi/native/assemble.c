@@ -106,6 +106,7 @@ bool add_unit(Call *call) {
                    .resources = resources ? strdup(resources) : NULL};
     units[loop->unit_count++] = unit;
     if (!place_new(folder, &unit->place)) return system_failed(call);
+    USE_STACK_OF(unit);
     return unit_instantiate(loop, unit, library);
 }
 
@@ -210,6 +211,7 @@ bool assign(Call *call) {
         !(unit = unit_at(call, index)) || !(batch = take_batch(call, size / sizeof(Cell))))
         return false;
     int text_count = unit->warnings.text_count;
+    USE_STACK_OF(unit);
     unit_enter(loop, unit);
     bool ok = batch_bind(loop, unit, batch, "Set") && batch_set(loop, unit, batch, row);
     unit_leave(loop, unit);
@@ -223,6 +225,7 @@ bool set_up(Call *call) {
     int64_t index;
     Unit *unit;
     if (!take(call, "n", &index) || !ready(call, ASSEMBLING) || !(unit = unit_at(call, index))) return false;
+    USE_STACK_OF(unit);
     unit_enter(call->loop, unit);
     bool ok = unit_set_up(call->loop, unit);
     unit_leave(call->loop, unit);
@@ -235,6 +238,7 @@ bool configure(Call *call) {
     Unit *unit;
     if (!take(call, "ni", &index, &enters) || !ready(call, ASSEMBLING) || !(unit = unit_at(call, index)))
         return false;
+    USE_STACK_OF(unit);
     unit_enter(call->loop, unit);
     bool ok = unit_call(call->loop, unit, enters ? "EnterConfigurationMode" : "ExitConfigurationMode");
     unit_leave(call->loop, unit);

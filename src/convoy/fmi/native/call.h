@@ -49,6 +49,9 @@ void loop_free(Loop *);
 /* warnings.c */
 Command give_warned_steps, warning_texts;
 
+/* runner/stack.c */
+Command shift_runner;
+
 /* saver.c */
 Command serialize;
 

@@ -105,6 +105,7 @@ static bool deserialize(Call *call) {
     const char *state;
     Unit *unit;
     if (!take(call, "ny", &index, &state, &size) || !ready(call, STEPPING) || !(unit = unit_at(call, index))) return false;
+    USE_STACK_OF(unit);
     unit_enter(call->loop, unit);
     bool ok = unit_deserialize(call->loop, unit, state, size);
     unit_leave(call->loop, unit);
@@ -246,6 +247,9 @@ static const struct {
     {"get_errno", get_errno},
     {"set_errno", set_errno},
     {"close", close_units},
+#ifdef RUNNER
+    {"shift", shift_runner},
+#endif
 };
 
 static bool dispatch(Call *call) {

@@ -13,6 +13,7 @@
  */
 #define _GNU_SOURCE
 #include "loader.h"
+#include "blank_heap.h"
 #include "libc_names.h"
 #include "own_names.h"
 
@@ -83,6 +84,7 @@ static int divert_earlier(struct dl_phdr_info *info, size_t size, void *unused) 
 
 void loader_prepare(void) {
     if (plain_dlopen) return;
+    blank_heap_begin();
     divert(dlsym(dlopen(LIBC_SO, RTLD_NOW), "environ"), &environ);
     plain_dlopen = dlsym(dlopen(LIBDL_SO, RTLD_NOW), "dlopen");
     divert(plain_dlopen, discerning_dlopen);
@@ -110,7 +112,7 @@ static int rebind_if_next(struct dl_phdr_info *info, size_t size, void *argument
     struct link_map **next = argument;
     if (info->dlpi_name != (*next)->l_name) return 0;
     Object object = object_of(info);
-    rebind(&object);
+    rebind(&object), blank_heap_bind(&object);
     return !(*next = (*next)->l_next);
 }
 

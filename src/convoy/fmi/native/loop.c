@@ -82,10 +82,11 @@ static bool get_outputs(Loop *loop, Unit *unit) {
     return true;
 }
 
-/* Each unit has a part of the stack to itself, or one that reads an unset variable would get what its neighbour left. */
+int copys_shift;
+
 static __attribute__((noinline)) bool as_unit(Loop *loop, Unit *unit, bool (*action)(Loop *, Unit *)) {
-    char *skipped = __builtin_alloca(unit->index % STACK_PARTS * STACK_PART_BYTES);
-    __asm__ volatile("" : "+r"(action) : "r"(skipped)); /* so that the gap stays, and the action lies below it */
+    USE_STACK_OF(unit);
+    __asm__ volatile("" : "+r"(action)); /* or it could be inlined above that part */
     unit_enter(loop, unit);
     bool ok = action(loop, unit);
     unit_leave(loop, unit);

@@ -15,8 +15,13 @@
 #include "../../wire/native/convert.h"
 #include "../../wire/native/schedule.h"
 
-/* See as_unit in loop.c. */
 enum { STACK_PART_BYTES = (64 << 10) + 256, STACK_PARTS = 16 }; /* the 256 spreads them over the cache */
+extern int copys_shift; /* see shift_runner in runner/stack.c */
+
+/* Each unit has a part of the stack to itself, or one that reads an unset variable would get what its neighbour left.
+ * Whatever the present function calls from here on lies in that part. */
+#define USE_STACK_OF(unit) \
+    __asm__ volatile("" : : "r"(__builtin_alloca((unit)->index % STACK_PARTS * STACK_PART_BYTES + ((unit)->index + 1) * copys_shift % 251 * 64)) : "memory")
 
 typedef uint64_t Cell; /* see scenario/model/interface.py */
 

@@ -11,6 +11,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import leave, state
 from convoy.fmi.run.group import Group
 from convoy.fmi.run.homes import InRunner
+from convoy.fmi.run.loop import shift_addresses
 from convoy.fmi.runner import image
 from convoy.fmi.runner.guard import Uncontained
 from convoy.fmi.runner.image import NoImage
@@ -52,6 +53,7 @@ class ContainedGroup(Group):
         care: Care | None = None,
         first_index: int = 0,
         is_bare: bool = False,
+        shift: int = 0,
     ) -> None:
         """A bare one has its files laid out, but loads no model. It can only `restore`."""
         guarded = list(map(leave.guarded_inputs, spec.units, models))
@@ -60,6 +62,8 @@ class ContainedGroup(Group):
         is_watched = all(model.is_pure for model in models)
         self._home = InRunner(work_dir, self._progress_fd, is_watched, is_bare)
         try:
+            if shift:
+                shift_addresses(self._home, shift)
             super().__init__(spec, models, self._home, progress_fd, care, first_index)
         except BaseException:
             self._home.close()

@@ -77,6 +77,11 @@ def _reply(data: bytes) -> list[Any]:
     return values
 
 
+def shift_addresses(runner: Process, shift: int) -> None:
+    """Legal before it has a loop."""
+    _reply(runner.ask(_encode(("shift", shift)), False))
+
+
 class Loop:
     """One group's units, first put together, then initialised, and then stepped."""
 

@@ -5,10 +5,12 @@
  * The linker puts the two `__wrap_` functions in the place of loop.c's; see setup.py.
  */
 #define _GNU_SOURCE
+#include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <time.h>
 
-#include "../native/loop.h"
+#include "../native/call.h"
 #include "../native/own_call.h"
 #include "layout.h"
 
@@ -24,6 +26,20 @@ __asm__(".text; .globl call_on_stack; .hidden call_on_stack\n"
         "  mov outer_stack(%rip),%rsp; movq $0,outer_stack(%rip)\n"
         "  .irp r,r15,r14,r13,r12,rbx,rbp; pop %\\r; .endr\n"
         "  ret; .cfi_endproc\n");
+
+static char *reserve(size_t size) { return mmap(NULL, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+
+/* Moves the stack, heap and libraries of the models to come, or one that depends on addresses would seem to repeat itself.
+ * Their order stays, and so does their alignment up to 64 bytes, on which vectorised sums depend. */
+bool shift_runner(Call *call) {
+    enum { PAGE_BYTES = 4096, OVER_ANY_GAP_BYTES = 32 << 10, OVER_ANY_GAP_PAGES = 512 };
+    if (!take(call, "i", &copys_shift)) return false;
+    void *volatile block = malloc(OVER_ANY_GAP_BYTES + 64 * copys_shift - sizeof(size_t));
+    char *pages = reserve((OVER_ANY_GAP_PAGES + copys_shift) * PAGE_BYTES), *gap;
+    if (!block || pages == MAP_FAILED) return system_failed(call);
+    while ((gap = reserve(PAGE_BYTES)) != MAP_FAILED && gap > pages) continue;
+    return true;
+}
 
 bool __real_loop_step(Loop *, const char *input_row, char *output_row);
 

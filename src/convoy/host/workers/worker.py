@@ -48,6 +48,7 @@ _DECODER = msgspec.msgpack.Decoder(ToWorker)
 _READ_BYTES = 64 << 10
 _HOLD_S = 0.03  # real rows wait for the answer to a guess that is no older, as each packet is dear
 _TROUBLE_PAUSE_S = 1.0  # so that its successors do not come as fast as they can be forked
+_SHIFTS = 1021  # a prime, so that all of a copy's name counts
 _LIVE_NICENESS = 14  # so a copy that is catching up gets 7 times the CPU, and scouts a third
 
 
@@ -124,11 +125,19 @@ def _await(agent: socket.socket, stepper: Stepper | None) -> bytes | None:
     return _read(agent, wait=idle)
 
 
+def _shift(message: Create) -> int:
+    """Of its runners' addresses. Each copy has its own, unless a sample must come to the first's memory."""
+    may_be_sampled = all(model.is_pure and model.access.compute_once for model in message.models)
+    if may_be_sampled or not message.start.beginning:
+        return 0
+    return 1 + int.from_bytes(message.start.copy.encode()) % _SHIFTS
+
+
 def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProcesses) -> Group | SplitGroup:
     models, care = message.models, (message.start.beginning or message.start).care or Care()
     # Such a copy computes rows again, and must not draw the seed that the first one drew.
     distinct = {model.folder: model for model in models}.values()
-    processes.is_bare = message.is_bare
+    processes.is_bare, processes.shift = message.is_bare, _shift(message)
     if message.start.moving and not message.is_bare and any(map(clock_seeds.are_possible, distinct)):
         clock_seeds.await_next_second()
     host_libraries.Watch(models).check_before_confinement()
