@@ -10,7 +10,7 @@ Three bugs had one cause: most groups were computed a second time only after the
 
 1. A group gets its second copy early once a whole replay would take 1.2 s, which is how long a death takes to be suspected. It was 10 s.
 2. That copy is fed released rows, and no longer saved ones. A row is saved once every second copy that keeps up has given it. One that lags by over 2.5 s, or whose host is silent, is not waited for.
-3. If it differs in an unsaved row, that stage and all that read it are taken back to the row before. Their replay from step 0 is the third vote. A stage gets this once under each master.
+3. If it differs in an unsaved row, that stage and all that read it are taken back to the row before. Their replay from step 0 is the third vote. A group gets this again only once two copies have agreed on that step.
 
 ## Options for the default vault
 

@@ -58,7 +58,7 @@ If a model can read the clock, the copy waits for the clock's next second, so th
 If its rows differ, a further replay rules out a bad host, and then the run fails. Failed and cancelled runs are not computed again.
 
 A second copy starts **early** if its group takes [1.2 s of CPU](comparing-before-saving.md) or more, and would leave half its host's memory and half its [seats](../docs/supplier.md#seats). It takes a seat only if it has images, and gives that up to any run that waits. A model that uses files, sockets or programs
-also needs `exact_state` and a second host. An early copy trails the working one by 64 steps and a second, unless the group is pure. Saving waits for it while it is under 2.5 s behind. If the working copy is lost, it stands in, and the run waits for no replay.
+also needs `exact_state` and a second host. An early copy trails the working one by a second, and in a stall by that second's steps, up to 64, unless the group is pure. Saving waits for it while it is under 2.5 s behind. If the working copy is lost, it stands in, and the run waits for no replay.
 
 Any other starts once the last row is saved, in the working copy's stead. It goes before every queued run, and a draining host runs it if no other can.
 

@@ -30,6 +30,12 @@ def late_second_copies(monkeypatch):
     monkeypatch.setattr("convoy.master.copies.repeats._EARLY_FROM_S", math.inf)
 
 
+@pytest.fixture
+def saving_at_once(monkeypatch):
+    """As where early second copies do not keep up, rows are saved before those have given them."""
+    monkeypatch.setattr("convoy.master.copies.trailing._PATIENCE_S", 0.0)
+
+
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_makereport():
     """A report parses source, as does the traceback of a finaliser's error. Python 3.11 cannot nest that."""

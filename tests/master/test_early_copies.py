@@ -11,6 +11,7 @@ from support import toys
 from support.stepping import Host, World
 
 from convoy.master.runlog import confirmed_step, saved_places
+from convoy.scenario.model.definition import Wire
 from convoy.wire.formats.records import Kind
 
 SUPPLIERS = ["ash", "birch", "cedar", "elm"]
@@ -99,10 +100,10 @@ def test_nor_does_the_other_hosts_death_once_the_first_is_back(own_vaults):
 
 
 @pytest.mark.parametrize("spared", [0, 1], ids=["the first copy's", "the second copy's"])
-def test_a_host_that_errs_for_a_moment_costs_only_time(monkeypatch, kind, spared):  # bug 20
+def test_a_host_that_errs_for_a_moment_costs_only_time(monkeypatch, spared):  # bug 20
     world = World()
     for name in SUPPLIERS:
-        world.supplier(name, hosts=3, round_trip_s=0.06 if kind == "pure" else 0.01)
+        world.supplier(name, hosts=3)
     err_once(monkeypatch, 70, "u1", spared)
     world.run(3)
     log = world.submit(RING, scouts=False)
@@ -141,8 +142,7 @@ def test_a_wrong_row_is_taken_back_from_all_that_read_it(monkeypatch, costly, se
 
 
 @pytest.mark.parametrize("step", [200, 202])
-def test_nothing_is_saved_while_a_differing_copy_is_asked_for_its_rows(monkeypatch, kind, step):  # bug 2721
-    monkeypatch.setattr("convoy.master.copies.repeats._TRAIL_STEPS", 1)
+def test_nothing_is_saved_while_a_differing_copy_is_asked_for_its_rows(monkeypatch, step):  # bug 2721
     world, scenario = world_of(round_trip_s=0.15), toys.ring(["ash", "birch"], 230)
     err_once(monkeypatch, step, "u1")
     log = world.submit(scenario, scouts=False)
@@ -178,3 +178,78 @@ def test_a_model_that_differs_in_an_unsaved_row_fails_at_that_step_unless_a_stop
         None,
     )
     assert log.rows() == right[: status.steps + 1 if stops else 300] and bool(status.stopped_by) == stops
+
+
+@pytest.mark.parametrize("fault", ["restart", "worker", "four workers"])
+def test_a_second_copy_that_has_been_lost_before_still_stands_in(own_vaults, fault):  # bug 2722
+    world, scenario = own_vaults, toys.ring(["ash", "birch"], 1200)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step >= 700)
+    for _ in range(4 if fault == "four workers" else 1):
+        (host,) = seconds(world)
+        if fault == "restart":
+            host.kill()
+            host.start()
+        else:
+            next(worker for worker in host.workers if worker.events).events.ended(-9)
+        world.run(4)
+    world.until(lambda: log.status().saved_step >= 1050)
+    kill_home(world, log)
+    world.finish()
+    (recovery,) = log.status().recoveries
+    assert recovery.from_step > 1000 and log.rows() == toys.lockstep(scenario)
+
+
+def test_a_wrong_row_does_not_fail_the_unit_that_reads_it_in_the_same_step(monkeypatch, costly):  # bug 2724
+    world, scenario = World(), replace(RING, connections=(Wire("u0.x", "u1.a", 0),))
+    right = toys.lockstep(scenario)
+
+    def choking(group, inputs, k, take=toys.ToyGroup._set):
+        take(group, inputs, k)
+        if k and group.spec.units[0].name == "u1" and (toy := group.toys[0]).inputs["a"] != right[k]["u0.x"]:
+            toy.parameters = {**toy.parameters, "error_at": k}
+
+    monkeypatch.setattr(toys.ToyGroup, "_set", choking)
+    err_once(monkeypatch, 70, "u0")
+    world.supplier("ash", round_trip_s=0.3)
+    world.supplier("birch", round_trip_s=0.002)
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", right)
+
+
+def test_an_early_copy_gives_its_memory_to_another_runs_recovery(monkeypatch):  # bug 2725
+    def memory_bytes(host, group):
+        return group.spec.units[0].parameters["x0"]
+
+    monkeypatch.setattr("convoy.master.placement.host.Host._memory_bytes", memory_bytes)
+    world = world_of(memory_bytes=1000)
+    world.run(3)
+    large = world.submit(toys.ring(["ash", "birch"], 300, x0=700), scouts=False)
+    world.until(lambda: large.status().saved_step > 50)
+    home = world.hosts[large.status().units["u1"].host]
+    home.seats = 0  # so that the other host gets both copies of the next run
+    home.agent.offer()
+    world.run(1)
+    world.submit(toys.ring(["ash", "birch"], 10**5, x0=170), scouts=False)
+    world.until(lambda: seconds(world), limit_s=3)
+    home.kill()
+    world.until(lambda: large.status().state == "finished", limit_s=60)
+
+
+def test_a_second_error_is_mended_once_the_first_has_been_computed_twice(monkeypatch):  # bug 2726
+    world = world_of()
+    spoilt = set()
+    world.flaw = lambda what, step: step in {70, 300} - spoilt and not spoilt.add(step)
+    log = world.submit(RING, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(RING))
+
+
+@pytest.mark.parametrize("kind", ["contained", "open"], indirect=True)
+def test_the_deciding_replay_does_not_draw_the_second_copys_seed():  # bug 2727
+    world = world_of(round_trip_s=0.002)
+    world.flaw = lambda what, step: step == 3 and int(world.now_s)
+    log = world.submit(RING, scouts=False)
+    world.finish()
+    assert (log.status().state, log.status().saved_step, log.status().notes) == ("failed", 2, [])

@@ -80,11 +80,11 @@ def hasty_steps(world):
     ids=["no loop", "a loop", "a loop with slack"],
 )
 def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 714
-    suppliers, delay_steps, steps, monkeypatch
+    suppliers, delay_steps, steps, monkeypatch, request
 ):
     monkeypatch.setattr(repeats, "_EARLY_FROM_S", 0.0)
     if len(suppliers) == 1:  # or it would take all its steps before any is saved, and die too late
-        monkeypatch.setattr(repeats, "_PATIENCE_S", 0.0)
+        request.getfixturevalue("saving_at_once")
     world, scenario = timed_world(), toys.ring(suppliers, steps, delay_steps)
     for host in world.hosts.values():
         host.slice_s = 0.2
@@ -138,7 +138,9 @@ def test_each_step_is_taken_twice_and_is_no_recovery_or_move(scenario, hosts):
 
 @pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])
 @pytest.mark.parametrize("step", [1, 57, -1])
-def test_a_first_computation_that_was_disturbed_fails_its_run_and_its_rows_stay(scenario, step):
+def test_a_first_computation_that_was_disturbed_fails_its_run_and_its_rows_stay(
+    scenario, step, saving_at_once
+):
     step, spoilt = step % (round(scenario.stop_s) + 1), []
     world = world_of()
     world.flaw = lambda what, at: at == step and not spoilt and not spoilt.append(at)
@@ -164,7 +166,12 @@ def test_a_trailing_copy_is_on_another_host_keeps_its_distance_and_takes_no_snap
     world.until(lambda: log.status().saved_step > 700)
     (host,) = seconds(world)
     assert host.name != log.status().units["u1"].host
-    assert 64 <= log.status().saved_step - host.workers[-1].stepper.group.step < 100
+    second = host.workers[-1].stepper.group
+    assert 15 <= log.status().computed_step - second.step < 100  # a second has 16 steps
+    for name in "ash-1", "ash-2":
+        world.hosts[name].kill()
+    world.run(10)
+    assert 8 <= log.status().computed_step - second.step < 100
     assert world.vault and next(host.numbers) == 0  # it has made no file
 
 
@@ -298,7 +305,7 @@ def test_a_model_that_may_hold_a_licence_or_a_port_is_trailed_only_by_leave_and_
     assert len(seconds(world)) == early
 
 
-def test_early_copies_give_up_their_licences_before_another_units_error_is_believed():
+def test_early_copies_give_up_their_licences_before_another_units_error_is_believed(saving_at_once):
     world = using_the_system(world_of())
     scenario = replace(LONG, units={**LONG.units, "late": Unit("birch/toy")})
     scenario = replace(scenario, connections=(*LONG.connections, Wire("u1.x", "late.a")))
@@ -351,7 +358,7 @@ def late_first(delay_s):
     return send
 
 
-def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_end():
+def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_end(saving_at_once):
     world = world_of()
     log = world.submit(SHORT, scouts=False)
     roster = world.masters._runs[log.job.id].roster

@@ -247,7 +247,9 @@ def test_scouts_that_are_always_late_hold_up_no_real_step(short_windows, monkeyp
     assert log.rows() == toys.lockstep(scenario)[: len(log.rows())]
 
 
-def test_a_late_answer_proves_rows_though_its_first_steps_are_saved_by_then(short_windows, monkeypatch):
+def test_a_late_answer_proves_rows_though_its_first_steps_are_saved_by_then(
+    short_windows, monkeypatch, saving_at_once
+):
     world = world_of([0.06] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))
     world.run(3)

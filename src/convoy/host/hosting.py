@@ -187,8 +187,20 @@ class Hosting:
         """By instances that are about to end, as a copy's successor often is."""
         return self.places.waits_for_leavers(place) and bool(excess or self.places.forbids(place))
 
+    def _free_memory(self, place: Reserve) -> None:
+        """Early second copies make way for a recovery, if that is enough."""
+        spare = [each for each in self.copies.values() if each.place.is_early and each.burden.second]
+        spare.sort(key=lambda each: each.place.memory_bytes)
+        if self.places.has_memory(place, sum(each.place.memory_bytes for each in spare)):
+            while spare and not self.places.has_memory(place):
+                if (hosted := spare.pop()).master:
+                    self.shell.send(hosted.master, Lost(hosted.place.copy))
+                self.evict(hosted)
+
     def _begin_copy(self, start: Start, excess: str | None = None) -> None:
         place, broker = self._reservations[start.copy]
+        if not (place.is_early or excess or self.places.has_memory(place) or self.places.forbids(place)):
+            self._free_memory(place)
         # CPU may be overcommitted, by a recovery or a grant that was being taken back. Seats may not.
         reason = self.places.forbids(place) or (
             excess if self.places.has_memory(place) else "no memory is free"

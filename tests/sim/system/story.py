@@ -49,7 +49,7 @@ SMALL_LIMITS = {
 }
 REPEAT_LIMITS = {
     "convoy.master.copies.repeats._EARLY_FROM_S": 0.0,
-    "convoy.master.copies.repeats._TRAIL_STEPS": 4,
+    "convoy.master.copies.trailing._TRAIL_STEPS": 4,
     "convoy.master.copies.repeats._WINDOW_BYTES": 1000,
 }
 SNAPSHOT_MODULES = ["master.copies.supervisor", "host.snapshots.schedule"]

@@ -104,8 +104,9 @@ class Places:
         """Whether the end of some instances here might let it in."""
         return any(self.leaving.instances[unit.model] for unit in place.spec.units)
 
-    def has_memory(self, place: Reserve) -> bool:
-        return not self.started.groups or self.started.memory_bytes + place.memory_bytes <= self._memory_bytes
+    def has_memory(self, place: Reserve, freed_bytes: int = 0) -> bool:
+        taken_bytes = self.started.memory_bytes - freed_bytes
+        return not self.started.groups or taken_bytes + place.memory_bytes <= self._memory_bytes
 
     @property
     def seatless(self) -> set[str]:

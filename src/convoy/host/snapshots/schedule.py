@@ -67,6 +67,7 @@ class Snapshotting:
         self._place = place
         self._series: str | None = place.run  # under which name the vault has them, if it is to take any
         self._shell = shell
+        self._shares_vault = config.shares_vault
         self._send = send
         self._state = State.IDLE
         self._file: Path | None = None  # while FETCHING, WRITING or UNSAVED
@@ -90,6 +91,8 @@ class Snapshotting:
 
     def keep_apart(self, line: int | None) -> None:
         """For a new second copy, which must owe nothing to a first. With no `line` it takes no snapshots."""
+        if self._place.is_early and not self._shares_vault:
+            line = None  # it is all that a death would leave, and a restored copy cannot stand in
         self.is_second, self._series = True, None if line is None else f"{self._place.run}/second/{line}"
 
     def change_role(self, is_second: bool, held_step: int) -> None:

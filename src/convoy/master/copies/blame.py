@@ -48,7 +48,7 @@ class Blame:
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
         self._rewinds: Counter[Stage] = Counter()
-        self._recalled: set[Stage] = set()
+        self._recalled: dict[Slot, int] = {}  # the last step from which its rows were
         for each in differences.condemning():
             self._condemn_for(each)
 
@@ -130,14 +130,15 @@ class Blame:
                 self._strike(copy, mishap)
 
     def _may_recall(self, slot: Slot, mishap: Mishap) -> bool:
-        """Only once, or a model that draws its rows by chance would get try after try to repeat them."""
-        is_unsaved = max(self._exact.final_step, 0) < mishap.step <= self._exact.end_step
-        is_first = slot.marks.stage not in self._recalled
+        """Only once for a step, or a model that draws its rows by chance would get try after try."""
+        is_unsaved = max(self._exact.final_step, 0) < mishap.step <= self._exact.read_step(slot.marks)
+        is_first = slot.marks.repeated >= self._recalled.get(slot, -1)
         return mishap.event is Event.DIFFERED and bool(mishap.row) and is_unsaved and is_first
 
     def _recall(self, copy: Copy, mishap: Mishap) -> list[Stage]:
         stage = copy.slot.marks.stage
-        self._recalled.add(stage)
+        self._recalled[copy.slot] = mishap.step
+        self._repeats.delay_rebuild(copy.slot)
         stages = stage.reach
         for slot in self._roster.slots:
             if slot.marks.stage in stages:
@@ -198,6 +199,8 @@ class Blame:
 
     def doubts(self, outcome: Failure) -> bool:
         """Has another copy try the step, unless one has. Only now, as a stop might have made it moot."""
+        if self._repeats.compared_step() < self._exact.end_step:
+            return True  # its inputs may yet prove wrong
         mishap, slot = self._reports.pop(outcome, None), self._roster.slots[outcome.group]
         if mishap is None or losses.strike(slot, mishap, mishap.step):
             return False

@@ -27,7 +27,7 @@ def note(copy: Copy, now_s: float) -> None:
         history.futile = 1 + history.futile * (real <= history.futile_step)
         history.futile_step, history.futile_host = real, copy.host.name
         wait_s = _SHUN_S if history.futile >= _MOST_FUTILE else min(max(history.losses - 2, 0), _SHUN_S)
-        history.retry_s = now_s + wait_s
+        history.retry_s = max(history.retry_s, now_s + wait_s)
         history.losses += 1
 
 

@@ -13,14 +13,14 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from convoy.master.copies import failure
-from convoy.master.copies.ageing import Ageing
+from convoy.master.copies.ageing import AGE_S
 from convoy.master.copies.copy import Copy, Slot
 from convoy.master.copies.differences import Differences
 from convoy.master.copies.feeder import Feeder
 from convoy.master.copies.mishaps import Mishap
 from convoy.master.copies.roster import Roster
 from convoy.master.copies.table import Event, Role
-from convoy.master.exact.marks import UNLIMITED
+from convoy.master.copies.trailing import Trailing
 from convoy.master.exact.run import ExactRun
 from convoy.master.exact.sheet import Past, Sheet
 from convoy.master.placement import repinning
@@ -39,9 +39,7 @@ _EARLY_MEMORY_SHARE = 0.5  # early copies leave the rest of a host to recoveries
 _EARLY_SEAT_SHARE, _YIELD_SEAT_SHARE = 0.5, 0.75  # likewise of seats; they are ended beyond the second
 _EARLY_TRIES = 3
 _OFFERING_S = 30.0  # a host may come so long before its models do
-_TRAIL_STEPS = 64  # so that no pause finds both copies at the same step
 _REST_S = 0.4  # between its blocks, each of which costs an exchange
-_PATIENCE_S = 2.5  # rows are saved without a second copy that lags more
 _WINDOW_BYTES = 8 << 20  # of saved rows, in memory for each replay or cohort
 _GATHER_S = 2.0  # a cohort waits for copies that are still starting until none has come for so long
 _MAKE_ROOM_S = 1.0  # a second copy that has no place elsewhere by then takes the working copy's
@@ -93,7 +91,8 @@ class Repeats:
         self._differences = differences
         self._row_bytes = max(exact.plan.row_cells * CELL_BYTES, 1)
         self._cohort: _Cohort | None = None  # at most one, as it holds whole rows. Latecomers read alone.
-        self._overdue = Ageing(_PATIENCE_S)
+        self._trailing = Trailing(exact, roster.slots, differences, around.clock)
+        self.compared_step = self._trailing.compared_step
         self._begun_s = self._clock.now_s  # copies that it adopts then may be early...
         self._complete_s = float("inf")  # ...and those that are placed before then are
         self._gathered_s = float("-inf")  # when a copy last came to wait for one
@@ -105,23 +104,6 @@ class Repeats:
         end_step = self._exact.end_step
         unfinished = (slot for slot in self._roster.slots if slot.marks.repeated < end_step)
         return max(min([end_step, *map(reached_step, unfinished)]), 0)
-
-    def compared_step(self) -> int:
-        """The last that every second copy which keeps up has given. Saving waits for no other."""
-        self._overdue.note(self._exact.ready_step, self._clock.now_s)
-        return min((step for slot in self._roster.slots for step in self._holds(slot)), default=UNLIMITED)
-
-    def _holds(self, slot: Slot) -> Iterator[int]:
-        for copy in slot.second, slot.successor:
-            if copy and copy.host.quiet_s < SUSPECT_S:
-                step = max(copy.stream.done, copy.earlier_step)
-                if copy is slot.second and step >= self._overdue.step:
-                    yield step
-                for each in self._differences.open(
-                    slot
-                ):  # its fingerprint was wrong, and its rows are coming
-                    if each.copy == copy.name and each.last_step > self._exact.final_step:
-                        yield each.first_step - 1
 
     def is_owed(self, slot: Slot) -> bool:
         """Whether the run has all its rows, and waits for this group's to be given again."""
@@ -198,6 +180,10 @@ class Repeats:
             most_share = _EARLY_SEAT_SHARE if is_new else _YIELD_SEAT_SHARE
             return has_images and self._seating.taken_share(copy.host, group, is_new) <= most_share
         return group.exact_state or copy.host.is_self_contained(group)
+
+    def delay_rebuild(self, slot: Slot) -> None:
+        """Lest the replay that judges a second copy draw the same seed from the clock."""
+        slot.history.retry_s = self._clock.now_s + AGE_S
 
     def give_way(self, to: Slot) -> None:
         """Before a group's error is believed: its supplier's early copies may hold the licence it lacks."""
@@ -294,7 +280,10 @@ class Repeats:
     ) -> None:
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
-            shunned = slot.repeating.lost_on + Counter(h for h in candidates if h.name == slot.last_host)
+            weight = 1 if self._exact.is_complete else _EARLY_TRIES  # and an early one must outlive it
+            shunned = slot.repeating.lost_on + Counter(
+                {h: weight for h in candidates if h.name == slot.last_host}
+            )
             host = self._hosts.choose(slot.marks.group, candidates, shunned, self._clock.now_s, orphan=True)
             group = moved[host] if moved else None
             copy = self._roster.reserve(slot, host, Role.SECOND, urgent, group.spec if group else None)
@@ -372,8 +361,7 @@ class Repeats:
             return False
         together_s = self._clock.now_s - max(copy.placed_s, working.placed_s)
         others = (host for host in self._roomy(copy.slot) if host is not copy.host)
-        untried = (host for host in others if not copy.slot.repeating.lost_on[host])
-        return any(host.steady_s < together_s + _OFFERING_S for host in untried)
+        return any(host.steady_s < together_s + _OFFERING_S for host in others)
 
     def _is_in_the_way(self, copy: Copy) -> bool:
         host, group = copy.host, copy.slot.marks.group
@@ -444,6 +432,9 @@ class Repeats:
         state, past = copy.slot.repeating, copy.stream.past
         if copy.stream.done > state.lost_at_step:
             state.trouble = None
+            if not self._exact.is_complete and copy.stream.done >= self._trailing.overdue.step:
+                state.losses = 0
+                state.lost_on.clear()
         if waited := self._awaits_cohort(copy):
             self._gathered_s = self._clock.now_s
             self._form_cohort()
@@ -459,7 +450,8 @@ class Repeats:
             if stream.attached:
                 self._follow_sample(copy)
         elif not (rests or self._awaits_cohort(copy)):
-            limit = self._limit(copy)
+            is_early = copy.placed_s < self._complete_s or copy.placed_s == self._begun_s
+            limit = self._trailing.limit(copy, is_early)
             done = stream.past.done_step if isinstance(stream.past, _Cohort) else stream.done
             # Whole halves of the window, or each answer would be followed by a few steps for every member.
             half = (min(_WINDOW_BYTES, self._clock.credit_bytes) // self._row_bytes + 1) // 2 + 1
@@ -467,18 +459,6 @@ class Repeats:
             self._feeder.feed(copy, min(limit, (done // half + 2) * half))
             if sent < limit <= stream.sent:
                 state.level_s = self._clock.now_s
-
-    def _limit(self, copy: Copy) -> int:
-        """Only a pure group, which reads no clock, may take a step twice in the same moment."""
-        slot, end_step = copy.slot, self._exact.end_step
-        limit = min(slot.marks.stage.released, end_step)
-        is_early = copy.placed_s < self._complete_s or copy.placed_s == self._begun_s
-        if not is_early or (slot.purity.holds and limit <= slot.purity.step):
-            return limit
-        restored = slot.successor or slot.working
-        is_urgent = restored and restored.needs_confirming  # as it is about to audit that one
-        slot.ageing.note(slot.marks.real, self._clock.now_s)
-        return min(limit - _TRAIL_STEPS * (limit < end_step and not is_urgent), slot.ageing.step)
 
 
 def reached_step(slot: Slot) -> int:

@@ -213,7 +213,11 @@ class ExactRun:
         The groups before one that failed must attempt its step too, or the nearest would get the blame.
         They can, since within a step a group reads only those before it.
         """
-        failure = self._failure() if self.saved_step >= self.end_step else None
+        return self.read_step(marks) if self.saved_step >= self.end_step else self.end_step
+
+    def read_step(self, marks: Marks) -> int:
+        """The group's last row on which the run's outcome may rest."""
+        failure = self._failure()
         return self.end_step + (failure is not None and marks.index < failure.group)
 
     def outcome(self, written_step: int) -> Failure | Literal["finished"] | None:
