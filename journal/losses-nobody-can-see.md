@@ -45,3 +45,11 @@ A review checked these arguments on paper. The pairs of histories hold. What a f
 | K11, the last second | Nobody can tell, with today's receipts. | That it takes all suppliers' hosts. A step could count as saved once one of its *own* run's hosts has fsynced a receipt. The run needs those anyway, and the loss would show when that host dials. It costs a round trip to a host for each save. |
 | K12 ([bug 2348](bugs/2348-a-written-off-majority-acts-as-a-second-cluster.md)) | No fix is whole while an override must work without hosts. | That reads must stop. If only *changes* needed most hosts or all brokers, and an override waited for most hosts unless told that they are lost too, batches would be swallowed only after two false words. Answers could still be stale, and no batch would be taken while a broker and half the hosts are out. |
 | K43 | Convoy cannot know the sites, and claims nothing. | That no fix is possible. Refusing to serve until told is one, at one command for each cluster. Not doing so is a choice. |
+
+## Why K11 and K43 end there
+
+**K11, the last second.** A receipt from the run's own host would save nothing: the operator has overwritten every copy of those records. It would only make the brokers halt, until the operator accepts a loss that they have just caused.
+The run would then compute that second's rows again, to the same bits, which it does now without a halt. A granted change is another matter, and its client has a receipt at once.
+
+**K43.** A refusal would get the word "one site" or a list from the operator, and Convoy can check neither. It would also stop every upgraded cluster's runs under way, against the rule that they go on.
+And an upgrade is not what is special: any cluster whose operator puts most brokers in one building, and does not say so, loses a majority with it. No log survives that.
