@@ -7,9 +7,9 @@ from convoy.wire.messages.access_policy import Statement, Terms
 ANYTHING = Terms(customers=("*",), parameters=("*",))
 
 
-def with_known_hosts(seed=0, **options):
+def with_known_hosts(seed=0, kind=Cluster, **options):
     """With one finished run, whose id it gives too."""
-    cluster = Cluster(seed, **options)
+    cluster = kind(seed, **options)
     for host in cluster.hosts.values():
         host.agent.statement = Statement(1, {"toy": ANYTHING})
         host.agent.offer()

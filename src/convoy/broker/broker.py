@@ -26,6 +26,7 @@ from convoy.broker.directory.entries import Effect, Location
 from convoy.broker.directory.state import Directory
 from convoy.broker.restore.receipts import Notary, ReceiptBook
 from convoy.broker.restore.startup_check import REVIEW_S, StartupCheck
+from convoy.broker.restore.twins import Twins
 from convoy.broker.runs import precedents, replica_survey, reruns, survival
 from convoy.broker.runs.disk_budget import DiskBudget
 from convoy.broker.runs.local_runs import LocalRuns
@@ -136,8 +137,10 @@ class Broker:
             self._clock, Archive(tasks, directory, peers),
         )  # fmt: skip
         self._startup_check = startup_check = StartupCheck(cluster, unix_s)
+        self.addresses = Addresses(directory, directory_log)
+        self.twins = Twins(cluster, startup_check, self.addresses)
         self.receipts = ReceiptBook(
-            cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds
+            cluster, shell, self._hosts, random.getrandbits(60), startup_check.withholds, self.twins
         )
         self.disk_budget = DiskBudget(cluster, self._beat)
         self._salvage = Salvage(cluster, shell.undone_stores)
@@ -147,7 +150,6 @@ class Broker:
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
         self.slowness = slowness.Slowness(cluster, Random(seed))
-        self.addresses = Addresses(directory, directory_log)
         self._seats = SeatRequests(cluster)
         self._removal = BrokerRemoval(cluster)
         self.verdicts = Verdicts(cluster)
@@ -307,6 +309,7 @@ class Broker:
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
             archive_trouble=self._archive_trouble(), home=self.ownership.home,
         )  # fmt: skip
+        self.twins.hear(self.name, beat.home)
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())
         for peer in sorted(self._linked_peers | {self.name}):
             wants_hosts = peer == self.name or peer not in beats or beats[peer].wants_hosts
@@ -409,6 +412,7 @@ class Broker:
             return
         if isinstance(message, Beat):
             self._clock.hear(peer, message.unix_s)
+            self.twins.hear(peer, message.home)
         self._peers.receive(peer, message)
         if isinstance(message, Beat):
             is_news = self.addresses.hear(peer, message.brokers, message.brokers_rank)

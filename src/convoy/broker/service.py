@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import uvloop
+from msgspec import DecodeError, msgpack
 
 from convoy import capabilities
 from convoy.broker.api.tokens import Tokens
@@ -30,6 +31,7 @@ from convoy.broker.monitoring import Monitor
 from convoy.broker.resolver_driver import Resolvers
 from convoy.broker.restore import receipts
 from convoy.broker.restore.standing import Standing, dismissal
+from convoy.broker.restore.twins import Caller
 from convoy.broker.storage import damage
 from convoy.broker.storage.disk_driver import DiskDriver
 from convoy.broker.storage.sqlite_store import Damaged
@@ -45,7 +47,7 @@ from convoy.wire.link.http import Http, Request, Response
 from convoy.wire.link.route import Route
 from convoy.wire.link.server import Applicant, Server, listen
 from convoy.wire.messages.admin import AnyRequest
-from convoy.wire.messages.receipts import Receipt
+from convoy.wire.messages.receipts import Receipt, Signer
 from convoy.wire.messages.requests import Reply
 from convoy.wire.trust import override_code
 from convoy.wire.trust.authority import Authority
@@ -172,7 +174,8 @@ class Service:
                 self._config.tls,
                 self.broker.membership.meet,
             )
-            self._server.on_origin = self.broker.meet
+            self._server.on_origin, self._server.is_twin = self._meet, self._is_twin
+            self._server.signer = lambda: msgpack.encode(self.broker.twins.signer())
             self._keys.serve(self._server.renewer)
             self._server.renewer.renew_own()
             self.directory_changed(self.broker.cluster.directory)
@@ -250,6 +253,22 @@ class Service:
         if self._standing.dismissed:
             self._hosts.close_all(self._standing.dismissal)
             self._clients.close_all(self._standing.dismissal)
+
+    def _meet(self, peer: str, encoded: bytes) -> None:
+        caller = msgpack.decode(encoded, type=Caller)
+        try:
+            self.broker.twins.screen(peer, caller)
+        except Unavailable:
+            if not self.broker.has_dismissed(peer):  # `_accept` tells that one to stop
+                raise
+        else:
+            self.broker.meet(peer, caller.origin)
+
+    def _is_twin(self, signer: bytes) -> bool:
+        try:
+            return self.broker.twins.is_twin(msgpack.decode(signer, type=Signer))
+        except (DecodeError, UnicodeDecodeError):
+            return False
 
     def _accept(self, peer: Identity) -> tuple[Handler, Any] | None:
         if self._disk.logs.is_undone:
@@ -353,7 +372,7 @@ class Service:
                 self._peers,
                 self._peers.message_type,
                 self._route,
-                self.broker.origin,
+                lambda: msgpack.encode(self.broker.twins.caller(self.broker.origin())),
             )
             dialer.start()
         for name, others in self.broker.addresses.others().items():

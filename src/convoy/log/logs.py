@@ -376,6 +376,15 @@ class Logs(Engine):
             if not (self._state.ledger.hears_all or self.losses):  # or else when the merge after a halt ends
                 forks.settle(self._state)
 
+    @property
+    def homes(self) -> dict[str, tuple[str, float]]:
+        """As last given to `note_homes`. The logs only store them."""
+        return self._state.ledger.homes
+
+    def note_homes(self, homes: dict[str, tuple[str, float]]) -> None:
+        self._state.ledger.homes = homes
+        self._state.outbox.store_ledger(self._state.ledger)
+
     def history(self, log: str) -> forks.History:
         replica = self._state.replicas.get(log)
         return forks.history(self._state, replica) if replica else forks.History()

@@ -138,6 +138,7 @@ class Ledger(Struct):
     quorums: list[frozenset[str]] = []  # and for exactly these
     written_off: tuple[str, ...] = ()
     forgetful: bool = False  # its disk was found empty or old, and it has not yet merged for every log
+    homes: dict[str, tuple[str, float]] = {}  # where each broker was last heard, and since what Unix time
     veterans: dict[str, int] = {}  # the last life in which each broker is known to have kept what it was sent
     losses: tuple[str, ...] = ()  # what shows that saved records are gone, in words for an operator
     accepted: int = 0  # how often an operator has accepted such losses

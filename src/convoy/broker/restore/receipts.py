@@ -10,6 +10,7 @@ import msgspec
 import xxhash
 
 from convoy.broker.cluster.context import Cluster
+from convoy.broker.restore.twins import Twins
 from convoy.log.model import DIRECTORY, Position
 from convoy.wire.messages.hosting import Message
 from convoy.wire.messages.receipts import Receipt, Receipts, Saved
@@ -37,7 +38,13 @@ class ReceiptBook:
     """The newest saved positions. A supplier's receipts name the directory and its own runs only."""
 
     def __init__(
-        self, cluster: Cluster, notary: Notary, hosts: Mapping[str, str], series: int, withholds: Withholds
+        self,
+        cluster: Cluster,
+        notary: Notary,
+        hosts: Mapping[str, str],
+        series: int,
+        withholds: Withholds,
+        twins: Twins,
     ) -> None:
         """`hosts` stays up to date with those that have a link, and their suppliers."""
         self._cluster = cluster
@@ -46,6 +53,7 @@ class ReceiptBook:
         self._hosts = hosts
         self._series = series
         self._withholds = withholds
+        self._twins = twins
         self._overrides, self._waivers = logs.overrides, logs.waivers
         self._awaited: dict[str, Position] = {}  # on receipts that were shown, and not found here yet
         self._directory: dict[str, Position] = {}
@@ -105,7 +113,8 @@ class ReceiptBook:
             positions = self._directory | (self._runs[supplier] | self._newest if supplier else {})
             if positions:
                 generation = self._logs.lineage.current.number, self._logs.lineage.current.nonce
-                saved = Saved(self._overrides, positions, self._digest, self._waivers, generation)
+                signer = self._twins.signer()
+                saved = Saved(self._overrides, positions, self._digest, self._waivers, generation, signer)
                 self._signed[supplier] = self._notary.sign(self._series, msgspec.msgpack.encode(saved))
         return self._signed.get(supplier)
 
@@ -121,13 +130,22 @@ class ReceiptBook:
                 if sent.get(host) is not receipt:
                     self._notary.to_host(host, receipt)
 
-    def check(self, shown: Receipts, host: str = "") -> None:
-        """A signature is checked only where a receipt has news, since every host shows many at once."""
+    def check(self, shown: Receipts, host: str = "") -> list[Receipt]:
+        """Gives those that a copy of this cluster signed.
+
+        A signature is checked only where a receipt has news, since every host shows many at once.
+        """
+        disowned = []
         self._drop_overridden()
         self._sent.pop(host, None)
         for receipt in (each for each in shown.kept if each.saved not in self._believed):
             with suppress(msgspec.DecodeError):
                 saved = msgspec.msgpack.decode(receipt.saved, type=Saved)
+                if host and self._twins.is_twin(saved.signer):
+                    self._twins.note_host_of_twin(host)
+                if self._twins.is_twin(saved.signer):
+                    disowned.append(receipt)
+                    continue
                 shown_logs = [(self._unmask(name), at) for name, at in saved.positions.items()]
                 waivers = saved.overrides if saved.waivers is None else saved.waivers
                 news = {
@@ -144,6 +162,7 @@ class ReceiptBook:
                         self._look_for(log)
                     if replaced:
                         self._logs.was_replaced(DIRECTORY, saved.positions[DIRECTORY], saved.overrides)
+        return disowned
 
     def _mask(self, run: str) -> str:
         """Stands for a run's id, and says nothing to a supplier, even one that can guess the id."""

@@ -24,7 +24,7 @@ from convoy.errors import Unavailable
 from convoy.log.model import DIRECTORY, Generation
 from convoy.master.placement.host import Host
 from convoy.text import listed
-from convoy.wire.messages.peers import StartupState, Vouch
+from convoy.wire.messages.peers import StartupState, Vouch, Vouching
 from convoy.wire.messages.receipts import Receipts, Saved
 
 log = logging.getLogger(__name__)
@@ -34,6 +34,7 @@ _ABSENCE_S = 3.0  # no operator notices a broker's absence, and writes it off, i
 _DIALLING_S = 1.25  # a host that has dialled one broker has tried all the others this much later
 _STALE_S = 0.5  # after a pause, what had been waiting in the sockets has been read
 _PATIENCE_S = 5.5  # for the hosts to dial, and for a record that they show to be fetched or found to be lost
+_MEETING_S = 3.0  # for a broker that starts to reach the peers that it knows
 _SEARCHING_S = 3.0
 _ASKING_S = 0.5
 _POLL_S = 0.05
@@ -43,6 +44,7 @@ class StartupCheck:
     """One broker's doubt. Call `tick` at every tick, and `review` every REVIEW_S."""
 
     def __init__(self, cluster: Cluster, unix_s: float) -> None:
+        self.sure_since_unix_s = unix_s  # unless in doubt: since when some broker has always been in none
         self._cluster = cluster
         self._logs = logs = cluster.logs
         self._tasks = cluster.tasks
@@ -53,6 +55,8 @@ class StartupCheck:
         self._heard: set[str] = set()  # the hosts, since the doubt began
         self._abstaining: set[str] = set()
         self._quorum_s = math.inf  # when those were first found to be enough
+        self._sure_s = self._since_s  # when it started, or was last in no doubt
+        self._put_off_s = -math.inf  # when a broker that dialled last was
         self._reported = False
 
     @property
@@ -60,10 +64,10 @@ class StartupCheck:
         self.tick(self._unix_s)  # a question may be the first thing that a broker does after a pause
         return self._state
 
-    def answer(self, question: Vouch) -> StartupState:
+    def answer(self, question: Vouch) -> Vouching:
         """A peer must first hear of a loss or an override, or it would keep what it wrote in doubt."""
         has_news = self._logs.losses or question.overrides < self._logs.overrides
-        return "unproven" if has_news else self.state
+        return Vouching("unproven" if has_news else self.state, self.sure_since_unix_s)
 
     def tick(self, unix_s: float) -> None:
         """`unix_s` is by this machine's own clock."""
@@ -76,6 +80,8 @@ class StartupCheck:
             self._in_touch_s = now_s - (0.0 if is_member else self._logs.rest_s)
         elif quiet_s := [host.quiet_s for host in self._hosts_on_call()]:
             self._in_touch_s = max(self._in_touch_s, now_s - min(quiet_s))  # it would bring any notice
+        if self._state == "sure":
+            self._sure_s = now_s
         was_absent = paused or now_s - self._in_touch_s > _ABSENCE_S
         if self._state != "unproven" and (was_absent or self._has_rival()):
             self._state, self._since_s, self._quorum_s = "absent", now_s, math.inf
@@ -135,7 +141,18 @@ class StartupCheck:
             or host in self._known_hosts() - self._cluster.directory.suppliers.early_hosts
         )
 
-    def end(self) -> None:
+    def puts_off_caller(self) -> bool:
+        """Whether a broker from an unknown home must dial again. It may know of a loss, so it is awaited."""
+        if is_early := self._is_in_doubt() and self._tasks.now_s < self._sure_s + _MEETING_S:
+            self._put_off_s = self._tasks.now_s
+        return is_early
+
+    def are_most_hosts(self, hosts: set[str]) -> bool:
+        known = self._known_hosts()
+        return 2 * len(known & hosts) > len(known)
+
+    def end(self, sure_since_unix_s: float = math.inf) -> None:
+        self.sure_since_unix_s = min(sure_since_unix_s, self._unix_s)
         if self._reported:
             log.info("the brokers are known to be current again")
         self._state, self._reported = "sure", False
@@ -145,35 +162,40 @@ class StartupCheck:
         if self._logs.losses or not self._is_in_doubt():
             return
         since_s = self._since_s
-        vouched = await self._brokers_vouch() or (await self._hosts_vouch() and not self._logs.parted())
+        answers = await self._ask_brokers()
+        vouched = self._brokers_vouch(answers) or (await self._hosts_vouch() and not self._logs.parted())
         if since_s != self._since_s or self._logs.losses or not self._is_in_doubt() or self._has_rival():
             return
         if vouched and not self._logs.is_behind(DIRECTORY):
-            self.end()
+            sure = (each.sure_since_unix_s for each in answers if each and each.state == "sure")
+            self.end(max(sure, default=math.inf))
         elif self._tasks.now_s > since_s + _PATIENCE_S and not self._reported:
             self._reported = True
             log.error("%s", self.doubt(for_operator=True))
 
-    async def _brokers_vouch(self) -> bool:
+    async def _ask_brokers(self) -> list[Vouching | None]:
         cluster, tasks = self._cluster, self._tasks
         names = sorted({*cluster.directory.brokers, cluster.name} - self._logs.written_off())
         question = Vouch(self._logs.overrides)
-        asked = [tasks.spawn(cluster.peers.ask(name, question, StartupState, _ASKING_S)) for name in names]
-        answers = [await answer for answer in asked]
-        bearable = min(cluster.replicas, len(names)) // 2
-        return "sure" in answers or (None not in answers and answers.count("unproven") <= bearable)
+        asked = [tasks.spawn(cluster.peers.ask(name, question, Vouching, _ASKING_S)) for name in names]
+        return [await answer for answer in asked]
+
+    def _brokers_vouch(self, answers: list[Vouching | None]) -> bool:
+        states = [each.state if each else None for each in answers]
+        bearable = min(self._cluster.replicas, len(states)) // 2
+        return "sure" in states or (None not in states and states.count("unproven") <= bearable)
 
     async def _hosts_vouch(self) -> bool:
         if not self._had_data:  # its own directory cannot say which hosts there are
             await self._cluster.directory_log.catch_up()
         now_s, known = self._tasks.now_s, self._known_hosts()
         if not known:
-            return not self._had_data or now_s > self._since_s + 2 * _DIALLING_S
+            return not self._had_data or now_s > max(self._since_s, self._put_off_s) + 2 * _DIALLING_S
         if self._state == "absent" and now_s > self._since_s + _STALE_S:
             self._heard.update(host.name for host in self._hosts_on_call() if host.quiet_s < _STALE_S)
         if 2 * len(known & self._heard) > len(known - (self._abstaining - self._heard)):
             self._quorum_s = min(self._quorum_s, now_s)
-        return now_s > self._quorum_s + _DIALLING_S
+        return now_s > max(self._quorum_s, self._put_off_s) + _DIALLING_S
 
     def _known_hosts(self) -> set[str]:
         """Those that have offered a model, and are neither short-lived, nor gone by revocation or leave."""

@@ -96,7 +96,7 @@ class _Broker:
 
     def received(self, link: Link, reply: Reply) -> None:
         if isinstance(reply, Given):
-            self._receipt.keep(reply.receipt)
+            self._receipt.keep(reply.receipt, reply.disowned)
         elif reply.id in self.replies:
             self.replies[reply.id] = reply
             self._changed()

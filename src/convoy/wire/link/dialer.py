@@ -223,11 +223,13 @@ async def dial(
     """
 
     def prove(statement: bytes) -> Proof:
-        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS)
+        signers = credentials.write_offs.signers()
+        return Proof(credentials.certificate.der, credentials.sign(statement), origin(), OURS, signers)
 
     def establish(link: Link, broker: Identity, verdict: Welcome | Enrolled) -> None:
         if isinstance(verdict, Welcome):
             link.software = verdict.software
+            credentials.write_offs.disown(verdict.disowned)
             if verdict.intermediates:  # before any request, so that a command is renewed before it ends
                 renewal.follow(credentials, link, verdict.intermediates)
         link.on_keys = partial(renewal.follow, credentials)

@@ -119,6 +119,8 @@ class Server:
         self.address = ""  # with the real port, if 0 was asked for
         self._accept = accept
         self.on_origin: Callable[[str, bytes], None] = lambda broker, origin: None  # as in its Proof
+        self.signer: Callable[[], bytes] = bytes  # for a notice
+        self.is_twin: Callable[[bytes], bool] = lambda signer: False  # whether that is a copy of a broker
         self.renewer = Renewer(credentials, authority)
         self._redeem = redeem
         self._meet = meet
@@ -175,11 +177,8 @@ class Server:
     def write_off(self, brokers: frozenset[str]) -> None:
         """Tells every party that has a link now, or dials later, of these and any others heard of."""
         credentials, write_offs = self.credentials, self.credentials.write_offs
-        write_offs.add(
-            WriteOff(name, credentials.certificate.der, credentials.sign(WriteOff(name).statement))
-            for name in sorted(brokers | write_offs.names)
-            if not write_offs.is_signed(name)
-        )
+        names = sorted(brokers | write_offs.names)
+        write_offs.add(self._notice(name) for name in names if not write_offs.is_signed(name))
         if write_offs.notices != self._written_off:
             # Our own goes last, as whoever hears that one hangs up.
             own = credentials.identity.name
@@ -188,6 +187,11 @@ class Server:
                 if certificate:
                     link.send_write_offs(self._written_off.values())
 
+    def _notice(self, broker: str) -> WriteOff:
+        notice = WriteOff(broker, self.credentials.certificate.der, signer=self.signer())
+        notice.signature = self.credentials.sign(notice.statement)
+        return notice
+
     def hear(self, notice: WriteOff) -> None:
         """Takes a notice from anyone, if a broker that is not written off itself has signed it."""
         write_offs = self.credentials.write_offs
@@ -195,9 +199,11 @@ class Server:
         if signer is None or signer in write_offs.names:
             raise Denied("no broker in good standing has signed that notice")
         self.renewer.check(Certificate(notice.certificate, self.credentials.ca))
+        if self.is_twin(notice.signer):
+            raise Denied("a copy of this cluster has signed that notice")
         write_offs.add([notice])
 
-    def admit(self, link: Link, certificate: Certificate, origin: bytes) -> None:
+    def admit(self, link: Link, certificate: Certificate, proof: handshake.Proof) -> None:
         """Gives a proven peer's link to its handler."""
         peer = certificate.identity
         if self.is_revoked(certificate):
@@ -205,8 +211,8 @@ class Server:
         if self._written_off:  # before any refusal, so that one of them hears it too
             link.send_write_offs(self._written_off.values())
         self.renewer.check(certificate)
-        if peer.role == "broker" and origin:
-            self.on_origin(peer.name, origin)
+        if peer.role == "broker" and proof.origin:
+            self.on_origin(peer.name, proof.origin)
         accepted = self._accept(peer)
         if accepted is None:
             raise Denied(f"{peer} is not allowed to connect")
@@ -215,7 +221,7 @@ class Server:
         if peer.role != "broker":  # each records its own
             self.renewer.note_use(certificate)
         link.on_keys = partial(self._hear_about_keys, certificate)
-        link.send(Welcome(OURS, self.renewer.intermediates))
+        link.send(Welcome(OURS, self.renewer.intermediates, list(filter(self.is_twin, proof.signers))))
         link.establish(peer, *accepted, _SILENCE_LIMIT_S[peer.role])
 
     def _hear_about_keys(self, proven: Certificate, link: Link, message: AboutKeys) -> None:
@@ -341,7 +347,7 @@ class _Doorman:
             certificate = Certificate(message.certificate, self._credentials.ca)
             certificate.check_proof(message.signature, handshake.statement("dialler", *self._context))
             link.software = message.software
-            self._server.admit(link, certificate, message.origin)
+            self._server.admit(link, certificate, message)
             self._visitor.proven = True
         except ConvoyError as error:
             self._refuse(link, error)

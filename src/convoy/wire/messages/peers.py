@@ -210,9 +210,16 @@ class Exposure(Struct, array_like=True):
 
 
 class Vouch(Part):
-    """Answer: the broker's StartupState. See `broker.restore.startup_check`."""
+    """Answer: Vouching. See `broker.restore.startup_check`."""
 
     overrides: int  # that the asker knows of
+
+
+class Vouching(Struct, array_like=True):
+    """Whether a broker is in doubt."""
+
+    state: StartupState
+    sure_since_unix_s: float  # if it is not: since when its cluster has always had such a broker
 
 
 class ReadStopwatch(Part):

@@ -64,6 +64,7 @@ class Given(Reply):
     """Broker to client: a receipt for the directory, whenever that has grown."""
 
     receipt: Receipt
+    disowned: list[Receipt] = []  # those that it showed, and that a copy of the cluster had signed
 
 
 # Changing anything

@@ -39,8 +39,9 @@ class Proof(_Step):
 
     certificate: bytes
     signature: bytes
-    origin: bytes = b""  # of a broker's store: an encoded `log.model.Origin`
+    origin: bytes = b""  # from a broker: an encoded `broker.restore.twins.Caller`
     software: Software = Software()
+    signers: list[bytes] = []  # of the newest notices that it keeps
 
 
 class Enrol(_Step):
@@ -57,10 +58,11 @@ class WriteOff(_Step):
     broker: str
     certificate: bytes = b""  # both empty if only the name was kept, as before 0.5.0
     signature: bytes = b""
+    signer: bytes = b""  # an encoded `messages.receipts.Signer`; empty before 0.6.0
 
     @property
     def statement(self) -> bytes:
-        return f"convoy write-off\n{self.broker}".encode()
+        return b"\n".join(filter(None, [b"convoy write-off", self.broker.encode(), self.signer]))
 
 
 class Intermediates(_Step):
@@ -105,6 +107,7 @@ class Welcome(_Step):
 
     software: Software = Software()
     intermediates: Intermediates | None = None
+    disowned: list[bytes] = []  # those of the Proof's signers that are of a copy of the cluster
 
 
 class Enrolled(_Step):

@@ -2,7 +2,7 @@
 
 A majority of them that came back, and reached no survivor, would take itself for the cluster. Only those
 who know better can tell it. So every broker passes on signed notices, and every party keeps them for good,
-and hands one to the broker that it names.
+and hands one to the broker that it names. Only those that a copy of the cluster signed are dropped again.
 """
 
 import logging
@@ -18,6 +18,7 @@ from convoy.wire.trust.handshake import WriteOff
 log = logging.getLogger(__name__)
 
 WRITE_OFFS_FILE = "written-off"
+_SHOWN_SIGNERS = 16  # so many fit into a handshake
 
 
 def _reason(broker: str) -> str:
@@ -43,6 +44,8 @@ class WriteOffs:
         self._shared = shared
         self._path = folder / WRITE_OFFS_FILE
         self._prefix = f"{cluster} "
+        self._disowned_prefix = f"{cluster}-disowned "
+        self._disowned: set[bytes] = set()  # signers
         self._links: WeakKeyDictionary[_Link, str] = WeakKeyDictionary()
         self.notices: dict[str, WriteOff] = {}
         self._read()
@@ -65,24 +68,47 @@ class WriteOffs:
 
     def add(self, notices: Iterable[WriteOff]) -> None:
         if new := self._learn(notices):
-            lines = (f"{each.broker} {each.certificate.hex()} {each.signature.hex()}" for each in new)
-            try:
-                with self._path.open("a") as file:  # the first newline ends any line that was cut short
-                    file.write("".join(f"\n{self._prefix}{line} ." for line in lines))
-            except OSError as error:
-                log.warning("cannot note the written-off brokers in %s: %s", self._path, error.strerror)
+            self._append(
+                f"{self._prefix}{it.broker} {it.certificate.hex()} {it.signature.hex()} {it.signer.hex()}"
+                for it in new
+            )
+
+    def signers(self) -> list[bytes]:
+        return [each.signer for each in self.notices.values() if each.signer][-_SHOWN_SIGNERS:]
+
+    def disown(self, signers: Iterable[bytes]) -> None:
+        """Drops their notices, on the word of a broker that no notice names."""
+        if held := set(signers).intersection(self.signers()):
+            self._forget(held)
+            self._append(f"{self._disowned_prefix}{signer.hex()}" for signer in held)
+
+    def _forget(self, signers: Iterable[bytes]) -> None:
+        self._disowned.update(signers)
+        self.notices = {name: it for name, it in self.notices.items() if it.signer not in self._disowned}
+
+    def _append(self, lines: Iterable[str]) -> None:
+        try:
+            with self._path.open("a") as file:  # the first newline ends any line that was cut short
+                file.write("".join(f"\n{line} ." for line in lines))
+        except OSError as error:
+            log.warning("cannot note the written-off brokers in %s: %s", self._path, error.strerror)
 
     def _read(self) -> None:
         with suppress(OSError):
-            for line in self._path.read_text(errors="replace").splitlines():
-                if line.startswith(self._prefix) and line.endswith(" ."):
-                    with suppress(ValueError):  # a damaged line
+            lines = self._path.read_text(errors="replace").splitlines()
+            for line in lines:  # first, or a notice that was dropped would close its broker's links
+                with suppress(ValueError):
+                    if line.startswith(self._disowned_prefix) and line.endswith(" ."):
+                        self._forget(map(bytes.fromhex, line.split()[1:-1]))
+            for line in lines:
+                with suppress(ValueError):  # a damaged line
+                    if line.startswith(self._prefix) and line.endswith(" ."):
                         broker, *signed = line.split()[1:-1]
-                        self._learn([WriteOff(broker, *map(bytes.fromhex, signed[:2]))])
+                        self._learn([WriteOff(broker, *map(bytes.fromhex, signed[:3]))])
 
     def _learn(self, notices: Iterable[WriteOff]) -> list[WriteOff]:
         """Gives those that are news."""
-        new = [each for each in notices if not self.is_signed(each.broker)]
+        new = [each for each in notices if not (self.is_signed(each.broker) or each.signer in self._disowned)]
         self.notices |= {each.broker: each for each in new}
         for link, broker in list(self._links.items()) if new else ():
             if broker in self.notices:

@@ -1,0 +1,63 @@
+"""The archives' work falls to the brokers that can do it."""
+
+import pytest
+from sim.archive.world import ArchivingCluster, FakeStore
+from support import toys
+from support.archives import DAY_S, archived, batches
+from support.front import OPERATOR, batch_of, ring
+from support.restores import back_up, cut
+
+from convoy.wire.messages import admin
+from convoy.wire.messages import requests as rq
+
+ROWS = toys.lockstep(ring())
+
+
+def spoil_mount(cluster, name, flaw):
+    """Of the first archive, on one broker's machine."""
+    mount = FakeStore()
+    mount.fault = {"missing": "down", "read-only": "full", "hanging": "hanging", "empty": None}[flaw]
+    if flaw == "read-only":
+        mount.objects, mount.delete = cluster.stores[0].objects, lambda keys: None
+    cluster[name].broker.cluster.archive.stores.all = cluster.archives | {"archive-1": mount}
+
+
+@pytest.mark.parametrize("flaw", ["missing", "hanging", "empty", "read-only"])
+def test_a_restore_undoes_no_keep_though_the_first_broker_could_not_mark_it(flaw):  # bug 2583
+    cluster = ArchivingCluster()
+    runs = archived(cluster, [ring()])
+    cluster.demand(admin.SetRetention(40 / DAY_S), who=OPERATOR)
+    cluster.run(1)
+    backups, before = back_up(cluster), cluster.stores[0].files()
+    spoil_mount(cluster, "b1", flaw)
+    cluster.demand(rq.Keep(batch_of(runs)))
+    cluster.run(8)
+    cut(cluster, cluster.hosts)
+    cluster.restore(backups)
+    cluster.run(70)
+    assert cluster.stores[0].files() == before and cluster.rows(runs[0]) == ROWS
+
+
+@pytest.mark.parametrize("flaw", ["missing", "hanging", "empty"])
+def test_newer_batches_come_back_though_the_first_broker_cannot_read_them(flaw):  # bug 2584
+    cluster = ArchivingCluster()
+    archived(cluster, [ring()])
+    backups = back_up(cluster)
+    runs = archived(cluster, [ring()])
+    cluster.restore(backups)
+    spoil_mount(cluster, "b1", flaw)
+    cluster.accept_loss()
+    cluster.until(lambda: batch_of(runs) in batches(cluster))
+    assert cluster.rows(runs[0], "b2") == ROWS
+
+
+@pytest.mark.parametrize("flaw", ["full disk", "missing"])
+def test_no_batch_waits_for_a_broker_that_cannot_archive_it(flaw):  # bug 2582
+    cluster = ArchivingCluster(archives=2)
+    runs = [cluster.submit([ring(100)])[0] for _ in range(9)]
+    if flaw == "full disk":
+        cluster["b3"].disk.full = True
+    else:
+        spoil_mount(cluster, "b3", flaw)
+    seals = cluster["b1"].broker.cluster.directory.seals
+    cluster.until(lambda: seals.keys() == {batch_of([run]) for run in runs})
