@@ -74,10 +74,11 @@ class Archivist:
 
     async def review(self) -> None:
         cluster, logs, tasks = self._cluster, self._cluster.logs, self._cluster.tasks
-        able = sorted(name for name, beat in cluster.peers.beats.items() if beat.has_archive)
-        if cluster.name not in able or not is_settled(cluster):
+        able = self._ownership.ablest()
+        if not (self._stores.all and able and is_settled(cluster)):
             return
-        if self._ownership.access.trouble or tasks.now_s >= self._surveyed_s + _SURVEY_S * len(able):
+        access = self._ownership.access
+        if access.trouble or access.awaits_claim or tasks.now_s >= self._surveyed_s + _SURVEY_S * len(able):
             await self._ownership.survey()
             self._surveyed_s = tasks.now_s
         under_way = {family(name) for name in logs.unended() if not logs.ended(name)}

@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 PERIOD_S = 0.25  # so soon after a `keep`, a backup from before it is shut out
 _LOOK_S = 2.0
 _BID_S = 7.0  # in which an owner that is still running refuses a bid
+_REST_S = 20.0  # of a broker that could not write a mark
 
 _Right = Literal["owner", "unmarked", "heir", "stranger", "empty", "unclaimed", "unwritable"]
 _CLAIM = "`convoy broker claim-archive`"
@@ -87,6 +88,8 @@ class Ownership:
         self._random = random
         self._looked_at, self._looked_s = START, -math.inf
         self._bids_s: dict[tuple[str, str], float] = {}  # by archive and era: when this broker made it
+        self._unseen = 0  # by the last look: the archives that did not answer, plus those that showed no mark
+        self._rests_until_s = -math.inf
 
     @property
     def era(self) -> str:
@@ -95,10 +98,23 @@ class Ownership:
         return "" if is_first else _digest(generation.number, generation.nonce, *vouched)
 
     @property
+    def handicap(self) -> int:
+        """How badly this broker reaches the archives. Not seeing one is worse than not writing to it."""
+        return 2 * self._unseen + (self._cluster.tasks.now_s < self._rests_until_s)
+
+    def ablest(self) -> list[str]:
+        """The brokers to which the archives' work falls: those that are best placed to do it."""
+        peers = self._cluster.peers
+        willing = peers.willing()
+        ranks = {n: (n not in willing, b.archive_handicap) for n, b in peers.beats.items() if b.has_archive}
+        best = min(ranks.values(), default=None)
+        return sorted(name for name, rank in ranks.items() if rank == best)
+
+    @property
     def is_keeper(self) -> bool:
         """Whether it falls to this broker to write the marks. Two that both do so do no harm."""
-        beats = self._cluster.peers.willing().items()
-        return self._cluster.name == min((name for name, b in beats if b.has_archive and b.home), default="")
+        own = [self._cluster.name]
+        return self.ablest()[:1] == own and bool(self._cluster.peers.willing(own))
 
     async def survey(self) -> Access:
         await self._look()
@@ -144,6 +160,7 @@ class Ownership:
             rights = await self._begin(listings, troubles)
         troubles += (f"{name} {_TROUBLES[right]}" for name, right in rights.items() if right in _TROUBLES)
         tops = {name: found[-1] for name, listing in listings.items() if (found := marks.among(listing))}
+        self._unseen = 2 * len(self._stores.all) - len(listings) - len(tops)
         bid, claim = marks.bid(self.era), marks.claim(self.era)
         open_to_us = [name for name, right in rights.items() if right not in _TROUBLES]
         inherited = [name for name in open_to_us if bid in listings[name] and claim not in listings[name]]
@@ -242,4 +259,8 @@ class Ownership:
         return tuple(sorted([home for home in homes if home][: marks.MOST_HOMES]))
 
     async def _put(self, name: str, file: str) -> None:
-        await self._stores.put(name, marks.FOLDER, file, b"", may_use_reserve=True)
+        try:
+            await self._stores.put(name, marks.FOLDER, file, b"", may_use_reserve=True)
+        except Unavailable:
+            self._rests_until_s = self._cluster.tasks.now_s + _REST_S
+            raise

@@ -53,6 +53,7 @@ class Beat(Part):
     archive_trouble: str = ""  # with one of the batches that fall to it
     trips_ms: dict[str, int] = {}  # its round trip to each supplier, if it has a site
     home: str = ""  # stands for its machine and its data folder
+    archive_handicap: int = 0  # see `upkeep.ownership`
 
 
 class BriefBeat(Part):
