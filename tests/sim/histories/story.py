@@ -143,6 +143,9 @@ class History(Operations):
         self.insist(admin.SetRetention(None))
         cluster.run(1)
         cut(cluster, cluster.hosts)
+        for name in self.names:
+            cluster[name].kill()
+        cluster.run(0.1)  # or an envelope that is still on its way would tell them
         cluster.place += "x"
         cluster.restore(disks)
         cluster.run(before_s := self.random.choice([0, age_s + 30]))
