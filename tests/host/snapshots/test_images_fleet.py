@@ -55,6 +55,23 @@ def test_a_model_that_reaches_outside_in_a_late_step_starts_again_confined(lab):
     assert said.count("it has no images") == said.count("it has no images: it calls clone") == 1
 
 
+def test_a_model_that_reaches_outside_after_a_restore_has_no_snapshot_blamed(lab):  # bug 2820
+    opens = 'if (m->s.k == 7000) fclose(fopen("/tmp/convoy-test-state", "w"));'
+    lab.fmu("m", [U, Y, PACE], step=PURE + opens)
+    gates = (f'if (m->s.k >= {n} && access("{lab.folder}/{n}", F_OK)) usleep(99999);' for n in (4000, 6000))
+    lab.fmu("gate", [Y], supplier="z", step="usleep(100);" + "".join(gates))
+    policy = f'policy.m.seats = 1\npolicy.gate.shared_paths = ["{lab.folder}"]'
+    lab.up(hosts=2, more=f"exact_state = true\nrecovery_target_s = 1\n{policy}")
+    run = lab.submit(lab.scenario("run", {"a": "m", "g": "z/gate"}, [("g.y", "a.pace")], 0.001, 7.1))
+    until(lambda: any("vaults/s/" in str(path) for path in snapshots(lab)))
+    lab.write("4000", "")
+    host = lab.wait(run, lambda status: (status["saved_step"] or 0) > 5000)["units"]["a"]["host"]
+    lab.fleet("kill", host)
+    lab.write("6000", "")
+    status = lab.wait(run)
+    assert status["state"] == "finished" and "unfaithful" not in str(status["notes"])
+
+
 def test_a_report_that_is_written_at_the_end_reaches_its_shared_path(lab):  # bug 1262
     report = lab.folder / "report"
     lab.fmu("m", [Y], end=f'fclose(fopen("{report}", "w"));')

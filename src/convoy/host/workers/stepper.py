@@ -11,6 +11,7 @@ from convoy.errors import Refused
 from convoy.fmi.run.group import Group, ModelError
 from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.state import Unsaved
+from convoy.fmi.runner.image import is_image
 from convoy.host.base.worker_messages import (
     Broke,
     Create,
@@ -140,7 +141,8 @@ class Stepper:
             self._send(self._broke)
             return
         with self._loading():
-            if path:
+            # A group that has become open may be given one of its old images.
+            if path and not (type(self.group) is Group and is_image(Path(path))):
                 self._restored_step = self._snapshot_step  # so that any turn blames it, should it fail
                 own_note = self.group.memory_note
                 self.group.restore(Path(path))
