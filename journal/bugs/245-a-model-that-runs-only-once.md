@@ -18,5 +18,8 @@ It was taken out: it defeats a supplier's licence check, which is what shared pa
 The file must be hidden from the first, and must not be from the second. Failing the run would be wrong for the second too, and finishing unchecked is [bug 20](020-unrepeated-rows-finished.md), which is how 0.4.0 ran it. The rows can be
 read with `--partial`, and the run goes on once the file is removed. The supplier's guide says so.
 
+**Also weighed, and not built.** Hiding only the files that the run's first copy made would spare other processes' locks. But the second copy's token must then be hidden too, or it would replace the
+first one's, so its licence manager would not count it. Deleting them destroys the supplier's report. A time limit fails a run that has all its rows, whenever a licence is away for longer.
+
 **Tests.** `test_a_model_that_will_not_overwrite_its_report_finishes` in `tests/master/test_hopeless_starts_fleet.py` is expected to fail.
 `test_while_it_cannot_be_done_the_run_stalls_with_the_reason_and_may_be_cancelled` in `tests/master/test_repeats.py` shows the stall and its reason.

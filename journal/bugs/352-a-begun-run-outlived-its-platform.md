@@ -16,6 +16,9 @@ If that gives every row again, the run finishes, with the rows and the manifest 
 | Fail the run if the rows differ, as 0.4.0 did | The same wrong bits where they differ only later. And the update may be undone in a minute. |
 | Keep copies of the old libraries while runs pin them | A library may need its own files, licence or daemon, which were updated with it. |
 
+**Why it waits, and does not fail.** Only the owner knows whether the old library will return, and a host that is updated looks the same either way. A time limit would fail
+sound runs whenever an update is undone after it, as the 5 s of [279](279-new-runs-pinned-a-drained-platform.md) show for runs that have not begun. The stalled run names its supplier, gives up its seats to others, and can be cancelled.
+
 **Cost.** None but a stall that was there before. Drain the last host, and let its runs finish before updating it.
 
 **Tests.** `tests/host/models/test_platform_changes_fleet.py`. One case of `test_a_run_that_loses_its_unit_in_an_update_ends_with_the_bits_of_the_old_library` is expected to fail, and the other shows why.

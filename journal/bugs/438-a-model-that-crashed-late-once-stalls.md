@@ -11,4 +11,7 @@ its licence every 8 ms and aborts while that is away. It was taken out.
 **Why it stays.** The two models' copies end alike for as long as the outage lasts: one between calls at a new step, and all others at step 0. A control start with default values cannot tell them apart
 where a parameter turns the check on, and the scenario's own start has passed before. A stall can be cancelled and a failure cannot be undone, so both stall, with the supplier's reference.
 
+**Confinement does not settle it,** though it did for most of [201](201-a-hopeless-start-stalled.md). A confined model can still read a licence file of its host's, so no policy rules out the healthy case.
+And a model that only computes gets the same calls at each start, so if it started once and now cannot, its host is the likelier cause. Only time could tell, and any limit fails a sound run in a longer outage, as in [158](158-refused-licence-with-no-control.md).
+
 **Tests.** The last two of `tests/master/test_hopeless_starts_fleet.py`. The first is expected to fail.
