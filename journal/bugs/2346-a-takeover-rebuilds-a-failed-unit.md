@@ -7,6 +7,6 @@ The next master looked for that copy, was told that it was lost, and listed a re
 
 **Fix.** The failed copy is retired, and so released only once that record is saved. The replay starts after that, as the failed copy may hold its seat or licence.
 
-**Cost.** The replay begins one save and one tick later. A new master still counts errors afresh, so a takeover during the replay can cost one more, which is listed as a move.
+**Cost.** The replay begins one tick and one save later. A new master still counts errors afresh, so a takeover during the replay can cost one more, which is listed as a move.
 
 **Test.** `test_a_takeover_rebuilds_no_unit_whose_own_step_has_failed` in `tests/master/test_needless_changes.py`. The rig's two records were not repeated.

@@ -1,9 +1,11 @@
 """Where a run ends, and whom it blames, does not depend on the network or on the size of blocks."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 from support import toys
-from support.stepping import World
+from support.stepping import Worker, World
 
 from convoy.fmi.run.group import ModelError
 from convoy.scenario.model.rules import Check
@@ -94,10 +96,19 @@ def test_a_run_comes_to_its_end_on_the_only_host_though_that_drains(deed):
     world.until(lambda: not host.agent.units, limit_s=2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 2283: six kills in one step count as the model's crash"
-)
-def test_kills_from_outside_fail_no_run(monkeypatch):
+def test_a_host_is_never_empty_between_a_failed_copy_and_its_replay(late_second_copies):
+    """Or its drain would end there, and its owner would stop it."""
+    world = World()
+    world.supplier("ash", hosts=1)
+    log = world.submit(toys.ring(["ash", "ash"], 100, error_at=50), scouts=False)
+    agent = world.hosts["ash-1"].agent
+    world.until(lambda: agent.units)
+    while log.status().state != "failed":
+        assert agent.units
+        world.run(0.005)
+
+
+def killed_six_times_in_one_step(monkeypatch):
     world, kills = World(), [None] * 6
 
     def step(toy, k, step=toys.Toy.step):
@@ -113,4 +124,22 @@ def test_kills_from_outside_fail_no_run(monkeypatch):
         world.run(0.5)
         for worker in [each for each in host.workers if each.stuck and each.events]:
             worker.events.ended(-9)
+    return log
+
+
+def test_kills_from_outside_fail_no_run(monkeypatch):
+    log = killed_six_times_in_one_step(monkeypatch)
     assert log.status().state == "finished", log.status().error
+
+
+def test_kills_for_want_of_memory_do(monkeypatch):
+    monkeypatch.setattr(Worker, "may_have_lacked_memory", lambda _: True)
+    assert "for want of memory, at step 50" in killed_six_times_in_one_step(monkeypatch).status().error
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 2283: an open model may have killed itself"
+)
+def test_kills_from_outside_fail_no_run_of_an_open_model(monkeypatch):
+    monkeypatch.setattr(toys, "ToyModel", partial(toys.ToyModel, own_process="it runs in Python"))
+    assert killed_six_times_in_one_step(monkeypatch).status().state == "finished"

@@ -108,6 +108,8 @@ class HostedCopy:
         self.leaves = list(map(leave.of, place.spec.units, models))
         self._grants = leave.grants(place.run, models)
         self.has_images = may_use_runner and self.fits_runner
+        # A runner lets no signal out, and a model that may share a process imports nothing that sends one.
+        self._can_kill_itself = not self.has_images and any(model.own_process for model in models)
         if not self.has_images:
             models = [replace(each, is_contained=False) if each.is_contained else each for each in models]
         self.has_snapshots = start.snapshots and agent.trusts_snapshots(place.spec, self.has_images)
@@ -389,6 +391,8 @@ class HostedCopy:
         lost = Lost(self.place.copy, cause, unit, step, self._record_failure(step, detail))
         if self.snapshotting.writing and cause in ("crashed", "hung"):
             lost.cause = "saving"
+        elif cause == "killed":
+            lost.is_from_outside = not (self._can_kill_itself or self._worker.may_have_lacked_memory())
         self._tell(lost)
         self._agent.evict(self)
 

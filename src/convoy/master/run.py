@@ -389,7 +389,9 @@ class Run:
             self._end_index = self._log.append(Kind.END, 0, msgspec.msgpack.encode(status))
 
     def note_saved(self, index: int) -> None:
-        self.roster.note_saved(index)
+        for copy in self.roster.note_saved(index):
+            if self._end_index is None:
+                self._supervisor.note_released(copy.slot)
         if self._saver.note_saved(index):
             for slot in self.roster.slots:
                 if slot.working and slot.marks.group.exact_state:

@@ -5,6 +5,7 @@ import errno
 import os
 import signal
 import socket
+from pathlib import Path
 
 import psutil
 import pytest
@@ -149,3 +150,16 @@ def test_a_worker_outwaits_a_lack_of_files_or_is_reported_lost(tmp_path, monkeyp
             pool.close()
 
     assert asyncio.run(main()) == (None if lasts else -signal.SIGKILL)
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "may"),
+    [(b"oom_kill 3", b"oom_kill 3", False), (b"oom_kill 3", b"oom_kill 4", True), (b"", b"", True)],
+)
+def test_a_worker_may_have_lacked_memory_unless_the_kernel_counts_no_such_kill(
+    tmp_path, monkeypatch, before, after, may
+):
+    lines = iter([before, after])
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", lambda _: b"drop_slab 0\n%s\npgmigrate_fail 7\n" % next(lines))
+        assert supervisor.Process(None, 1, tmp_path, Events).may_have_lacked_memory() == may

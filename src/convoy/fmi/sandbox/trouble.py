@@ -54,6 +54,13 @@ def is_traced(pid: int) -> bool:
     return False
 
 
+def memory_kills() -> int | None:
+    """How many processes the kernel has killed for want of memory, in any control group. None if unknown."""
+    with suppress(OSError, IndexError):
+        return int(Path("/proc/vmstat").read_bytes().partition(b"\noom_kill ")[2].split()[0])
+    return None
+
+
 def obstacle() -> str | None:
     """Why this machine would refuse the watch, which changes libc's code on x86-64."""
     try:

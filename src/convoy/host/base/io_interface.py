@@ -46,6 +46,9 @@ class Worker(Protocol):
 
     def is_stopped(self) -> bool: ...
 
+    def may_have_lacked_memory(self) -> bool:
+        """False if the kernel has killed no process for that since the worker was started."""
+
     def output(self) -> Callable[[], str]:
         """Reads the end of what its models have printed. That takes the disk, so it is left to `record`."""
 

@@ -50,6 +50,7 @@ class Process(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._has_folder = False  # known once it has spoken or ended
         self._has_ended = False
+        self._memory_kills = trouble.memory_kills()
         self._gone: Callable[[], None] = lambda: None
         self.order = Order(number, str(folder), is_contained=events.has_images)
         self.progress_fd: int | None = None  # until the agent has one to spare
@@ -100,6 +101,9 @@ class Process(asyncio.Protocol):
 
     def is_stopped(self) -> bool:
         return self.progress_fd is not None and progress.is_stopped(self.progress_fd)
+
+    def may_have_lacked_memory(self) -> bool:
+        return self._memory_kills is None or self._memory_kills != trouble.memory_kills()
 
     def output(self) -> Callable[[], str]:
         # It may be waiting for the disk to make its folder, and so would a look into that.

@@ -64,7 +64,7 @@ def _of_loss(copy: Copy, lost: Lost) -> Event:
         return Event.SUSPECT
     if lost.cause == "disk_full":
         return Event.TROUBLE
-    if lost.cause == "killed" and lost.step > copy.slot.marks.real:
+    if lost.cause == "killed" and lost.step > copy.slot.marks.real and not lost.is_from_outside:
         return Event.CRASHED  # perhaps for want of memory
     if lost.cause not in ("crashed", "hung", "unbound"):
         return Event.LOST

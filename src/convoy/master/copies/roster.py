@@ -184,10 +184,13 @@ class Roster:
     def note_places_written(self, index: int) -> None:
         self._retired = {copy: written or index for copy, written in self._retired.items()}
 
-    def note_saved(self, index: int) -> None:
-        for copy in [copy for copy, written in self._retired.items() if written and written <= index]:
+    def note_saved(self, index: int) -> list[Copy]:
+        """Releases the retired copies that waited for this, and gives them."""
+        due = [copy for copy, written in self._retired.items() if written and written <= index]
+        for copy in due:
             is_done = self._exact.is_complete and copy.slot.marks.repeated >= self._exact.end_step
             self.release(copy, rows_saved=is_done)
+        return due
 
     def image_step(self, slot: Slot) -> int:
         """The latest step whose image may be restored, or 0 if the group has taken none."""

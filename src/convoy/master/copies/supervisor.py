@@ -384,6 +384,11 @@ class CopySupervisor:
             self._roster.retire(copy)
             slot.history.lost_at, self._changed = slot.history.lost_at or self._clock.unix_s, True
 
+    def note_released(self, slot: Slot) -> None:
+        """A replay follows its retired copy at once, or a draining host would seem to be done."""
+        if slot.history.replays and not slot.working and self._needs_copy(slot):
+            self._tend(slot)
+
     def shun(self, copy: Copy) -> None:
         losses.shun(copy.slot, copy.host, self._clock.now_s)
         self.drop(copy)

@@ -325,6 +325,7 @@ class Lost(ForCopy):
     unit: int = -1
     step: int = -1
     reference: str = ""
+    is_from_outside: bool = False  # of a kill: neither a model nor its use of memory can have caused it
 
 
 class Outlook(ForCopy):
