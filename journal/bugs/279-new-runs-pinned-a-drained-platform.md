@@ -18,3 +18,6 @@ Units whose scenario names a platform keep it. A finished run's rerun may move, 
 
 **Open.** A platform that is missing for only a few seconds is given up too, and a rerun then fails if its bits differ. A longer wait would only move that limit.
 `test_a_run_that_has_not_begun_keeps_its_platform_through_a_short_absence` in `tests/master/test_needless_changes.py` is expected to fail.
+
+**Weighed, and not built.** A wait of minutes for reruns alone, as only they can fail of this. The time is counted for each run while its broker leads it. So each wave of a large batch would wait afresh,
+and a run that is set aside for memory meanwhile might never move. It would take a time for each platform, which brokers do not keep.
