@@ -65,5 +65,7 @@ def offer_of(
     stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
     limits = Limits(rules.seats, rules.instances, rules.host_seats)
     likeness = purity.likeness() if model.is_pure and model.access.compute_once and config.shares_vault else 0
-    traits = prepared.start, stop_s, limits, likeness, isolates(config.policy_of(name).access())
-    return Offered(interface, *costs, current, seats, shared_seats, *traits)
+    is_isolated = isolates(config.policy_of(name).access())
+    return Offered(
+        interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits, likeness, is_isolated
+    )
