@@ -54,14 +54,15 @@ def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     config = host_config(tmp_path)
     (config.models / "my lag (v2) 100%.fmu").write_bytes(fmus["lag2"])
     (config.models / "junk.fmu").write_text("not a zip")
+    zipfile.ZipFile(empty := config.models / "empty.fmu", "w").close()
     (config.models / "folder.fmu").mkdir()
     (config.models / "bell\a.fmu").write_bytes(fmus["lag2"])
     (config.models / "._resource-fork.fmu").write_text("of macOS")
     library = asyncio.run(opened(config))
     assert offered(library) == [("my lag (v2) 100%", sha256(fmus["lag2"]), True)]
-    assert sorted(library.problems) == ["bell\a", "folder", "junk"]
+    assert sorted(library.problems) == ["bell\a", "empty", "folder", "junk"]
     assert "copy it again" in library.problems["junk"]
-    assert library.refused == {"junk": "junk/" + sha256(b"not a zip")}, "bug 2472"
+    assert library.refused == {"empty": "empty/" + sha256(empty.read_bytes())}, "bugs 2472 and 2742"
     assert "lag" not in library.model("my lag (v2) 100%", sha256(fmus["lag2"])).folder
 
 

@@ -10,6 +10,7 @@ import os
 import shutil
 import sys
 import tempfile
+import zipfile
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -63,7 +64,8 @@ def prepare(order: Order) -> Answer:
             prepared = _probed(unpack(copy, folder, order.text_bytes, order.wine), order, store)
         except ConvoyError as error:
             problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
-            return Answer(sha256, problem, is_passing=_may_pass(error), reason=_reason(error.__cause__))
+            build = sha256 if zipfile.is_zipfile(copy) else ""  # a part of a file could be of any build
+            return Answer(build, problem, is_passing=_may_pass(error), reason=_reason(error.__cause__))
         copy.replace(store.fmu(sha256))
         stock = replace(prepared.model.stock, archive=str(store.fmu(sha256)))
         store.save(order.text_bytes, replace(prepared, model=replace(prepared.model, stock=stock)))
