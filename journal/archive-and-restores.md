@@ -79,6 +79,5 @@ We rejected removing a shared file from the full archive first, as other runs wo
 
 - Brokers of 7361b0ec heed no mark. A drill with that build can still delete.
 - A clone with the same machine id, name and folder passes for the owner if its operator overrides while the real cluster is down. So does one that needs no override, as its hosts or its memory were cloned too, until the real one next marks. Nothing tells it from a restore in place, or a restart.
-- Between an override and the first look at an archive, a few seconds if it is up, a run shows its older state. A cancellation then shows it as `cancelled` until the archive's end returns.
-  The dashboard follows within a minute.
+- Between an override and the first look at an archive, lists lack the newer batches. Other answers wait ([2111](bugs/2111-an-older-state-until-the-archive-is-read.md)).
 - A deletion whose rewriting takes more than the reserve and the rows that it frees still waits for room.

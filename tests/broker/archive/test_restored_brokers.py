@@ -78,8 +78,9 @@ def test_runs_that_finished_before_a_restore_and_after_it_are_all_kept(away):
     cluster.accept_loss()
     cluster.demand(rq.Cancel(runs[0]))
     cut(cluster, cluster.hosts, False)
-    assert [status.state for status in cluster.finish(runs)] == ["cancelled", "finished", "finished"]
+    cluster.finish(runs[1:])
     cluster.run(10)
+    assert states(cluster, runs) == ["stalled" if away == "down" else "cancelled", "finished", "finished"]
     assert batches(cluster)[batch_of(runs)].is_archived == (away == "unmounted")
     store.objects, store.fault = hidden | store.files(), None
     cluster.until(lambda: states(cluster, runs) == ["finished"] * 3)
@@ -276,10 +277,10 @@ def test_a_run_that_is_taken_in_still_says_who_cancelled_it():
     cluster.run(2)
     cluster.demand(rq.Cancel(runs[0]))
     await_archiving(cluster)
-    before = cluster.status(runs)
+    before, listed = cluster.status(runs), batches(cluster)
     cluster.restore(backups)
     cluster.accept_loss()
-    cluster.until(lambda: batches(cluster))
+    cluster.until(lambda: batches(cluster) == listed)
     assert before[0].cancelled_by and cluster.status(runs) == before
 
 
@@ -318,7 +319,10 @@ def test_any_broker_that_survives_a_write_off_keeps_the_archive_for_its_cluster(
     cluster.run(8)
     cluster.demand(admin.Override(lost, True), who=OPERATOR)
     cluster.run(10)
+    later = batch_of(archived(cluster, [ring(1)]))
+    assert cluster.stores[0].list(later)
     cluster.demand(admin.ClaimArchive(), who=OPERATOR)
+    cluster.demand(rq.Delete(later))
     cluster.demand(rq.Delete(batch_of(runs)))
     cluster.until(lambda: not cluster.stores[0].files())
 
@@ -417,7 +421,24 @@ def test_a_trial_on_cloned_machines_deletes_nothing_while_the_real_brokers_are_d
     assert cluster.stores[0].files()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2111: restored brokers do not wait for the archive")
+def test_restored_brokers_give_no_older_batch_and_deny_no_newer_one_until_they_have_read_the_archive():
+    cluster = ArchivingCluster()
+    old, backups, [store] = archived(cluster, [ring(1)]), back_up(cluster), cluster.stores
+    new = archived(cluster, [ring(1)])
+    store.fault = "down"
+    cluster.restore(backups)
+    cluster.accept_loss()
+    questions = rq.GetStatus(["last"]), rq.GetStatus([], named="ring"), rq.GetStatus(new)
+    for answer in map(cluster.ask, questions):
+        assert isinstance(answer, rq.Failure) and not answer.refused and "archive" in answer.text
+    cluster.finish(newest := cluster.submit([ring(1)]))
+    assert [cluster.demand(each).runs[0].id for each in questions[:2]] == newest * 2
+    store.fault = None
+    cluster.until(lambda: len(batches(cluster)) == 3)
+    assert states(cluster, old + new) == ["finished"] * 2
+    assert "there is no run" in cluster.refusal(rq.GetStatus(["b0000000000"]))
+
+
 def test_a_finished_run_is_never_shown_as_cancelled_while_restored_brokers_lack_the_archive():
     runs = restored_under_way(cluster := ArchivingCluster())
     cluster.stores[0].fault = "down"
@@ -425,6 +446,9 @@ def test_a_finished_run_is_never_shown_as_cancelled_while_restored_brokers_lack_
     cluster.ask(rq.Cancel(runs[0]))
     cluster.run(5)
     assert states(cluster, runs[:1]) != ["cancelled"]
+    assert [status.waiting_for for status in cluster.status(runs)] == [["the archive"]] * 3
+    cluster.stores[0].fault = None
+    assert [status.state for status in cluster.finish(runs)] == ["finished", "finished", "cancelled"]
 
 
 @pytest.mark.xfail(strict=True, reason="bug 2112: a shared file is rewritten before the old one goes")

@@ -17,7 +17,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Overtaken, Tickets
 from convoy.broker.directory import batches
 from convoy.broker.restore.startup_check import StartupCheck
-from convoy.broker.runs import survival
+from convoy.broker.runs import survival, unread_archive
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.submit.resolving import Order
@@ -140,6 +140,7 @@ class Dispatcher:
                 return await self._submissions.check(who.company, request, gone)
             case rq.GetStatus():
                 if request.named and (runs := await runs_named(self._cluster, who, request.named)):
+                    unread_archive.require_none_newer(self._cluster, runs[-1])
                     request.targets, request.rest_of = runs, "status"
                 return await customers.status(who, request, doubt, startup_check)
             case rq.GetRows():

@@ -14,6 +14,7 @@ from convoy.broker.cluster.context import Cluster
 from convoy.broker.cluster.idempotency import Proposal, Tickets
 from convoy.broker.directory import entries
 from convoy.broker.restore.startup_check import StartupCheck
+from convoy.broker.runs.unread_archive import has_archive
 from convoy.errors import Refused, Unavailable
 from convoy.log import forks
 from convoy.log.model import DIRECTORY, Position
@@ -309,7 +310,8 @@ class OperatorRequests:
         statement = f"{halt.statement_of_doubt(doubt)}\n{_SUSPENDS}"
         if not accept:
             return lambda: f"{statement}\n{_UNCHANGED}"
-        await self._cluster.directory_log.propose(entries.Vouched(self._directory.version))
+        entry = entries.Vouched(self._directory.version, has_archive(self._cluster))
+        await self._cluster.directory_log.propose(entry)
         if self._cluster.logs.losses:
             raise Refused(halt.explanation(self._cluster.logs))
 

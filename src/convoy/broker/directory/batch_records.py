@@ -1,7 +1,7 @@
 """Which batches there are, and on which brokers their logs belong. It is part of the directory."""
 
 import heapq
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from itertools import islice
 from typing import Literal
 
@@ -13,6 +13,7 @@ from convoy.broker.directory.batches import Batch, Slot
 from convoy.broker.directory.entries import (
     Admitted,
     Archived,
+    ArchiveRead,
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
@@ -52,6 +53,10 @@ class BatchRecords:
         self.rows_days: float | None = None
         self.kept: dict[str, Act] = {}  # by batch
         self.seals: dict[str, Archived] = {}  # of the archived batches
+        self.unread: set[str] = set()  # batches from before an override, of which the archive may know more
+        self.may_lack_batches = False  # which the archive has
+        self.before_override: set[str] = set()  # the batches that may be older than those
+        self._unread_since = 0  # a version
         self._retention_overrides = 0
         self.running_time = RunningTime()
         self.cancellations: dict[str, dict[int | None, Act]] = {}  # by batch and run; None for all its runs
@@ -215,8 +220,22 @@ class BatchRecords:
             self.seals[batch.id] = entry.seal
             self._by_key.setdefault((batch.customer, batch.key), batch.id)
             self._taken_in.add(batch.id)
+            self.before_override.add(batch.id)
             if entry.kept:
                 self.kept[batch.id] = entry.kept
+
+    def _await_archive(self, version: int) -> None:
+        self.unread, self.may_lack_batches, self._unread_since = set(self.batches), True, version
+        self.before_override = set(self.batches)
+
+    def _note_read(self, entry: ArchiveRead) -> None:
+        if entry.version >= self._unread_since:
+            self.unread, self.may_lack_batches = self.unread_but_for(entry.left)
+
+    def unread_but_for(self, left: Collection[str]) -> tuple[set[str], bool]:
+        """What `unread` and `may_lack_batches` become once all other batches have been read."""
+        lacks = self.may_lack_batches and any(batch not in self.batches for batch in left)
+        return self.unread.intersection(left), lacks
 
     def _delete(self, entry: Deleted) -> None:
         batch = self.batches.get(entry.batch)

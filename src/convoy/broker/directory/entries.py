@@ -78,6 +78,7 @@ class LossesSettled(Entry, frozen=True):
 
     overrides: int
     generation: Generation | None = None  # that this closes
+    awaits_archive: bool = False  # see `ArchiveRead`
 
 
 class ModelKnown(Entry, frozen=True):
@@ -140,6 +141,13 @@ class TakenIn(Entry, frozen=True):
     kept: Act | None = None
 
 
+class ArchiveRead(Entry, frozen=True):
+    """What an override may have made the brokers forget has been fetched from the archive."""
+
+    version: int  # of the directory when the reading began; it says nothing about a later override
+    left: tuple[str, ...]  # the batches of which that is not yet so
+
+
 class Cancelled(Entry, frozen=True):
     """Whichever broker leads these runs, now or later, ends them."""
 
@@ -193,6 +201,7 @@ class Vouched(Entry, frozen=True):
     """An operator ends a doubt. It suspends the retention and voids invitations, as they may be old."""
 
     version: int  # of the directory at the time, so that a repeated entry does nothing
+    awaits_archive: bool = False  # see `ArchiveRead`
 
 
 class Counted(Entry, frozen=True):
@@ -305,7 +314,7 @@ Effect = (
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
-    | TakenIn
+    | TakenIn | ArchiveRead
 )  # fmt: skip
 
 

@@ -16,6 +16,7 @@ from convoy.broker.directory.entries import (
     Adopted,
     AnyEntry,
     Archived,
+    ArchiveRead,
     BrokerAdded,
     BrokerLeaving,
     BrokerRemoved,
@@ -133,6 +134,8 @@ class Directory(BatchRecords):
                 self._seal(entry)
             case TakenIn():
                 self._take_in(entry)
+            case ArchiveRead():
+                self._note_read(entry)
             case Seated():
                 entry.change.apply(self.seats)
             case Retention():
@@ -140,6 +143,8 @@ class Directory(BatchRecords):
                 self._retention_overrides = max(entry.overrides, self.settled_overrides)
             case Vouched() if entry.version >= self._vouched_version:
                 self._vouched_version, self._retention_overrides = self.version, -1
+                if entry.awaits_archive:
+                    self._await_archive(self.version)
                 for token in self.identities.invitations:
                     self.identities.withdraw(token)
             case Counted():
@@ -151,6 +156,8 @@ class Directory(BatchRecords):
                 self.suppliers.begin_generation(entry)
             case LossesSettled() if entry.overrides > self.settled_overrides:
                 self.settled_overrides = entry.overrides
+                if entry.awaits_archive:
+                    self._await_archive(self.version)
                 for batch in self.backlogs.keys() - self.seals.keys():
                     self.backlogs[batch].forget_ends()
             case ModelKnown():

@@ -12,9 +12,9 @@ from convoy.broker.archive.stores import Missing
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.directory.batches import Batch, Details, Slot
-from convoy.broker.directory.entries import Archived, TakenIn
+from convoy.broker.directory.entries import Archived, ArchiveRead, TakenIn
 from convoy.broker.upkeep.ownership import Access, Ownership, is_settled
-from convoy.broker.upkeep.retrieval import Retriever, Unended, fullest
+from convoy.broker.upkeep.retrieval import Retriever, Unended, fullest, repeat_cancellation
 from convoy.errors import Unavailable
 from convoy.wire.messages.requests import Act
 from convoy.wire.messages.status import RunStatus
@@ -52,10 +52,11 @@ class Intake:
 
     async def _scan(self, access: Access) -> bool:
         archive, directory = self._cluster.archive, self._directory
-        names, trouble, is_done = set[str](), "", True
+        names, left, trouble, is_listed, version = set[str](), list[str](), "", False, directory.version
         for name in access.readable:
             try:
                 names.update(await archive.stores.folders(name))
+                is_listed |= bool(names or access.readable[name])  # or else it may only lack its mount
             except Unavailable as error:
                 trouble = str(error)
         await self._cluster.directory_log.catch_up()
@@ -66,13 +67,18 @@ class Intake:
                 if batch not in directory.batches:
                     await self._take_in(await look_into(archive, batch, access.readable), access)
                 elif directory.log_fate(batch) == "committed" and (self._may_be_restored() or access.trouble):
-                    await self._retriever.retrieve(await look_into(archive, batch, access.readable), access)
+                    folder = await look_into(archive, batch, access.readable)
+                    if not await self._retriever.retrieve(folder, access) and folder.error:
+                        raise folder.error
             except Unended:
-                is_done = False
+                left.append(batch)
             except Unavailable as error:
                 trouble = f"batch {batch}: {error}"
+                left.append(batch)
         self.trouble = trouble
-        return is_done and not trouble
+        if is_listed and directory.unread_but_for(left) != (directory.unread, directory.may_lack_batches):
+            await self._cluster.directory_log.propose(ArchiveRead(version, tuple(left)))
+        return not (left or trouble or directory.may_lack_batches)
 
     def _may_be_restored(self) -> bool:
         ownership = self._ownership
@@ -97,6 +103,7 @@ class Intake:
         seal = Archived(batch.id, file, index.ended_at, index.has_rows, None, was_found=True)
         kept = None if is_own else Act("a restore, as it may be another cluster's", cluster.unix_s())
         await cluster.directory_log.propose(TakenIn(batch, seal, kept))
+        await repeat_cancellation(cluster, index)
         log.warning("a batch was taken in from the archive", extra={"batch": batch.id})
         await self._retriever.retrieve(folder, access)
 

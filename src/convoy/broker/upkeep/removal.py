@@ -10,6 +10,7 @@ from convoy.broker.directory import batches
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.entries import BrokerLeaving, BrokerRemoved, Deleted, LogsFound, LossesSettled
 from convoy.broker.runs import replica_survey
+from convoy.broker.runs.unread_archive import has_archive
 from convoy.broker.upkeep.retrieval import find_again
 from convoy.errors import Unavailable
 from convoy.text import listed
@@ -79,7 +80,7 @@ class BrokerRemoval:
         if found:
             await cluster.directory_log.propose(LogsFound(found))
         elif settled and not unsure:
-            await cluster.directory_log.propose(LossesSettled(overrides, generation))
+            await cluster.directory_log.propose(LossesSettled(overrides, generation, has_archive(cluster)))
         else:
             await cluster.tasks.sleep(_COUNT_AGAIN_S)
 

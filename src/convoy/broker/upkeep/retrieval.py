@@ -6,6 +6,7 @@ A run may have several versions: its log's, and one in each index of its batch's
 import logging
 import math
 from collections.abc import Collection
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -92,10 +93,24 @@ async def _repeat_deletions(cluster: Cluster, folder: Folder) -> None:
         await cluster.directory_log.propose(Deleted(folder.batch, number - 1, _act(cluster)))
 
 
+async def repeat_cancellation(cluster: Cluster, index: Index) -> None:
+    """Of the first cancelled run of a batch that is sealed by now, so that the list of batches names it."""
+    for piece in () if index.batch in cluster.directory.cancellations else index.pieces.get("status", ()):
+        with suppress(Missing):
+            for (number, _), data in (await cluster.archive.load(index.batch, piece.file)).items():
+                if (status := msgpack.decode(data, type=RunStatus)).cancelled_by and status.cancelled_at:
+                    act = Act(status.cancelled_by, status.cancelled_at)
+                    await cluster.directory_log.propose(Cancelled(index.batch, number - 1, act))
+                    return
+        await cluster.tasks.pause()
+
+
 async def _adopt(cluster: Cluster, file: str, index: Index, old: Archived | None) -> None:
     replaces = old.index if old else None
     seal = Archived(index.batch, file, index.ended_at, index.has_rows, replaces, was_found=True)
     await cluster.directory_log.propose(seal)
+    if cluster.directory.seals.get(index.batch) == seal:
+        await repeat_cancellation(cluster, index)
     log.warning("a batch was found again in the archive", extra={"batch": index.batch})
 
 
