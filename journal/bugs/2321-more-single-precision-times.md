@@ -8,3 +8,5 @@
 Singles from beyond 8,192 s that were shifted are still read as written, as their grid is that of a 1,024 Hz clock.
 
 **Test.** `test_further_traces_of_single_precision_are_mended`.
+
+**Replaced** by the fix of [2741](2741-two-readings-of-the-same-times.md). Shifted singles and binary stamps are no longer told apart. However few they are, a run whose rows depend on that is refused.

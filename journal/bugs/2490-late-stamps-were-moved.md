@@ -7,3 +7,5 @@
 **Fix.** Rounding errs to both sides, and waiting does not. So some of the first times must be early. A clock that stamps the tick before is still taken for rounding, and its samples come up to one tick later. It costs nothing.
 
 **Test.** `test_so_are_no_stamps_that_are_only_ever_late`.
+
+**Replaced** by the fix of [2741](2741-two-readings-of-the-same-times.md). Shifted singles and binary stamps are no longer told apart. However few they are, a run whose rows depend on that is refused.

@@ -16,4 +16,6 @@ and a value changes at one that misses a round time as narrowly as rounding woul
 
 **Cost.** Such tables give other rows, and a typed `0.4000001` needs a row at 0.4. Printed times of under 32 rows show no grid. Those, and times that an interpolated table feeds to an integer, are read as written, as in [2012](2012-rounded-times-fed-the-wrong-row.md).
 
-**Test.** `test_shifted_singles_are_mended_wherever_they_were_cut`, and the next.
+**Test.** `test_shifted_singles_are_mended_or_doubted_with_their_period`.
+
+**Replaced** by the fix of [2741](2741-two-readings-of-the-same-times.md). Shifted singles and binary stamps are no longer told apart. However few they are, a run whose rows depend on that is refused.

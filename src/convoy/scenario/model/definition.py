@@ -92,6 +92,13 @@ class Doubt(Struct, frozen=True):
     refusal: str
 
 
+class Rounding(Struct, frozen=True):
+    """A column's times may be spoilt multiples of a period. That concerns only runs whose rows it changes."""
+
+    period_s: float
+    error_s: float  # the most by which such a time is off
+
+
 class Series(Struct, frozen=True):
     """The connected columns of an input table."""
 
@@ -108,6 +115,7 @@ class Series(Struct, frozen=True):
     held: tuple[str, ...] = ()  # of a repeated plan; see `plan.Table`
     doubt: Doubt | None = None
     mentions: tuple[str, ...] | UnsetType = UNSET  # the units in its sheet's texts, if it has `as_inputs`
+    roundings: dict[str, Rounding] = {}  # by column
 
 
 class Original(Struct, frozen=True):

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, parameters
-from convoy.scenario.model.definition import Series, at
+from convoy.scenario.model.definition import Rounding, Series, at
 from convoy.scenario.model.interface import Variable, VariableType
 from convoy.scenario.model.plan import Plan, Table
 from convoy.text import quoted
@@ -96,6 +96,11 @@ def checked(
             if not series.extend and column in series.empty_from_s:
                 _check_unreached(series.empty_from_s[column], step_s, steps)
             types.append(_column_type(numbers, inputs.get(column, [])))
+    for index, column in enumerate(series.columns):
+        times, values = parts[index if lengths else 0]
+        is_held = series.interpolation == "hold" or not types[index].startswith("Float")
+        if rounding := series.roundings.get(column):
+            _check_rounding(times, values[:, 0 if lengths else index], is_held, rounding, step_s, steps)
     all_plain = set(types) == {"Float64"}
     return Table(
         name,
@@ -140,6 +145,21 @@ def _check_cover(
         raise Refused(
             f"ends at {times[-1]:g} s, but the run stops at {steps * step_s:g} s; "
             "stop earlier, or add extend = true to hold its last row"
+        )
+
+
+def _check_rounding(
+    times: _Floats, values: _Floats, is_held: bool, rounding: Rounding, step_s: float, steps: int
+) -> None:
+    """Refuses a jump that follows a step so closely that it may be meant for that step."""
+    jumps_s = times[1:][(values[1:] != values[:-1]) & (is_held | (times[1:] == times[:-1]))]
+    slack_s = step_s * _SAME_INSTANT_STEPS
+    late_s = jumps_s - np.floor((jumps_s - slack_s) / step_s).clip(0, steps) * step_s
+    if len(doubtful_s := jumps_s[(late_s > slack_s) & (late_s <= rounding.error_s + slack_s)]):
+        raise Refused(
+            f"its time {doubtful_s[0]} s comes just after a step, which may be an error of rounding; add "
+            f"round_times = {rounding.period_s} if all its times are meant as multiples of that, or "
+            "round_times = 0 if they are right as written"
         )
 
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from scipy.io import savemat
 from support.scenario import MODELS, floats, plans, refusal, vehicle, wire
 
+from convoy.scenario.read.tables import doubtful_times
 from convoy.scenario.read.tables.meant_times import meant
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.resolve.unresolve import pinned
@@ -73,7 +74,7 @@ def test_every_row_of_an_even_log_falls_on_its_step(how, hz, count):
     assert_on_steps(SPOILT[how](np.arange(count), hz), np.arange(count), hz)
 
 
-@pytest.mark.parametrize("how", ["single", "product", "summed"])
+@pytest.mark.parametrize("how", ["single", "summed"])
 def test_so_does_every_row_of_a_log_of_changes(how):
     random, all_s = np.random.default_rng(1), SPOILT[how](np.arange(360_000), 100)
     for _ in range(100):
@@ -110,9 +111,8 @@ def test_so_do_those_of_an_exact_clock_with_any_period():
 
 @pytest.mark.parametrize(
     ("times", "period_s"),
-    [((600 + np.arange(2001) / 100).astype("f4") - np.float32(600), 0.01),
-     (np.arange(2001) * float(np.float32(0.1)), 0.1), (printed(summed(2001, 0.01, "f4"), "%.7g"), 0.01)],
-    ids=["shifted", "a single period", "seven digits"],
+    [(np.arange(2001) * float(np.float32(0.1)), 0.1), (printed(summed(2001, 0.01, "f4"), "%.7g"), 0.01)],
+    ids=["a single period", "seven digits"],
 )  # fmt: skip
 def test_further_traces_of_single_precision_are_mended(times, period_s):  # bug 2321
     assert np.abs(meant(times.astype(float)) - np.arange(2001) * period_s).max() < 1e-12
@@ -124,31 +124,15 @@ def test_so_are_no_stamps_that_are_only_ever_late(rate_hz):  # bug 2490
     assert np.array_equal(meant(times_s), times_s)
 
 
-@pytest.mark.parametrize(("cut_s", "form"), [(100, "%.17g"), (600, "%f")])
-def test_shifted_singles_are_mended_wherever_they_were_cut(cut_s, form):
-    times = (cut_s + np.arange(2001) / 100).astype("f4") - np.float32(cut_s)
-    assert np.abs(meant(printed(times, form)) - np.arange(2001) / 100).max() < 1e-12
-
-
 @pytest.mark.parametrize("form", ["%f", "%s", "%.7g", "%.17g"])
-@pytest.mark.parametrize("hz", [10, 50, 100])
-def test_also_once_they_are_printed(form, hz):  # bug 2491
-    for cut_s in 3, 10, 20, 40, 100, 250, 500, 1000, 3600:
-        times = (cut_s + np.arange(2001) / hz).astype("f4") - np.float32(cut_s)
-        if (cut_s, form, hz) != (3, "%.7g", 10):  # too few of those miss: see the next test
-            assert_on_steps(printed(times, form), np.arange(2001), hz)
-
-
-def test_a_held_table_is_refused_if_too_few_times_miss_to_tell_why(tmp_path):  # bug 2491
-    times = (3 + np.arange(2001) / 10).astype("f4") - np.float32(3)
-    (tmp_path / "c.csv").write_text("time,v\n" + "".join(f"{t:.7g},{n}\n" for n, t in enumerate(times)))
-    assert "may be a rounded" in refusal(tmp_path, driven("c.csv"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2491: so few times show no grid")
-def test_so_are_a_few_printed_ones():
-    times = (600 + np.arange(20) / 100).astype("f4") - np.float32(600)
-    assert_on_steps(printed(times, "%f"), np.arange(20), 100)
+@pytest.mark.parametrize(("hz", "count"), [(10, 2001), (50, 2001), (100, 2001), (100, 20)])
+def test_shifted_singles_are_mended_or_doubted_with_their_period(form, hz, count):  # bugs 2321, 2491
+    for cut_s in 3, 10, 20, 40, 100, 250, 500, 600, 1000, 3600:
+        written_s = printed((cut_s + np.arange(count) / hz).astype("f4") - np.float32(cut_s), form)
+        times_s, doubt = doubtful_times.read(written_s, None)
+        if doubt:
+            times_s, _ = doubtful_times.read(written_s, doubt.period_s)
+        assert np.abs(times_s - np.arange(count) / hz).max() < 1e-12
 
 
 def test_each_remedy_for_such_a_time_works(tmp_path):
@@ -156,7 +140,7 @@ def test_each_remedy_for_such_a_time_works(tmp_path):
         (tmp_path / "c.csv").write_text("\n".join(["time,v", "0,1", *rows.split(), "1,3", "2,4"]))
         return driven("c.csv")
 
-    assert "line 3: 0.4000001 s may be a rounded 0.4 s" in refusal(tmp_path, scenario("0.4000001,2"))
+    assert "0.4000001 s comes just after a step" in refusal(tmp_path, scenario("0.4000001,2"))
     for rows, values in {"0.4,2": [2, 2], "0.4,1 0.4000001,2": [1, 2], "0.4000001,1": [1, 1]}.items():
         assert fed(*plans(tmp_path, scenario(rows)))[40:42] == values
 

@@ -25,6 +25,7 @@ class TableEntry(Struct, frozen=True):
     units: Units = {}
     range: str | None = None
     max_gap: Annotated[float, Meta(gt=0)] | None = None  # seconds between the samples around missing ones
+    round_times: Annotated[float, Meta(ge=0, le=1e9)] | None = None  # seconds; 0 leaves them as written
 
 
 def by_name(units: Units) -> dict[str, str]:

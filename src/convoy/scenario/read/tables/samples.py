@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits
-from convoy.scenario.model.definition import Series
+from convoy.scenario.model.definition import Rounding, Series
 from convoy.scenario.read.tables.entry import TableEntry
 
 _DROPOUT_SAMPLES = 10
@@ -22,6 +22,7 @@ class Samples(NamedTuple):
     values: NDArray[np.float64]
     unit: str | None
     items: tuple[tuple[str, int], ...] = ()  # the names of recorded states
+    rounding: Rounding | None = None
 
 
 def has_long_gap(column: Samples) -> bool:
@@ -71,4 +72,5 @@ def series(entry: TableEntry, columns: Mapping[str, Samples], *, ends_count: boo
             for (name, each), kept in zip(columns.items(), present, strict=True)
             if ends_count and kept[-1] + 1 < len(each.times_s)
         },
+        roundings={name: each.rounding for name, each in columns.items() if each.rounding},
     )

@@ -15,8 +15,8 @@ from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.read.sheets.workbook import Clock
 from convoy.scenario.read.tables import (
     codes,
+    doubtful_times,
     last_row,
-    meant_times,
     numerals,
     samples,
     stated_units,
@@ -51,13 +51,13 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     for name, place in zip(names, block.used, strict=True):
         if entry.units == "inputs" and not units[place]:
             stated_units.refuse_inputs(sheet.header.cells[place], name, block.unread[place])
-    meant_s = meant_times.meant(np.array(times_s)).tolist()
+    meant_s, rounding = doubtful_times.read(np.array(times_s), entry.round_times)
     columns = {
-        name: _column(sheet, place, meant_s, units[place], mark, entry.max_gap)
+        name: _column(sheet, place, meant_s.tolist(), units[place], mark, entry.max_gap)._replace(
+            rounding=rounding
+        )
         for name, place in zip(names, block.used, strict=True)
     }
-    if entry.interpolation == "hold" and sheet.header.line:  # a MAT-file has no lines, and has lost no digits
-        _refuse_narrow_misses(sheet, list(columns.values()))
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     doubt = last_row.doubt(sheet, block, entry, list(columns.values()))
     series = replace(samples.series(entry, columns, ends_count=True), doubt=doubt)
@@ -115,16 +115,6 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
                     f"in seconds; {time_columns.ADVICE}"
                 )
     return times_s, unit or "s"
-
-
-def _refuse_narrow_misses(sheet: Sheet, columns: list[Samples]) -> None:
-    """Which row a step gets would depend on a guess."""
-    for place, tick_s in meant_times.narrowly_missed(columns[0].times_s).items():
-        if place and any(each.values[place] != each.values[place - 1] for each in columns):
-            raise Refused(
-                f"line {sheet.rows[place].line}: {columns[0].times_s[place]} s may be a rounded {tick_s} s; "
-                f"round the times if so, and otherwise add a row at {tick_s} s with the earlier values"
-            )
 
 
 def _refuse_second_times(sheet: Sheet, block: Block, mark: Mark, times_s: list[float]) -> None:

@@ -1,0 +1,161 @@
+"""However its times were made, a table feeds the meant rows, or is refused with a line that settles it."""
+
+import re
+
+import numpy as np
+import pytest
+from asammdf import MDF, Signal
+from scipy.io import savemat
+from support.scenario import floats, plans, refusal, vehicle, wire
+
+from convoy.errors import Refused
+from convoy.scenario.model.interface import Variable
+from convoy.scenario.read import table_file
+from convoy.scenario.read.tables import doubtful_times
+from convoy.scenario.read.tables.entry import TableEntry
+from convoy.scenario.semantics.table_sampling import checked, table_rows
+
+SINGLE = np.float32
+LONG = ["%.15g", "%.17g"]
+ANY = ["%f", "%s", "%.7g", "%.9g", *LONG]
+
+
+def fed(folder, texts, step_s, steps, values=None, kind="Float64", interpolation="hold", **options):
+    rows = zip(texts, values or range(len(texts)), strict=True)
+    (folder / "c.csv").write_text("time [s],v\n" + "".join(f"{time},{value}\n" for time, value in rows))
+    series = table_file.read(
+        TableEntry(folder / "c.csv", interpolation, True, decimal=".", **options), ("v",)
+    )
+    table = checked("c", series, {"v": [Variable("u", kind)]}, step_s, steps, True)
+    return floats(table_rows(table, step_s, 0, steps + 1))
+
+
+def due(times_s, step_s, steps):
+    return (np.searchsorted(times_s, (np.arange(steps + 1) + 1e-6) * step_s, "right") - 1).clip(0).tolist()
+
+
+def shifted(times):
+    return times - times[0]
+
+
+def summed(start_s, period_s, k, kind):
+    return np.array([start_s] + [period_s] * k[-1], kind).cumsum()[k]
+
+
+def stamps(random, k, hz, phase_s=0):
+    clock_hz = random.choice([1024, 2048, 4096, 32768, 65536])
+    return random.choice([np.ceil, np.floor])((k / hz + phase_s) * clock_hz) / clock_hz
+
+
+def late(random, k, hz, share, most_us):
+    late_us = (random.random(len(k)) < share) * random.integers(1, most_us + 1, len(k))
+    return (k * (1000 // hz) * 1000 + late_us) / 1e6
+
+
+TICKS = {  # each means k / hz
+    "singles": lambda r, k, hz: SINGLE(k / hz),
+    "products": lambda r, k, hz: SINGLE(k) * SINGLE(1 / hz),
+    "shifted singles": lambda r, k, hz: shifted(SINGLE(r.choice([3, 7.3, 37.5, 100, 600, 1800]) + k / hz)),
+    "a single period": lambda r, k, hz: k * float(SINGLE(1 / hz)),
+    "a single period, summed": lambda r, k, hz: summed(0, SINGLE(1 / hz), k, "f8"),
+    "summed singles": lambda r, k, hz: summed(0, 1 / hz, k, "f4"),
+    "summed doubles": lambda r, k, hz: summed(0, 1 / hz, k, "f8"),
+    "from a date": lambda r, k, hz: shifted(1.7e9 + k / hz),
+    "doubles": lambda r, k, hz: k / hz,
+}
+STAMPS = {  # each means what it says
+    "a binary clock": stamps,
+    "a binary clock, shifted": lambda r, k, hz: shifted(stamps(r, k, hz, r.random())),
+    "an uneven binary clock": lambda r, k, hz: (k * 103 + k * k % 7) / 1024,
+    "jitter": lambda r, k, hz: late(r, k, hz, r.choice([0.02, 0.1, 1]), r.choice([1, 5, 50, 500])),
+}
+
+
+def drawn(random, how):
+    """A table's times as text, the times that they mean, and a run's step and steps."""
+    hz = int(random.choice([1, 2, 4, 5, 10, 20, 25, 30, 40, 50, 60, 100, 200, 250, 500, 1000]))
+    k = np.arange(random.choice([3, 5, 10, 20, 40, 300, 1001, 2001]))
+    if how in TICKS and how not in ("shifted singles", "from a date"):
+        k += hz * random.choice([0, 0, 5])
+    form = random.choice(ANY if how in TICKS else ["%f", *LONG])
+    texts = [form % each for each in (TICKS | STAMPS)[how](random, k, hz)]
+    meant_s = k / hz if how in TICKS else np.array(texts, float)
+    step_s = float(random.choice([1 / hz, 1 / hz, 0.01, 0.1 / hz]))
+    return texts, meant_s, step_s, min(int(meant_s[-1] / step_s) + 2, 50_000)
+
+
+@pytest.mark.parametrize("how", TICKS | STAMPS)
+def test_a_table_feeds_the_meant_rows_or_is_refused_with_a_line_that_does(tmp_path, how):  # bugs 2491, 2741
+    for seed in range(100):
+        texts, meant_s, *run = drawn(np.random.default_rng(seed), how)
+        try:
+            rows = fed(tmp_path, texts, *run)
+        except Refused as error:
+            rounded, as_written = map(float, re.findall(r"round_times = (\S+)", str(error)))
+            rows = fed(tmp_path, texts, *run, round_times=rounded if how in TICKS else as_written)
+        assert np.array_equal(rows, due(meant_s, *run)), seed
+
+
+@pytest.mark.parametrize(("hz", "steps"), [(10, 1000), (20, 600), (20, 2000), (5, 2000), (10, 20_000)])
+def test_a_single_period_with_fifteen_digits_needs_no_line(tmp_path, hz, steps):  # bug 2740
+    texts = [f"{k * float(SINGLE(1 / hz)):.15g}" for k in range(steps + 1)]
+    assert np.array_equal(fed(tmp_path, texts, 1 / hz, steps), range(steps + 1))
+
+
+@pytest.mark.parametrize(
+    ("hz", "share", "most_us"),
+    [(10, 0.02, 1), (10, 0.1, 5), (10, 0.02, 50), (1, 1, 500), (100, 1, 50), (100, 1, 500), (1000, 1, 50)],
+)
+def test_nor_does_a_log_with_jitter(tmp_path, hz, share, most_us):  # bug 2747
+    for seed in range(10):
+        times_s = late(np.random.default_rng(seed), np.arange(2001), hz, share, most_us)
+        rows = fed(tmp_path, [f"{each:f}" for each in times_s], 1 / hz, 2000)
+        assert np.array_equal(rows, due(times_s, 1 / hz, 2000)), seed
+
+
+def test_a_log_of_changes_is_no_exception():
+    random, all_s = np.random.default_rng(1), TICKS["products"](None, np.arange(360_000), 100).astype(float)
+    for _ in range(100):
+        steps = np.unique([0, *random.integers(360_000, size=random.integers(4, 60))])
+        times_s, doubt = doubtful_times.read(all_s[steps], None)
+        if doubt:
+            times_s, _ = doubtful_times.read(all_s[steps], doubt.period_s)
+        assert np.abs(times_s * 100 - steps).max() < 1e-7
+
+
+def test_a_sum_that_has_drifted_by_whole_rows_is_not_rounded(tmp_path):
+    with pytest.raises(Refused, match="about midway"):
+        fed(tmp_path, summed(0, 0.001, np.arange(5000, 30_000), "f4"), 0.001, 9, round_times=0.001)
+
+
+def test_a_doubt_that_changes_no_row_needs_no_line(tmp_path):  # bug 2747
+    texts = [0, 1, 2, 3.000001, 4, 5]
+    assert fed(tmp_path, texts, 2, 2) == [0, 2, 4]
+    assert fed(tmp_path, texts, 1, 2) == [0, 1, 2]
+    assert fed(tmp_path, texts, 1, 5, [1, 1, "", "", 1, 2], max_gap=9) == [1, 1, 1, 1, 1, 2]
+    assert fed(tmp_path, texts, 1, 5, interpolation="linear") == pytest.approx(range(6), abs=1e-5)
+
+
+def test_an_interpolated_table_jumps_for_an_integer_and_between_equal_times(tmp_path):
+    for texts, kind in ([0, 1, 2, 3.000001, 4], "Int32"), ([0, 1, 2, 3.000001, 3.000001, 4], "Float64"):
+        with pytest.raises(Refused, match=r"3\.000001 s .* round_times = 1\.0 "):
+            fed(tmp_path, texts, 1, 4, kind=kind, interpolation="linear")
+
+
+@pytest.mark.parametrize("file", ["c.mat", "c.mf4", "c.csv"])
+def test_either_line_settles_any_kind_of_file(tmp_path, file):  # bug 2741
+    def scenario(line):
+        table = f'[tables.c]\nfile = "{file}"\ninterpolation = "hold"\n{line}\n'
+        return vehicle(table + wire("c.v", "inverter.demand"), top="step = 0.01\nstop = 20")
+
+    count = np.arange(2001.0)
+    times_s = shifted(SINGLE(600 + count / 100)).astype(float)
+    savemat(tmp_path / "c.mat", {"time": times_s, "v": count})
+    np.savetxt(tmp_path / "c.csv", np.c_[times_s, count], delimiter=",", header="time,v", comments="")
+    with MDF() as mdf:
+        mdf.append([Signal(count, times_s, name="v")])
+        mdf.save(tmp_path / "c.mf4")
+    lines = re.findall(r"round_times = \S+", refusal(tmp_path, scenario("")))
+    for line, meant_s in zip(lines, (count / 100, times_s), strict=True):
+        [plan] = plans(tmp_path, scenario(line))
+        assert floats(table_rows(plan.tables[0], 0.01, 0, 2001)) == due(meant_s, 0.01, 2000)
