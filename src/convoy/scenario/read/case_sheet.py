@@ -16,6 +16,7 @@ NAME_HEADINGS = ("name", "case", "run")
 QUANTITY = re.compile(r"(?s)(.*?\d)\s([^\s\d].*|1/.+)")  # as a spreadsheet's number format writes it
 _NUMBERED = re.compile(r"# \d\S*")
 _TIGHT = re.compile(r"#+(?![#\d ]|$|N/A|[A-Z/0]+[!?])")  # "#2" is a name, and "#REF!" an error
+_MARKED = re.compile(r"#+(?![# ]|$|\d+[a-z]?$)|//|%")  # as comments are elsewhere
 _LONE_NUMBER = re.compile(r"(?:^|[,;|:\s])[-+\u2212]?\.?\d")
 
 
@@ -105,19 +106,28 @@ def refuse_unsplit(heading: str, cells: list[str], is_key: Callable[[str], objec
         )
 
 
+def _refuse_marked(sheet: Sheet, name_place: int, places: Collection[int]) -> None:
+    """Such a row may be a comment, or a case that is switched off. A mark on every label is neither."""
+    rows = [row for row in sheet.rows if not spreadsheet.COMMENT.match(row.cells[0])]
+    are_labels = name_place and all(cells[0].startswith("#") for _, cells in rows)
+    for line, cells in sheet.rows:
+        pattern = _TIGHT if any(cells[place] for place in places) else _MARKED
+        for place in {name_place} if are_labels and cells[name_place] else {0, name_place}:
+            if pattern.match(cells[place]) and (place not in places or " " in cells[place]):
+                raise Refused(
+                    f"line {line}: {quoted(cells[place])} may be a case or a comment; "
+                    f"remove the {cells[place][0]} if it is a case, and otherwise start it with # and a space"
+                )
+
+
 def without_comments(sheet: Sheet, name_place: int | None, places: Collection[int]) -> Sheet:
     """A comment is a row of nothing but a phrase that starts with "# ". `places` are those of settings.
 
     With more cells, it may be a case, a case that is switched off, or a comment with a separator in it.
     """
+    _refuse_marked(sheet, name_place or 0, places)
     comments, numbered, has_numbered_cases = set(), set(), False
     for line, cells in sheet.rows:
-        for place in {0, name_place or 0}:
-            if _TIGHT.match(cells[place]) and (place not in places or " " in cells[place]):
-                raise Refused(
-                    f"line {line}: {quoted(cells[place])} may be a case or a comment; "
-                    "remove the # if it is a case, and otherwise put a space after it"
-                )
         for place in (each for each in {0, name_place or 0} if spreadsheet.COMMENT.match(cells[each])):
             if is_numbered := place not in places and _NUMBERED.fullmatch(cells[place]):
                 numbered.add(line)

@@ -374,3 +374,9 @@ def test_the_sums_of_a_ramp_are_noticed_though_they_lie_on_its_line(tmp_path):  
 def test_a_word_over_a_unit_of_time_is_no_rate(tmp_path, heading):  # bug 2246
     with pytest.raises(Refused, match="may hold the times"):
         read(tmp_path, f"time [s],w,{heading},v\n0,5,0,1\n9,0,2,3")
+
+
+@pytest.mark.parametrize(("unit", "start"), [("ms", -100), ("min", -100), ("ms", -0.1), ("s", -100_000)])
+def test_second_times_may_start_alike_in_any_unit(tmp_path, unit, start):  # bug 2746
+    with pytest.raises(Refused, match="may hold the times"):
+        read(tmp_path, f"time [{unit}],w,Slope X,v\n-100,5,{start},1\n1000,4,10000,7\n2000,6,25000,3")

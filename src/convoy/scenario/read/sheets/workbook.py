@@ -2,9 +2,10 @@
 
 import datetime
 import io
+import sys
 import warnings
 import zipfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any, NamedTuple
@@ -62,6 +63,12 @@ def clear(cell: str) -> str:
     if isinstance(cell, Unclear):
         raise Refused(cell.why)
     return cell
+
+
+class Prompt(str):
+    """What a data validation says about its cells, before a value is entered or after a wrong one."""
+
+    columns: list[range]
 
 
 class Workbook:
@@ -122,9 +129,10 @@ class Workbook:
                     (f"a format in line {header_line}", number_formats.beside_text(each)) for each in forms
                 ]
             with sheet._get_source() as source:
-                for _, rule in _elements(source, "dataValidation"):
-                    where = f"the prompt of {rule.get('sqref', 'a cell')}"
-                    found += [(where, rule[key]) for key in ("promptTitle", "prompt") if key in rule]
+                found += [
+                    (f"the prompt of {rule.get('sqref', 'a cell')}", _prompt(rule))
+                    for _, rule in _elements(source, "dataValidation")
+                ]
             parts, links = set(package.namelist()), get_rels_path(sheet._worksheet_path)
             for link in get_dependents(package, links) if links in parts else ():
                 if link.Type.endswith("/comments") and link.target in parts:
@@ -213,6 +221,16 @@ def _elements(source: IO[bytes], *tags: str) -> Iterator[tuple[str, dict[str, st
         if (tag := str(element.tag).rpartition("}")[2]) in tags:
             yield tag, dict(element.attrib)
         element.clear()
+
+
+def _prompt(rule: Mapping[str, str]) -> Prompt:
+    from openpyxl.utils import range_boundaries
+
+    keys = ("promptTitle", "prompt", "errorTitle", "error")
+    prompt = Prompt(" , ".join(rule[key] for key in keys if key in rule))
+    bounds = map(range_boundaries, rule.get("sqref", "").split() if prompt else ())
+    prompt.columns = [range((left or 1) - 1, right or sys.maxsize) for left, _, right, _ in bounds]
+    return prompt
 
 
 def _notes(source: IO[bytes]) -> Iterator[tuple[str, str]]:

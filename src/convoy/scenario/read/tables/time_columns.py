@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Sequence
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures
 from convoy.scenario.read.sheets.spreadsheet import LETTER, Sheet
-from convoy.scenario.read.sheets.workbook import Clock, Unclear
+from convoy.scenario.read.sheets.workbook import Clock, Prompt, Unclear
 from convoy.scenario.read.tables import numerals, other_columns, stated_units
 from convoy.scenario.read.tables.entry import Mark
 from convoy.text import quoted
@@ -23,6 +23,7 @@ _PLAIN = re.compile(r"(?i)t|(.*[ _])?(time|zeit)")
 _LIKE_TIME = re.compile(r"((?i:time|zeit)|t)(?![a-z])")
 _HAS_TIME = re.compile(r"(?i)time|zeit|elapsed")
 _UNITS = "|".join(name for name in measures.COMMON if len(name) > 2 and measures.of_time(name))
+_SCALES = {unit.factor for name, unit in measures.COMMON.items() if measures.of_time(name)}
 _UNIT_WORD = re.compile(
     r"(?<![^\W\d_])(?P<per>(?:[^\W\d_]{1,20}|1)(?: ?/ ?| per ))?"
     rf"(?P<unit>[sh]|[nuµμ]s|(?i:ms|hr|{_UNITS}|(?:mill?i|mi[ck]ro)se[a-z]+|minut[oi]s?|heures|horas|ore)"
@@ -78,13 +79,20 @@ def other_unit_named(sheet: Sheet, used: Collection[int], time: int | None = Non
             for line, cells in sheet.rows
             if LETTER.search("".join(cells))
         ),
-        sheet.notes,
+        (note for note in sheet.notes if _may_concern(note[1], used if time is None else [time])),
     )
     for place, text in texts:
         for word in _units_in(text):
             if not measures.same(measures.of_time(word) or word, "s"):
                 return f"{quoted(word)} in {f'line {place}' if isinstance(place, int) else place}"
     return None
+
+
+def _may_concern(note: str, places: Collection[int]) -> bool:
+    """Whether it may speak of these columns of times. A prompt speaks of its own cells, unless it says so."""
+    if not isinstance(note, Prompt) or _HAS_TIME.search(note):
+        return True
+    return any(place in columns for columns in note.columns for place in places)
 
 
 def _remarks(cells: list[str], used: Collection[int]) -> Iterator[str]:
@@ -128,7 +136,8 @@ def may_start_table(
     only a unit rules times out, and no name.
     """
     heading = sheet.header.cells[place]
-    name_counts = not (is_between and _number(sheet.rows[0].cells[place], mark) == times_s[0])
+    start = _number(sheet.rows[0].cells[place], mark)
+    name_counts = not (is_between and any(math.isclose(start * each, times_s[0]) for each in _SCALES))
     if other_columns.is_cost(heading) and name_counts:
         return is_shorter
     has_unit = measures.usual(unit or "") or other_columns.has_unit(heading, unit)
