@@ -4,6 +4,6 @@
 
 **Cause.** The importer writes both names, which the fix of 2017 refuses.
 
-**Open.** Not tried yet: writing the element under its array's name.
+**Fix.** The element is written under its array's name. That costs nothing. Offline the aliases are unknown, so the refusal stays there.
 
-**Test.** `test_an_aliass_element_wins_over_its_array` is expected to fail.
+**Test.** `test_an_aliass_element_wins_over_its_array`.

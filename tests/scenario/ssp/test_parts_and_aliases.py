@@ -140,7 +140,6 @@ def test_an_arrays_value_for_a_model_of_scalars_is_not_left_out(plan, is_online)
         plan(is_online, own=bindings(WHOLE), model=SCALARS)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 2328: both names are written")
 def test_an_aliass_element_wins_over_its_array(plan):
     own = bindings(("a.limit", "1 2", "km/h"), ("a.cap[2]", 15, "km/h"))
     assert [list(each) for each in unit(plan(True, own=own), "a").parameters.values()] == [[1, 15]]

@@ -190,9 +190,12 @@ class _Draft:
             self.note(problem, self._name(end, index))
 
     def _set_strongest(self) -> None:
-        for (end, index, _, offer), counts, is_alone in precedence.judged(self._settings, self._wired):
+        judged = list(precedence.judged(self._settings, self._wired))
+        names = {each.place: self._name(each.end, each.part) for each, counts, _ in judged if counts}
+        for (end, index, place, offer), counts, is_alone in judged:
             if counts:
-                self._set(end, index, offer, is_start=not is_alone)
+                name = _name_within(place, names) or self._name(end, index)
+                self._set(name, end, index, offer, is_start=not is_alone)
             else:
                 self.note(
                     "values that a binding of an alias or their whole array overrules are left out", str(end)
@@ -216,10 +219,10 @@ class _Draft:
         variable = self._published(end, index)[1]
         return bool(end.unit and end.unit.unit not in NO_UNITS and not (variable and variable.unit))
 
-    def _set(self, end: End, index: Index, offer: Offer, is_start: bool) -> None:
+    def _set(self, name: str, end: End, index: Index, offer: Offer, is_start: bool) -> None:
         """An input gets a constant, unless the value `is_start` because others reach its variable too."""
         _, bound, hops = offer
-        (kind, variable), name = self._published(end, index), self._name(end, index)
+        kind, variable = self._published(end, index)
         given = values.delivered(bound, hops)
         is_measure = type(given[0]) in (int, float)
         if is_measure:
@@ -325,6 +328,15 @@ class _Draft:
                 if self._lacks_unit(end) and not hop.node.flag("suppressUnitConversion"):
                     return end, hop
         return None
+
+
+def _name_within(place: Place, names: dict[Place, str]) -> str | None:
+    """A part goes by the name of the array that is set around it, as a scenario refuses two aliases there."""
+    variable, index = place
+    for length in range(len(index)):
+        if name := names.get((variable, index[:length])):
+            return elements.named(elements.split(name)[0] if length else name, index)
+    return None
 
 
 def _require_shape(bound: Bound, name: str, shape: tuple[int, ...]) -> None:
