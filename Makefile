@@ -1,7 +1,7 @@
 PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
-NATIVE := $(wildcard src/convoy/*/native/* src/convoy/fmi/*/*.[ch])
+NATIVE := $(wildcard src/convoy/*/native/* src/convoy/fmi/runner/*.[ch] src/convoy/fmi/wine/*.[ch])
 PIP_INSTALL := pip install --quiet --disable-pip-version-check
 
 .PHONY: demo install test test-heavy lint client-wheel wheel-demo bench-smoke

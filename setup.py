@@ -70,8 +70,6 @@ def programs():
     sources = [SOURCE / "fmi/wine/serve.c", RUNNER / "channel.c", SOURCE / "fmi/native/logs.c", *shared]
     linking = "-shared -Wl,-z,now,-z,defs -lm"
     yield described(Program, "convoy.fmi.wine._loop", sources, ["-DWINE"], extra_link_args=linking.split())
-    sources = [SOURCE / "fmi/sandbox/tracer.c", SOURCE / "fmi/native/trouble.c"]
-    yield described(Program, "convoy.fmi.sandbox._tracer", sources, extra_link_args=["-pthread"])
     linking = "-static -nostdlib -no-pie -Wl,-Ttext-segment=0x200000"
     sources, flags = [RUNNER / "loader.c"], ["-fno-stack-protector"]
     yield described(Program, "convoy.fmi.runner._loader", sources, flags, extra_link_args=linking.split())

@@ -12,7 +12,7 @@ A seccomp filter sees a call's arguments, and never its result. Only the last tw
 | Look at `errno` after each step | The next call, or the idiom around `strtod`, overwrites it. Threads and programs have their own. |
 | The guard makes each write | A round trip for each, and open models have no guard. A restarted call would write twice (bug 2010). |
 | Trap calls, and make them in a SIGSYS handler | A thread that blocks signals dies of it, as in `posix_spawn`. The filter outlives `execve`, and the handler does not. |
-| `ptrace` | It sees everything. But a scout's rewinding lives on signals, each of which would stop it, and licence managers and Wine want `ptrace` for themselves. Later taken for [programs](#programs). |
+| `ptrace` | It sees everything. But a scout's rewinding lives on signals, each of which would stop it, and licence managers and Wine want `ptrace` for themselves. Tried for programs, and [taken out](bugs/2141-calls-without-libc-are-not-watched.md), as it changes what they see. |
 | Patch each `syscall` instruction of libc | It depends on how one libc was compiled, and the call's number is gone by then. |
 | Look at the free space before rows leave | It misses a disk that fills and empties between two looks, quotas, and every other error. Kept as a second line for open models. |
 | **Replace libc's functions** | Taken. It misses programs, Wine, and calls that pass libc by (bug 2141). |
@@ -28,7 +28,7 @@ Probes are watched as well, and are tried again.
 | --- | --- |
 | `ENOSPC`, `EDQUOT`, or a short write to a plain file | The host's. The run stalls with the reason if no other host takes it. |
 | The same, for what a model prints | The model is told that all was written. It cannot read that back, and a talkative model should not stall. |
-| `EIO`, `ESTALE`, `EUCLEAN`, `EMFILE`, `ENFILE`, `ENOMEM`; `EFBIG` under a limit | The host's. But `EMFILE` under a limit of 1,024 or more is the model's crash (bug 2452). |
+| `EIO`, `ESTALE`, `EUCLEAN`, `EMFILE`, `ENFILE`, `ENOMEM`; `EFBIG` under a limit | The host's. So a model that leaks all its descriptors stalls, where it used to fail or even finish (bug 2452). |
 | A short read | The next byte is read too, as a bad block ends a read with no error. |
 | `ENOMEM` for more than the machine's memory and swap | An answer. No wait would help, and a wild parameter should fail its run. |
 | `ENOMEM` of `brk`, of a thread's arena or of `mremap` in place | An answer, as malloc then tries another way. |
@@ -42,25 +42,3 @@ Probes are watched as well, and are tried again.
 In a runner on tmpfs, the best of five on one core of a busy machine: a step with one `pwrite` took 0.89 µs in 7361b0ec and takes 0.94 µs.
 One that writes and reads a scratch file took 178 µs and takes 199 µs. The smallest image grew from 292 to 356 KiB, as libc's changed pages are in it.
 An open model that could use files stalls while its disk has under 1 MiB free, even if it writes nothing.
-
-## Programs
-
-Each instance that could start a program gets a small process, `sandbox/tracer.c`. libc's `execve` first asks it to attach, through a shared page, as a child may have closed every descriptor by then.
-It follows all descendants, and judges their calls by the rules of `trouble.c`. Nothing is put into a program, so it may be static, 32-bit or built with a sanitiser.
-
-| Way | Verdict |
-| --- | --- |
-| Trace every open instance whole, and leave its libc alone | One mechanism, but each call of every open worker would pay the price below, and no owner could attach a debugger. Runners need the replaced functions in any case. |
-| A seccomp filter that stops only some calls | `read` and `write` are most calls, and must stop. A program that is let go would get `ENOSYS` from them. |
-| A thread of the instance as the tracer | The model's own `wait` would get the stops. |
-| **Trace programs, and instances whose libraries call the kernel** | Taken. |
-
-Of 479 system libraries, 132 hold the two bytes of `syscall` in their code. With a call's number before them, 8 do, and all are known to make their own calls. So that is the test.
-
-A process has one tracer. So ours lets go of one that asks to be traced, that another attaches to, or that opens its own `status` in `/proc`, where a licence check looks for a debugger.
-Without that, a program built with AddressSanitizer fails as it ends. On a machine that forbids `ptrace`, programs run unwatched, as refusing them would stop all its open models (compare bug 2451).
-
-An interrupted wait is given the kernel's own code for "restart unless a handler runs". It starts its time anew, but an `epoll_wait` ends at the first interruption after its time.
-
-**Cost.** One measurement each, in a virtual machine with a load of 60 on 32 cores. A call of `dd bs=1` took 0.5 µs untraced, 25 µs with the tracer on the same core, and 140 µs with three cores to choose from.
-`system("/bin/true")` took 2 to 3 ms, and takes 5 to 13 ms. Computing costs nothing more.

@@ -5,6 +5,6 @@
 **Cause.** Nothing saw what the kernel answered a model. The same held for descriptors, memory and I/O errors, and for open models and their programs.
 
 **Fix.** [Such an answer ends the copy](../hosts-trouble.md), which has the options and the cost. The guard's own errors of this kind used to make a model open, or to count as a kill; they now count as the host's.
-For programs and Windows models, see [2141](2141-calls-without-libc-are-not-watched.md).
+Programs and Windows models are not covered: see [2141](2141-calls-without-libc-are-not-watched.md).
 
 **Tests.** `tests/fmi/runner/test_trouble.py`, `tests/host/sandbox/test_trouble_fleet.py`. No test has a disk that gives a true `EIO`.

@@ -1,17 +1,36 @@
-# 2141: A host's trouble can reach a model's programs, a Windows model, or a call that passes libc by (fixed in part)
+# 2141: A host's trouble can reach a model's programs, a Windows model, or a call that passes libc by (open)
 
 **How it shows.** An open model writes a file by its own `syscall` instruction, while the disk is full for a moment. It goes on with a wrong value. Found while fixing 2011.
 
 **Cause.** [The watch](../hosts-trouble.md) lies in libc's functions, on x86-64. Go, static and 32-bit programs and the dynamic loader have calls of their own. Nor is a refused thread or process seen, as under a limit on their number.
 Since [2450](2450-the-preload-broke-programs.md), no program that a model starts is watched, with libc or without, and nor is Wine. They fare as in 7361b0ec, but for the look at the disk below.
 
-**Fix.** [A tracer](../hosts-trouble.md#programs) watches every program that an instance starts, Wine among them, and the instance itself if its libraries make their own system calls. That entry has the cost.
+**What holds meanwhile.** An open model's rows do not leave while its disk is full. Otherwise the second computation differs, unless it meets the same trouble in the same step.
 
-**Open.** These still reach a model. The second computation then differs, unless it meets the same trouble in the same step.
+**Tests.** Those marked `MISSED` in `test_trouble_fleet.py` are expected to fail. Any further attempt must pass `test_a_program_does_as_it_would_elsewhere`.
 
-- A refused thread or process, and a program that the kernel kills for want of memory. A tracer is not told who has sent a SIGKILL.
-- Trouble in a program that has been let go, as it looks for a debugger or brings one, or on a machine that forbids `ptrace`.
-- In an untraced instance, the dynamic loader's calls, and those of code that is not in the FMU's libraries.
+## A tracer, which we took out again
 
-**Tests.** In `test_trouble_fleet.py`: `test_nor_does_one_that_is_full_only_during_a_program_or_a_call_without_libc`, the two after it, and `test_a_program_does_as_it_would_untraced`.
-`test_nor_does_a_program_that_looks_for_a_debugger` is expected to fail. No test machine had Yama.
+Commit 4e0540d4 has it. Each instance that could start a program got a small process of 318 lines of C. libc's `execve` asked it to attach, through a shared page, as a child may have closed every descriptor by then.
+It followed all descendants with `PTRACE_SYSCALL`, and judged their calls and SIGBUS by the rules of `trouble.c`. It also traced an instance whose libraries held a `syscall` instruction after a call's number: 8 of 479 system libraries do.
+It let go of a process that asked to be traced or read its own `status`, as leak checkers and licence checks do.
+
+It caught a full disk for a shell, a mapping, a 32-bit program, a bare `syscall` and a Windows model. Within the hour, a tester showed these, all with no fault at all:
+
+| Bug | What a sound model got |
+| --- | --- |
+| [2800](2800-the-tracer-cut-calls-short.md) | Short writes and receives, and a finished run with wrong rows. |
+| [2801](2801-the-tracer-restarted-timeouts.md) | Timeouts that began anew, with the same result. |
+| [2805](2805-the-tracer-made-a-sound-model-hang.md) | A run of 8 s failed as hung. |
+| [2807](2807-a-programs-own-sigbus-was-called-a-full-disk.md) | A stall for a disk that was not full. |
+
+Our wrong guess was that a tracer which changes no register changes nothing. But the kernel drops an ignored signal only if its target is not traced; see BUGS in ptrace(2).
+So each child that ends wakes its parent's call, and the tracer would have to finish every blocking call of Linux as the kernel would have. Both computations agree on such rows, so nothing catches them. The old bug needs a fault, and nearly always fails its run.
+
+It was slow too. In one measurement each, at a load of 60 on 32 cores, a call of `dd bs=1` went from 0.5 µs to between 25 and 140 µs, and `system("/bin/true")` from 2 or 3 ms to between 5 and 13 ms.
+
+| Variant | Why not |
+| --- | --- |
+| A seccomp filter that stops only some calls | The program is still traced, so ignored signals still wake it. `read` and `write` are most calls, and must stop. |
+| Trace every open instance, and leave its libc alone | The same faults, for more models. |
+| A thread of the instance as the tracer | The model's own `wait` would get the stops. |

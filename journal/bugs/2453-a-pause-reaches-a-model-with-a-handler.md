@@ -5,7 +5,7 @@
 **Cause.** `handles_signals` in `trouble.c` passes `EINTR` on if a handler exists, as the model may be waiting for it.
 
 **Fix.** `sigaction` gives the kernel a handler of ours, which counts for its thread and calls the model's. `EINTR` is passed on only if the count has grown during the call. The model reads its own handler back.
-A handler that was set without libc cannot be counted, so the old rule holds while there is one. Such a model is usually traced, and there the kernel itself tells the two cases apart.
+A handler that was set without libc cannot be counted, so the old rule holds while there is one.
 
 **Cost.** One more function call for each handled signal.
 

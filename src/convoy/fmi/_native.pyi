@@ -50,9 +50,6 @@ def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -
     The second counts only for the definitions of a library that also defines `malloc`.
     """
 
-def trace_trouble(shared_fd: int, itself: bool, /) -> None:
-    """See sandbox/trouble.py. Raises OSError."""
-
 def watch_trouble() -> None:
     """See sandbox/trouble.py. Raises OSError."""
 

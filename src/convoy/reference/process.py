@@ -5,6 +5,7 @@ to its process reaches the next scenario or the writers.
 """
 
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -141,7 +142,7 @@ def _attempt(
         if code := trouble.error_of(status):
             raise ConvoyError(f"{plan.name}: this machine failed a call of a model: {os.strerror(code)}")
         if status or row_bytes:
-            how = trouble.name_of(status) if status < 0 else f"exit status {status}"
+            how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
             deed = f"hung for {hang_timeout_s:g} s" if watch.hung else f"ended its process ({how})"
             if call := watch.call():
                 search = _last_attempt(scratch)

@@ -146,6 +146,13 @@ def test_an_error_that_a_sound_host_gives_too_is_an_answer(model, contained, tru
     assert take(contained(model(step=f"y = {truth};")), [0]) == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=Died, reason="bug 2452: a model's leak counts as its host's trouble")
+def test_so_is_the_end_of_the_descriptors_that_a_model_leaks(model, contained):
+    group = contained(model(step='open(resource("a"), 0); y++;', files=FILES))
+    resource.prlimit(group.pid, resource.RLIMIT_NOFILE, (64, 64))
+    assert take(group, [0] * 100)[-1] == 100
+
+
 def test_an_error_of_the_guards_own_is_neither_an_answer_nor_the_models_fault(model, contained, monkeypatch):
     group, real = contained(model(step='y = !access("/etc/passwd", R_OK);')), os.stat
 
@@ -196,3 +203,9 @@ def test_statx_works_through_libc_and_makes_a_model_open_otherwise(model, contai
     assert take(group, [0, 1]) == [3, 3]
     with pytest.raises(guard.Uncontained, match="statx"):
         take(group, [2])
+
+
+def test_statx_needs_no_path_for_an_open_file(model, contained):  # bug 2803
+    step = """long facts[32] = {0};
+        y = statx(open(resource("a"), 0), 0L, u ? 0x1000 : 0, 512, facts) ? -errno : facts[5];"""
+    assert take(contained(model(step=step, files={"resources/a": "123"})), [0, 1]) == [-errno.EFAULT, 3]

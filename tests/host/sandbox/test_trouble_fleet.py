@@ -29,13 +29,12 @@ static int stored(void) {
 static struct rlimit before;
 #define limit(kind) getrlimit(kind, &before); ONCE setrlimit(kind, &(struct rlimit){1, before.rlim_max})
 """
-# It looks for a tracer, so nothing watches it.
+# It has no libc, so nothing watches it.
 FILLER = """
 long raw(long n, long a, long b, long c) {
     asm volatile("syscall" : "+a"(n) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory"); return n; }
 char zeros[1 << 20];
 void run(long *stack) {
-    raw(2, (long)"/proc/self/status", 0, 0);
     for (long i = 0, fd = raw(85, stack[2], 0600, 0); i < 65; i++) raw(1, fd, zeros, sizeof zeros);
     raw(60, 0, 0, 0); }
 asm(".globl _start; _start: mov %rsp,%rdi; call run");
@@ -52,12 +51,13 @@ STEPS = {
     ": _exit(0);"
     "int fd = epoll_create(1); R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);",
 }
-TRACED = {
+UNWATCHED = {
     "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
     "call": """fill(); long call = 1, fd = creat("DISK/x", 0600);
         asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
         close(fd); R[2] += stored();""",
 }
+MISSED = pytest.mark.xfail(strict=True, reason="bug 2141: programs, and calls without libc, are not watched")
 
 
 @pytest.fixture
@@ -107,39 +107,13 @@ def test_nor_does_a_disk_that_is_full_for_a_program_without_libc(lab, filler):
 
 
 @pytest.mark.own_mounts
-@pytest.mark.parametrize("step", TRACED.values(), ids=list(TRACED))
+@MISSED
+@pytest.mark.parametrize("step", UNWATCHED.values(), ids=list(UNWATCHED))
 def test_nor_does_one_that_is_full_only_during_a_program_or_a_call_without_libc(lab, filler, step):
     (disk := lab.folder / "disk").mkdir()
     build(lab, filler, "m", EMPTIES + step, small_disk(disk))
     lab.up(more="defaults.seats = 1")
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
-
-
-@pytest.mark.own_mounts
-@pytest.mark.xfail(strict=True, reason="bug 2141: such a program is not traced")
-def test_nor_does_a_program_that_looks_for_a_debugger(lab, filler):
-    (disk := lab.folder / "disk").mkdir()
-    step = 'fill(), system("read x < /proc/self/status; echo 1 > DISK/x"); R[2] += stored();'
-    build(lab, filler, "m", step, small_disk(disk))
-    lab.write("trigger", "")
-    file = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
-    options = "--models", "models", "--shared-path", lab.folder, "--once", "-o", "out.csv"
-    assert "No space left" in lab.convoy("reference", file, *options).stderr
-
-
-PROGRAMS = {
-    "mapping": (
-        """int main() { int fd = open("DISK/x", 0102, 0600); ftruncate(fd, 1);
-            char *mmap(); *mmap(0L, 1L, 3, 1, fd, 0L) = '1'; }""",
-        [],
-    ),
-    "32 bits": (
-        """int raw(int n, int a, int b, int c) {
-            asm volatile("int $0x80" : "+a"(n) : "b"(a), "c"(b), "d"(c)); return n; }
-        void _start() { raw(4, raw(8, (int)"DISK/x", 0600, 0), (int)"1", 1); raw(1, 0, 0, 0); }""",
-        ["-m32", "-static", "-nostdlib"],
-    ),
-}
 
 
 def program(lab, code, flags=()):
@@ -153,10 +127,12 @@ def program(lab, code, flags=()):
 
 
 @pytest.mark.own_mounts
-@pytest.mark.parametrize(("code", "flags"), PROGRAMS.values(), ids=list(PROGRAMS))
-def test_nor_does_it_matter_how_a_program_writes(lab, filler, code, flags):  # bugs 2141, 2456
+@MISSED
+def test_nor_does_one_that_a_program_meets_in_a_mapping(lab, filler):  # bug 2456
     (disk := lab.folder / "disk").mkdir()
-    writer = program(lab, code.replace("DISK", str(disk)), flags)
+    code = f"""int main() {{ int fd = open("{disk}/x", 0102, 0600); ftruncate(fd, 1);
+        char *mmap(); *mmap(0L, 1L, 3, 1, fd, 0L) = '1'; }}"""
+    writer = program(lab, code)
     build(lab, filler, "m", f'{EMPTIES} fill(), system("{writer}"); R[2] += stored();', small_disk(disk))
     lab.up(more="defaults.seats = 1")
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
@@ -164,7 +140,8 @@ def test_nor_does_it_matter_how_a_program_writes(lab, filler, code, flags):  # b
 
 @pytest.mark.own_mounts
 @windows.needs_wine
-def test_nor_does_a_windows_model_learn_of_it(lab):  # bug 2141
+@MISSED
+def test_nor_does_a_windows_model_learn_of_it(lab):
     (disk := lab.folder / "disk").mkdir()
     step = f"""remove("Z:{small_disk(disk)}/x"); FILE *f = fopen("Z:{disk}/x", "wb");
         if (t == 5 && !remove("Z:{lab.folder}/trigger")) fwrite(calloc(65, 1 << 20), 65, 1 << 20, f);
@@ -175,21 +152,37 @@ def test_nor_does_a_windows_model_learn_of_it(lab):  # bug 2141
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
 
 
-WAITS = """#include <signal.h>
-#include <unistd.h>
+# An unrelated child ends once the program sleeps in its call. The last bytes come only after that.
+RECEIVES = """#include <sys/socket.h>
 int main() {
-    int me = getpid(), other; char event[16];
-    if (!(other = fork())) for (;;) kill(me, SIGSTOP), usleep(2000), kill(me, SIGCONT), usleep(2000);
-    return epoll_wait(epoll_create(1), event, 1, 50) || kill(other, SIGUSR1);
-}""".replace("for (;;)", "for (;; sigsetmask(0), sigsetmask(-1))")
+    int s[2], ended[2]; char bytes[8], sleeps[99], self[16] = {0};
+    socketpair(AF_UNIX, SOCK_STREAM, 0, s), pipe(ended), write(s[1], bytes, 4L);
+    readlink("/proc/self", self, 15L);
+    sprintf(sleeps, "until grep -q ') S' /proc/%d/stat; do :; done", atoi(self));
+    if (!fork()) system(sleeps), _exit(0);
+    close(ended[1]);
+    if (!fork()) read(ended[0], bytes, 1L), usleep(50000), write(s[1], bytes, 4L), _exit(0);
+    return recv(s[0], bytes, 8, MSG_WAITALL) != 8;
+}"""
+# Ignored signals keep coming until the wait has timed out.
+TIMES_OUT = """#include <signal.h>
+#include <sys/socket.h>
+int main() {
+    int s[2], me = getpid(), other;
+    socketpair(AF_UNIX, SOCK_STREAM, 0, s), setsockopt(s[0], SOL_SOCKET, SO_RCVTIMEO, (long[]){0, 99999}, 16);
+    if (!(other = fork()))
+        for (int i = 0;; i++) i < 9999 ? kill(me, SIGURG), usleep(999) : _exit(write(s[1], "", 1L));
+    return (recv(s[0], &me, 1, 0) != -1) | kill(other, SIGKILL);
+}"""
 UNDISTURBED = {
-    "a paused wait": (WAITS, []),
+    "a whole receive": (RECEIVES, []),  # bug 2800
+    "a timeout": (TIMES_OUT, []),  # bug 2801
     "a leak checker": ("int main() {}", ["-fsanitize=address"]),
     "a check for debuggers": ("int main() { return ptrace(0, 0, 0L, 0L); }", []),
     "another": ('int main() { return !!system("grep -q TracerPid:.0 /proc/self/status"); }', []),
-    "a mapping past its file": (
+    "a mapping past its file": (  # bug 2807
         """int main() { void _exit(); signal(7, _exit); char *mmap(); int status;
-            if (!fork()) return *mmap(0L, 1L, 1, 1, open("empty", 0102, 0600), 0L);
+            if (!fork()) return *mmap(0L, 1L, 1, 1, memfd_create("empty", 0), 0L);
             return wait(&status), status != 7 << 8; }""",
         [],
     ),
@@ -197,15 +190,19 @@ UNDISTURBED = {
 
 
 @pytest.mark.parametrize(("code", "flags"), UNDISTURBED.values(), ids=list(UNDISTURBED))
-def test_a_program_does_as_it_would_untraced(lab, filler, code, flags):
+def test_a_program_does_as_it_would_elsewhere(lab, filler, code, flags):
     build(lab, filler, "m", f'R[2] += !system("{program(lab, code, flags)}");', ".")
     assert rows_with_trouble(lab, "m")[0] == list(range(10))
 
 
-def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler):
-    step = """void *before = signal(SIGALRM, (void *)getpid); int fd = epoll_create(1); ualarm(999, 999);
-        int was_interrupted = epoll_wait(fd, &(struct epoll_event){0}, 1, -1) < 0; ualarm(0, 0), close(fd);
-        R[2] += was_interrupted && signal(SIGALRM, before) == (void *)getpid;"""
+@pytest.mark.parametrize("name", ["SIGALRM", "SIGCONT"])  # bug 2808
+def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler, name):
+    step = f"""void *before = signal({name}, (void *)getpid);
+        int me = getpid(), fd = epoll_create(1), other = fork();
+        while (!other) access("done", 0) ? kill(me, {name}), usleep(999) : _exit(0);
+        int was_interrupted = epoll_wait(fd, &(struct epoll_event){{0}}, 1, -1) < 0;
+        close(creat("done", 0600)), waitpid(other, 0L, 0), unlink("done"), close(fd);
+        R[2] += was_interrupted && signal({name}, before) == (void *)getpid;"""
     build(lab, filler, "m", step, ".")
     assert rows_with_trouble(lab, "m")[0] == list(range(10))
 
@@ -238,15 +235,13 @@ def test_the_watch_changes_nothing_on_a_sound_host(lab, step):  # bugs 2450, 245
 
 
 @pytest.mark.parametrize("images", ["true", "false"])
-def test_a_model_that_leaks_all_its_descriptors_fails_its_run(lab, images):  # bug 2452
+def test_a_run_waits_for_a_higher_limit_on_open_files_and_says_so(lab, images):  # bugs 2452, 2806
     lab.fmu("m", [Y, GAIN], step='if (R[3] > 1) R[2] += open("/dev/null", 0) >= 0;')
     lab.prefix = ["prlimit", "--nofile=1024"]
     lab.up(more=f"defaults.images = {images}")
-    file = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=2000)
-    status = lab.wait(lab.submit(file))
-    assert status["state"] == "failed" and 900 < status["saved_step"] < 1024
-    done = lab.convoy("reference", file, "--models", "models", "-o", "out.csv")
-    assert done.returncode and "too many open files" in done.stderr
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=1100))
+    status = lab.wait(run, lambda now: now["state"] == "stalled" and "no progress" in str(now))
+    assert status["state"] == "stalled"
 
 
 def test_a_machine_that_forbids_writable_code_refuses_models_and_says_why(lab):  # bug 2451

@@ -1,7 +1,7 @@
 /* Takes the place of the functions by which libc asks the kernel for files, descriptors and memory, so that trouble.c
  * sees their answers. Each begins with a jump here: stdio and malloc call them directly, and would pass by a mere symbol.
  *
- * It is in every runner and open worker. The programs that an open model starts have sandbox/tracer.c.
+ * It is in every runner and open worker, but not in the programs that an open model starts.
  */
 #define _GNU_SOURCE
 #include "trouble.h"
@@ -55,8 +55,9 @@ static long list_folder(long fd, long entries, long room) {
 
 /* It tells what `fstatat` does, as a file system with no further facts would. An image keeps only those. */
 static long stat_as_statx(long folder, long path, int flags, struct statx *to) {
+    if (!path && !(flags & AT_EMPTY_PATH)) return -EFAULT; /* so Rust asks if there is such a call */
     struct stat s;
-    long result = trouble_call(SYS_newfstatat, folder, path, (long)&s, flags & ~AT_STATX_SYNC_TYPE, 0, 0);
+    long result = trouble_call(SYS_newfstatat, folder, path ?: (long)"", (long)&s, flags & ~AT_STATX_SYNC_TYPE, 0, 0);
     if (result || !to) return result ?: -EFAULT;
 #define TIME(t) {t.tv_sec, t.tv_nsec}
     *to = (struct statx){STATX_BASIC_STATS, s.st_blksize, .stx_nlink = s.st_nlink, s.st_uid, s.st_gid, s.st_mode,
@@ -67,7 +68,7 @@ static long stat_as_statx(long folder, long path, int flags, struct statx *to) {
 
 static long call(long number, long a, long b, long c, long d, long e, long f) {
     if (f != OWN_CALL_MARK) switch (number) {
-        case SYS_statx: return with_errno(b ? stat_as_statx(a, b, c, (void *)e) : -EFAULT); /* so Rust asks if there is one */
+        case SYS_statx: return with_errno(stat_as_statx(a, b, c, (void *)e));
         case SYS_getdents64: return with_errno(list_folder(a, b, c));
         case SYS_open: case SYS_openat: case SYS_creat: f = THROUGH_LIBC; break;
         case SYS_rt_sigaction:
@@ -190,7 +191,6 @@ static void find_restorer(void) {
 #define OTHER_CALLS(X) X(getenv) X(sigaction) X(syscall)
 #else
 #define MORE_CALLS(X)                                                                                                    \
-    X(execve, call, execve, a, b, c) X(execveat, call, execveat, a, b, c, d, e)                                         \
     X(dup, call, dup, a) X(pipe, call, pipe2, a) X(pipe2, call, pipe2, a, b) X(eventfd, call, eventfd2, a, b)           \
     X(memfd_create, call, memfd_create, a, b) X(epoll_create, call, epoll_create, a) X(epoll_create1, call, epoll_create1, a) \
     X(socket, call, socket, a, b, c) X(socketpair, call, socketpair, a, b, c, d) X(shmget, call, shmget, a, b, c)       \

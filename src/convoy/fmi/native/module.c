@@ -4,8 +4,6 @@
 #include "trouble.h"
 
 #include <sys/mman.h>
-
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -114,17 +112,8 @@ static PyObject *watch_trouble(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *trace_trouble(PyObject *module, PyObject *arguments) {
-    int fd, itself;
-    if (!PyArg_ParseTuple(arguments, "ip", &fd, &itself)) return NULL;
-    Tracing *shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
-    if (shared == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
-    trouble_trace(shared, itself);
-    Py_RETURN_NONE;
-}
-
 static PyMethodDef FUNCTIONS[] = {
-    METHOD("watch_trouble", watch_trouble, METH_NOARGS), METHOD("trace_trouble", trace_trouble, METH_VARARGS),
+    METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("grow_stack", grow_stack, METH_NOARGS),
     METHOD("count_loads", count_loads, METH_NOARGS),

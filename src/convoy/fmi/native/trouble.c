@@ -8,7 +8,6 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <linux/magic.h>
 #include <pthread.h>
 #include <signal.h>
@@ -16,7 +15,6 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/param.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
@@ -35,11 +33,10 @@ void trouble_excuse(bool is_excused) { first_is_excused = is_excused; }
 
 #ifdef __x86_64__
 
-/* These are in trouble.py too. Each error has a signal, by which the instance ends. */
+/* These three are in trouble.py too. Each error has a signal, by which the instance ends. */
 static const int ERRORS[] = {ENOSPC, EDQUOT, EIO, EROFS, ESTALE, EUCLEAN, EFBIG, EMFILE, ENFILE, ENOMEM};
-enum { FIRST_SIGNAL = 48, LEAK_SIGNAL = 47 };
-
-enum { SIGNAL_SET_BYTES = 8, AMPLE_FILES = 1024 };
+enum { FIRST_SIGNAL = 48, LOG_FLAGS = O_WRONLY | O_APPEND | O_NOATIME };
+enum { MOST_BYTES_AT_ONCE = 0x7ffff000, SIGNAL_SET_BYTES = 8 }; /* see write(2) */
 static const unsigned long ADDRESSES_END = (1UL << 47) - 4096;
 static const long NS_PER_S = 1000000000, NS_PER_MS = 1000000;
 
@@ -56,7 +53,7 @@ static _Noreturn void end_instance(int signal) {
 }
 
 /* A device, a terminal or a file of the kernel's gives such errors on a sound host too. */
-bool trouble_is_on_a_disk(int fd) {
+static bool is_on_a_disk(int fd) {
     struct stat file;
     struct statfs system;
     bool is_plain = OURS(SYS_fstat, fd, &file) || S_ISREG(file.st_mode) || S_ISDIR(file.st_mode);
@@ -73,14 +70,14 @@ static bool could_be_granted(unsigned long address, unsigned long size) {
     return fits && address <= ADDRESSES_END - size;
 }
 
-static rlim_t limit_of(int resource) {
+static bool limits_file_sizes(void) {
     struct rlimit limit;
-    return OURS(SYS_getrlimit, resource, &limit) ? 0 : limit.rlim_cur;
+    return OURS(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur != RLIM_INFINITY;
 }
 
 /* Of one of ERRORS. */
 static bool is_the_hosts(int error, long number, const long argument[]) {
-    if (error == EFBIG) return limit_of(RLIMIT_FSIZE) != RLIM_INFINITY;
+    if (error == EFBIG) return limits_file_sizes();
     switch (number) {
     case SYS_mmap:
         if (argument[2] == PROT_NONE && argument[3] & MAP_NORESERVE) return false; /* malloc does without a thread's arena */
@@ -92,41 +89,14 @@ static bool is_the_hosts(int error, long number, const long argument[]) {
     case SYS_ptrace: case SYS_ioctl: return false;
     case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2:
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2:
-        return error == ENOMEM || trouble_is_on_a_disk(argument[0]);
+        return error == ENOMEM || is_on_a_disk(argument[0]);
     }
     return error != EROFS || !instance; /* to a confined instance, the host's files are read-only */
 }
 
-int trouble_signal(long result, long number, const long argument[]) {
-    if (result == -EMFILE && limit_of(RLIMIT_NOFILE) >= AMPLE_FILES) return LEAK_SIGNAL; /* no wait would help */
-    for (size_t i = 0; i < sizeof ERRORS / sizeof *ERRORS; i++)
-        if (result == -ERRORS[i] && is_the_hosts(ERRORS[i], number, argument)) return FIRST_SIGNAL + i;
-    return 0;
-}
-
 static void judge(long result, long number, const long argument[]) {
-    int signal = trouble_signal(result, number, argument);
-    if (signal) end_instance(signal);
-}
-
-static Tracing *tracing;
-
-static void await_tracer(void) {
-    pid_t thread = OURS(SYS_gettid);
-    OURS(SYS_prctl, PR_SET_PTRACER, tracing->tracer); /* for Yama */
-    for (bool has_asked = false;;) {
-        has_asked = has_asked || atomic_compare_exchange_strong(&tracing->asking, &(pid_t){0}, thread);
-        pid_t asking = tracing->asking, tracer = tracing->tracer;
-        if (has_asked && asking != thread) return;
-        if (tracer & FUTEX_OWNER_DIED) end_instance(SIGKILL);
-        if (OURS(SYS_kill, tracer, SIGURG)) return; /* it has become another user */
-        if (asking) OURS(SYS_futex, &tracing->asking, FUTEX_WAIT, asking, &(struct timespec){1});
-    }
-}
-
-void trouble_trace(Tracing *shared, bool itself) {
-    tracing = shared;
-    if (itself) await_tracer();
+    for (size_t i = 0; i < sizeof ERRORS / sizeof *ERRORS; i++)
+        if (result == -ERRORS[i] && is_the_hosts(ERRORS[i], number, argument)) end_instance(FIRST_SIGNAL + i);
 }
 
 /* A disk that fills takes a part, and gives no error. What is printed may be lost, as no model can read it back. */
@@ -138,13 +108,13 @@ static long finish_write(long result, long number, const long argument[]) {
     if (result >= MIN(size, MOST_BYTES_AT_ONCE)) return result;
     bool is_printed = (int)argument[0] == 1 || (int)argument[0] == 2;
     if (is_printed && (OURS(SYS_fcntl, argument[0], F_GETFL) & LOG_FLAGS) == LOG_FLAGS) return size;
-    return result < 0 || !trouble_is_on_a_disk(argument[0]) ? result : -ENOSPC;
+    return result < 0 || !is_on_a_disk(argument[0]) ? result : -ENOSPC;
 }
 
 /* A read that meets a bad block gives what came before it, as if the file ended there. */
 static void judge_next_byte(const long argument[], long position) {
     char byte;
-    if (position >= 0 && trouble_is_on_a_disk(argument[0])) judge(OURS(SYS_pread64, argument[0], &byte, 1, position), SYS_pread64, argument);
+    if (position >= 0 && is_on_a_disk(argument[0])) judge(OURS(SYS_pread64, argument[0], &byte, 1, position), SYS_pread64, argument);
 }
 
 bool trouble_can_interrupt(int signal) {
@@ -164,7 +134,7 @@ static atomic_uint *handled(void) {
 }
 
 void trouble_handle(int signal, void *facts, void *context) {
-    *handled() += signal != SIGCONT;
+    ++*handled();
     trouble_handlers[signal](signal, facts, context);
 }
 
@@ -179,7 +149,7 @@ static bool may_have_handled_unseen(void) {
     return false;
 }
 
-long trouble_now_ns(void) {
+static long now_ns(void) {
     struct timespec now;
     OURS(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
     return now.tv_sec * NS_PER_S + now.tv_nsec;
@@ -189,12 +159,12 @@ long trouble_now_ns(void) {
 static long call_to_its_end(long number, long argument[]) {
     bool has_ms = (number == SYS_epoll_wait || number == SYS_epoll_pwait) && (int)argument[3] > 0;
     long *span = number == SYS_rt_sigtimedwait && argument[2] ? argument + 2 : number == SYS_semtimedop && argument[3] ? argument + 3 : NULL;
-    long began_ns = has_ms || span ? trouble_now_ns() : 0, given = span ? *span : (int)argument[3];
+    long began_ns = has_ms || span ? now_ns() : 0, given = span ? *span : (int)argument[3];
     unsigned handled_before = *handled();
     for (struct timespec left;;) {
         long result = kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], argument[5]);
         if (result != -EINTR || number == SYS_close || *handled() != handled_before || may_have_handled_unseen()) return result;
-        long waited_ns = began_ns ? trouble_now_ns() - began_ns : 0;
+        long waited_ns = began_ns ? now_ns() - began_ns : 0;
         if (has_ms) argument[3] = MAX(0, given - waited_ns / NS_PER_MS);
         if (span) {
             const struct timespec *whole = (void *)given;
@@ -206,7 +176,6 @@ static long call_to_its_end(long number, long argument[]) {
 }
 
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
-    if (tracing && (number == SYS_execve || number == SYS_execveat)) await_tracer();
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
@@ -222,7 +191,7 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
         break;
     case SYS_sendfile: case SYS_copy_file_range: { /* only going on tells the source's end from a full disk */
         long *size = argument + (number == SYS_sendfile ? 3 : 4), more = result;
-        while (more > 0 && result < MOST_BYTES_AT_ONCE && (*size -= more) && trouble_is_on_a_disk(a)) {
+        while (more > 0 && result < MOST_BYTES_AT_ONCE && (*size -= more) && is_on_a_disk(a)) {
             judge(more = call_to_its_end(number, argument), number, argument);
             result += MAX(more, 0);
         }
@@ -232,6 +201,4 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     return result;
 }
 
-#else
-void trouble_trace(Tracing *shared, bool itself) {}
 #endif

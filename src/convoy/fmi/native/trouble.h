@@ -2,18 +2,8 @@
 #ifndef CONVOY_TROUBLE_H
 #define CONVOY_TROUBLE_H
 
-#include <fcntl.h>
 #include <stdbool.h>
 #include <sys/types.h>
-
-enum { LOG_FLAGS = O_WRONLY | O_APPEND | O_NOATIME }; /* in trouble.py too */
-enum { MOST_BYTES_AT_ONCE = 0x7ffff000 };             /* see write(2) */
-
-/* The memory that an instance and its forks share with sandbox/tracer.c. */
-typedef struct {
-    _Atomic pid_t tracer; /* with FUTEX_OWNER_DIED once it has ended */
-    _Atomic pid_t asking; /* a thread that waits to be traced */
-} Tracing;
 
 /* libc_calls.c. For good, while no other thread is at work. `instance` is the process to end; in a runner it is 0.
  * False if libc cannot be changed, with errno set. */
@@ -23,10 +13,6 @@ bool trouble_watch(pid_t instance);
 void trouble_begin(pid_t instance);
 void trouble_excuse(bool is_excused); /* the thread that began the watch, while it runs no model */
 long trouble_call(long number, long a, long b, long c, long d, long e, long f); /* gives an error as the kernel does */
-int trouble_signal(long result, long number, const long argument[]); /* by which that result ends an instance; or 0 */
-bool trouble_is_on_a_disk(int fd);
-long trouble_now_ns(void);
-void trouble_trace(Tracing *shared, bool itself); /* the programs that this process starts, and perhaps `itself` */
 
 /* Only a handler that has run may interrupt a call. The kernel gets `trouble_handle` in place of each of these. */
 typedef void (*Handler)(int signal, void *facts, void *context);

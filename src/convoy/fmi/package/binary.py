@@ -71,10 +71,6 @@ def _inspect(folder: Path, path: Path) -> Binary:
         allocators=tuple(
             str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)
         ),
-        calls_kernel=any(
-            library_copies.is_own_library(each) and _runs_here(each) and elf.calls_kernel(each.read_bytes())
-            for each in path.parent.rglob("*.so*")
-        ),
     )
 
 

@@ -21,10 +21,6 @@ _X86_64, _AARCH64 = 62, 183
 _THREAD_OFFSET = {_X86_64: 18, _AARCH64: 1030}  # R_X86_64_TPOFF64 and R_AARCH64_TLS_TPREL
 # `syscall` or `int 0x80`, and `svc 0`. No sensible instruction begins with 00 00 or ff ff, so what comes
 # before those is the low half of a nearby address.
-# A call's number but futex's, or a variable, goes to eax. What follows `syscall` is no end of an offset.
-_LIKELY_SYSTEM_CALL = re.compile(
-    rb"(?s)(\xb8[^\xca][\0\x01]\0\0|\x48\x8b\x45).{0,40}?\x0f\x05(?!\0|.[\0\xff])"
-)
 _SYSTEM_CALL = {
     _X86_64: re.compile(rb"(\x0f\x05|\xcd\x80)(?!\x00\x00|\xff\xff)"),
     _AARCH64: re.compile(rb"\x01\x00\x00\xd4"),
@@ -114,11 +110,6 @@ def _relocations(elf: bytes) -> Iterator[tuple[int, ...]]:
 def may_call_kernel(elf: bytes) -> bool:
     """Whether its code holds the bytes of a system call, though they may be part of another instruction."""
     return code_has(elf, _SYSTEM_CALL[machine(elf) or 0])
-
-
-def calls_kernel(elf: bytes) -> bool:
-    """Whether it very likely does, on x86-64."""
-    return may_call_kernel(elf) and code_has(elf, _LIKELY_SYSTEM_CALL)
 
 
 def code_has(elf: bytes, pattern: re.Pattern[bytes]) -> bool:

@@ -17,7 +17,6 @@ class Binary(Struct, frozen=True, omit_defaults=True):
     prefix: str = ""  # of its functions' names, which a library built from sources may have
     has_unique_symbols: bool = False  # of C++, which the loader merges across libraries
     allocators: tuple[str, ...] = ()  # those of its libraries that define malloc
-    calls_kernel: bool = False  # one of its libraries does, without libc
 
     @property
     def is_for_windows(self) -> bool:

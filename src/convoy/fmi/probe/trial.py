@@ -98,7 +98,7 @@ def main() -> None:
         work_dir = folder if task.model.is_contained else _confine(folder, task.model)
         isolate.dedicate_process()
         if not task.model.is_contained:
-            trouble.watch(task.model)
+            trouble.watch()
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         if isinstance(error, Died) and trouble.error_of(error.exit_code):

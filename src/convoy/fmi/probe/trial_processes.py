@@ -120,7 +120,9 @@ class _Child:
             raise Refused(self._last_words())
         if self.hung:
             return f"it hung for {timeout_s:g} s"
-        return f"it crashed ({trouble.name_of(status)})" if status < 0 else f"it exited with status {status}"
+        return (
+            f"it crashed ({signal.strsignal(-status)})" if status < 0 else f"it exited with status {status}"
+        )
 
     def _last_words(self) -> str:
         self._errors.seek(max(self._errors.seek(0, os.SEEK_END) - _LINE_BYTES, 0))

@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from convoy.fmi.runner.process import memory_file
-from convoy.fmi.sandbox import trouble
 
 _LAYOUT = struct.Struct("<qqq")
 _DISK_FULL_AT = _LAYOUT.size + 8  # after the signature
@@ -96,8 +95,7 @@ def is_stopped(fd: int) -> bool:
 
 def is_process_stopped(pid: int) -> bool:
     """By a signal or a debugger."""
-    state = _state(pid)
-    return state == b"T" or (state == b"t" and not trouble.is_traced(pid))
+    return _state(pid) in (b"T", b"t")
 
 
 def _state(pid: int) -> bytes:

@@ -279,7 +279,7 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
                 with progress.noting_full_disk(fds[0]):
                     work_dir = confinement.confine(folder, model)
                 isolate.dedicate_process()
-                trouble.watch(model)
+                trouble.watch()
                 spec, care, index = arguments
                 group = Group(spec, [model], work_dir, fds[0], care, index)
                 result = group.pid

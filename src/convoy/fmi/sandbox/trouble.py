@@ -1,57 +1,30 @@
 """A host's trouble, such as a full disk, ends an instance before its model can take it for an answer.
 
-native/trouble.c and tracer.c see what the kernel answers. See journal/hosts-trouble.md.
+native/trouble.c sees what the kernel answers. See journal/hosts-trouble.md.
 """
 
 import errno
 import mmap
 import os
-import signal
 from contextlib import suppress
-from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 
 from convoy.fmi import _native
-from convoy.fmi.package.model import Model
 
-# These four are in trouble.c too.
+# These three are in trouble.c too.
 ERRORS = (
     errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ESTALE, errno.EUCLEAN, errno.EFBIG,
     errno.EMFILE, errno.ENFILE, errno.ENOMEM,
 )  # fmt: skip
 _FIRST_SIGNAL = 48
-_LEAK_EXIT_CODE = -47  # it has used up an ample limit on open files, which is its model's own doing
 LOG_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_NOATIME  # the last has no effect, and marks the file
 
 _LEAST_FREE_BYTES = 1 << 20  # on a full disk, small files still come and go
-_TRACER = Path(__file__).with_name("_tracer" + EXTENSION_SUFFIXES[0])
-_TRACERS_NAME = b"convoy-tracer"
-_CAN_WATCH = os.uname().machine == "x86_64"
 
 
-def watch(model: Model | None = None) -> None:
-    """Over the models that this process will load, and the programs that this one starts. Raises OSError."""
+def watch() -> None:
+    """Over the models that this process will load, but not the programs that they start. Raises OSError."""
     _native.watch_trouble()
-    if _CAN_WATCH and model and model.own_process:
-        with open(os.memfd_create("convoy-tracing"), "wb") as shared:
-            shared.truncate(mmap.PAGESIZE)
-            _start_tracer(shared.fileno())
-            _native.trace_trouble(shared.fileno(), model.binary.calls_kernel)
-
-
-def _start_tracer(shared_fd: int) -> None:
-    files = [(os.POSIX_SPAWN_DUP2, shared_fd, 0)]
-    pid = os.posix_spawn(_TRACER, [_TRACERS_NAME], {}, file_actions=files, setsigmask=signal.valid_signals())
-    if code := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]):
-        raise OSError(code, "no process could be started to watch its programs")
-
-
-def is_traced(pid: int) -> bool:
-    """Whether the watch stops it for a moment in each call."""
-    with suppress(OSError):
-        tracer = int(Path(f"/proc/{pid}/status").read_bytes().rpartition(b"TracerPid:")[2].split()[0])
-        return Path(f"/proc/{tracer}/cmdline").read_bytes() == _TRACERS_NAME + b"\0"
-    return False
 
 
 def memory_kills() -> int | None:
@@ -64,7 +37,7 @@ def memory_kills() -> int | None:
 def obstacle() -> str | None:
     """Why this machine would refuse the watch, which changes libc's code on x86-64."""
     try:
-        if _CAN_WATCH:
+        if os.uname().machine == "x86_64":
             mmap.mmap(-1, 1, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC).close()
     except PermissionError:
         return (
@@ -81,11 +54,6 @@ def exit_code_of(error_number: int) -> int:
 
 def error_of(exit_code: int | None) -> int | None:
     return next((each for each in ERRORS if exit_code_of(each) == exit_code), None)
-
-
-def name_of(exit_code: int) -> str | None:
-    """Of the signal that has ended a process."""
-    return "it holds too many open files" if exit_code == _LEAK_EXIT_CODE else signal.strsignal(-exit_code)
 
 
 def raise_if_ended_by(exit_code: int) -> None:

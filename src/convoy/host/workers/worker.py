@@ -150,7 +150,7 @@ def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProce
         if models[0].is_contained:
             return processes.contained(message.spec, models, folder, progress_fd, care)
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
-    trouble.watch(models[0])
+    trouble.watch()
     processes.watch_calls(message.spec.units[0].name, models[0], os.getpid())
     group = Group(message.spec, models, work_dir, progress_fd, care)
     processes.under_wine += {group.pid} - {os.getpid()}
