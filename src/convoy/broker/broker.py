@@ -318,7 +318,8 @@ class Broker:
 
     def _archive_trouble(self) -> str:
         of_a_batch = next(iter(self._archivist.troubles.values()), self._intake.trouble)
-        return self.ownership.access.trouble or of_a_batch or self.ownership.access.awaits_claim
+        access = self.ownership.access
+        return self._removal.archive_trouble or access.trouble or of_a_batch or access.awaits_claim
 
     async def _take_stock(self) -> None:
         self._log_count = await self.disk_budget.update()
@@ -448,6 +449,8 @@ class Broker:
                 return await sealing.read_back(self.cluster, question)
             case peer_wire.ReadArchived():
                 return await self.cluster.archive.lend(question)
+            case peer_wire.FindSeal():
+                return await self._removal.find_seal(question)
             case peer_wire.Store():
                 return await self.held.store(question)
             case peer_wire.Propose():

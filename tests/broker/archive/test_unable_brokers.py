@@ -3,10 +3,11 @@
 import pytest
 from sim.archive.world import ArchivingCluster, FakeStore
 from support import toys
-from support.archives import DAY_S, archived, batches
+from support.archives import DAY_S, archived, await_archiving, batches, trouble
 from support.front import OPERATOR, batch_of, ring
-from support.restores import back_up, cut
+from support.restores import back_up, cut, reboot
 
+from convoy.broker.upkeep.ownership import is_settled
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
@@ -61,3 +62,50 @@ def test_no_batch_waits_for_a_broker_that_cannot_archive_it(flaw):  # bug 2582
         spoil_mount(cluster, "b3", flaw)
     seals = cluster["b1"].broker.cluster.directory.seals
     cluster.until(lambda: seals.keys() == {batch_of([run]) for run in runs})
+
+
+def past_a_seal(cluster, is_deleted=False):
+    """Restores the brokers to before a run was archived, but for one's memory of having dropped its log."""
+    runs = cluster.submit([ring()])
+    cluster.run(0.3)
+    backups = back_up(cluster)
+    cluster.finish(runs)
+    await_archiving(cluster)
+    if is_deleted:
+        cluster.demand(rq.Delete(batch_of(runs)))
+        cluster.until(lambda: not any(store.files() for store in cluster.stores))
+    cluster.run(3)  # for the hosts' receipts
+    cluster.restore(backups)
+    cluster["b1"].logs.delete(runs[0])
+    return runs[0]
+
+
+@pytest.mark.parametrize("able", ["b1", "b2", "b3"])
+def test_an_override_settles_while_any_broker_reaches_the_archives(able):  # bug 2781
+    run = past_a_seal(cluster := ArchivingCluster())
+    for name in cluster.machines.keys() - {able}:
+        spoil_mount(cluster, name, "missing")
+    cluster.accept_loss()
+    cluster.until(lambda: is_settled(cluster[able].broker.cluster))
+    assert cluster.rows(run, able) == ROWS
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2782: only the dead archive can say that it lacks the batch too")
+def test_an_override_settles_beside_a_dead_archive():
+    past_a_seal(cluster := ArchivingCluster(archives=2), is_deleted=True)
+    cluster.stores[1].fault = "down"
+    cluster.accept_loss()
+    cluster.until(lambda: is_settled(cluster["b1"].broker.cluster))
+
+
+def test_an_override_settles_once_the_dead_archive_is_taken_out():
+    past_a_seal(cluster := ArchivingCluster(archives=2), is_deleted=True)
+    cluster.stores[1].fault = "down"
+    cluster.accept_loss()
+    assert "archive-2" in trouble(cluster) and "broker.toml" in trouble(cluster)
+    cluster.use({"archive-1": cluster.stores[0]})
+    for name in cluster.live():
+        reboot(cluster, [name])
+        cluster.run(5)
+    cluster.until(lambda: is_settled(cluster["b1"].broker.cluster))
+    cluster.until(lambda: "archive-2" not in trouble(cluster))

@@ -14,10 +14,13 @@ from convoy.broker.runs.unread_archive import has_archive
 from convoy.broker.upkeep.retrieval import find_again
 from convoy.errors import Unavailable
 from convoy.text import listed
+from convoy.wire.messages.peers import FindSeal
 
 log = logging.getLogger(__name__)
 
 _COUNT_AGAIN_S = 2.0
+_FINDING_S = 30.0
+_HELPERS = 2  # other brokers that look into the archives at each count, if this one cannot
 
 
 class BrokerRemoval:
@@ -25,13 +28,17 @@ class BrokerRemoval:
 
     def __init__(self, cluster: Cluster) -> None:
         self.delay = ""  # why the leaving brokers are not forgotten yet, if this is the directory's master
+        self.archive_trouble = ""  # likewise, if an archive keeps an override from being settled
         self._cluster = cluster
+        self._turn = 0
         self._checked_lives: dict[str, int] = {}
 
     async def settle(self) -> None:
         cluster, directory = self._cluster, self._cluster.directory
         if cluster.directory_log.epoch is None or not directory.leaving:
             self.delay = ""
+        if cluster.directory_log.epoch is None or directory.settled_overrides >= cluster.logs.overrides:
+            self.archive_trouble = ""
         if cluster.directory_log.epoch is None:
             return
         for name in sorted((cluster.logs.written_off() & directory.brokers.keys()) - directory.leaving):
@@ -64,12 +71,16 @@ class BrokerRemoval:
                 # The override has undone its batch's seal or its deletion, but nothing brings the log back.
                 batch, index = batches.split(name)
                 try:
-                    if batch not in unsure and not await find_again(cluster, batch):
+                    if batch not in unsure and not await self._is_archived(batch):
                         entry = Deleted(batch, None if directory.is_table(name) else index, is_inferred=True)
                         await cluster.directory_log.propose(entry)
                 except Unavailable as error:
                     log.error("cannot tell whether %s was archived or deleted: %s", batch, error)
                     unsure.add(batch)
+                    self.archive_trouble = (
+                        f"{error}. Queued runs wait, as after the override only the archives can say whether "
+                        f"{batch} was deleted. If one is lost for good, take it out of each broker.toml"
+                    )
             elif directory.stage(name) < Stage.ADMITTED:
                 found += [name] * any(copy.is_known for copy in copies.values())
             elif replica_survey.is_nowhere(copies):
@@ -83,6 +94,27 @@ class BrokerRemoval:
             await cluster.directory_log.propose(LossesSettled(overrides, generation, has_archive(cluster)))
         else:
             await cluster.tasks.sleep(_COUNT_AGAIN_S)
+
+    async def find_seal(self, question: FindSeal) -> bool | None:
+        try:
+            await self._cluster.directory_log.catch_up()
+            return await find_again(self._cluster, question.batch)
+        except Unavailable:
+            return None
+
+    async def _is_archived(self, batch: str) -> bool:
+        """The others are asked in turns, as nobody surveys the archives until the override is settled."""
+        cluster = self._cluster
+        try:
+            return await find_again(cluster, batch)
+        except Unavailable:
+            others = sorted(n for n, b in cluster.peers.beats.items() if b.has_archive and n != cluster.name)
+            for _ in others[:_HELPERS]:
+                self._turn += 1
+                peer = others[self._turn % len(others)]
+                if (found := await cluster.peers.ask(peer, FindSeal(batch), bool, _FINDING_S)) is not None:
+                    return bool(found)
+            raise
 
     async def _look_for_losses(self) -> None:
         """A log that has moved, and then lost every copy with its members' disks, has nobody to miss it."""

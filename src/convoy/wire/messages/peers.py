@@ -210,6 +210,12 @@ class Exposure(Struct, array_like=True):
     logs_to_move: dict[str, int]  # how many, by their members
 
 
+class FindSeal(Part):
+    """Answer: whether the archives have the batch, which is then sealed again. None if it cannot tell."""
+
+    batch: str
+
+
 class Vouch(Part):
     """Answer: Vouching. See `broker.restore.startup_check`."""
 
@@ -286,6 +292,7 @@ class AskSeats(Part):
 Question = (
     AskSeats
     | Vouch
+    | FindSeal
     | Glance
     | ReadUndone
     | ReadStopwatch
