@@ -35,11 +35,12 @@ def test_random_graphs_give_the_rows_of_lockstep(seed):
 
 
 @pytest.mark.parametrize("delay_steps", [1, 10])
-def test_a_loop_without_scouts_takes_its_delay_in_steps_each_round_trip(delay_steps, late_second_copies):
+def test_a_loop_without_scouts_takes_its_delay_in_steps_each_round_trip(delay_steps):
     world = world_of()
     log = world.submit(toys.ring(SUPPLIERS, 200 * delay_steps, delay_steps), scouts=False)
-    world.finish()
-    assert pace(log) * 0.06 > 0.97 * delay_steps
+    world.until(lambda: log.status().computed_step == 200 * delay_steps)
+    assert 200 / (world.now_s + 1e9 - log.status().started_at) * 0.06 > 0.97
+    assert world.finish() < 1.5, "its second computation trails by a second"
     assert world.traffic["Guess"] == 0
 
 

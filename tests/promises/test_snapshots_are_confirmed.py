@@ -28,9 +28,11 @@ int fmi2DeSerializeFMUstate(void *m, char *p, long n, void **s) { *s = memcpy(ma
 """
 # It takes a millisecond of CPU, so that snapshots fall due, but only with the scenario's gain.
 # Other copies wait at the step that the file HOLD names, until a restored one has gone wrong.
+# An early second copy is past step 1 by then, so it waits at HELD_STEP.
 STEP = f"""
 for (clock_t until = clock() + CLOCKS_PER_SEC / 1000; gain == 2 && clock() < until;) {{}}
-while (!restored && gain == 2 && is_held("HOLD", y + 1)) usleep(1000);
+while (!restored && gain == 2 && (is_held("HOLD", y + 1) || (y + 1 == {HELD_STEP} && is_held("HOLD", 1))))
+    usleep(1000);
 if (restored && gain == 2 && y + 1 == {WRONG_STEP}) unlink("HOLD");
 y += 1 + (restored && gain == 2 && y + 1 >= {WRONG_STEP});
 """

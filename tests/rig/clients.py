@@ -149,7 +149,7 @@ class Clients:
                         for r in run.recoveries
                     ],
                     "moves": len(run.moves),
-                    "moves from snapshots": sum(r.from_step > 0 for r in run.moves),
+                    "moves from snapshots": sum(r.is_restore for r in run.moves),
                     "reused": any(loop.reused_steps for loop in run.loops),
                     "replays": [[r.unit, r.to_step] for r in run.moves + run.recoveries if not r.from_step],
                     "scouts": [[loop.scout_bytes > 0, loop.scouts_off] for loop in run.loops],
