@@ -211,13 +211,49 @@ def test_a_named_pipe_of_the_host_cannot_be_written(lab):
 
 @needs_namespaces
 @pytest.mark.own_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: a lock needs only to read its file")
-def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):
+def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):  # bug 741
     (table := mount("/media") / "table").touch()
     start = f'R[2] = !flock(open("{table}", O_RDONLY), LOCK_EX | LOCK_NB);'
     lab.fmu("m", [Y], top="#include <sys/file.h>", leave=start)
     lab.scenario("run", {"a": "m", "b": "m"})
     assert lab.reference()["b.y"][-1] == 1
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+def test_a_lock_on_a_file_of_the_host_holds_within_its_instance(lab):  # bug 741
+    (table := mount("/media") / "table").touch()
+    start = f"""int one = open("{table}", O_RDONLY), other = open("{table}", O_RDONLY);
+        R[2] = !flock(one, LOCK_SH | LOCK_NB) && !flock(other, LOCK_SH | LOCK_NB);
+        R[2] += flock(other, LOCK_EX | LOCK_NB) && !flock(other, LOCK_UN);
+        R[2] += !flock(one, LOCK_EX | LOCK_NB) && flock(other, LOCK_SH | LOCK_NB);
+        R[2] += !!system("flock -n {table} true");
+        if (!fork()) usleep(50000), creat("ended", 0600), _exit(0);
+        close(one), R[2] += R[2] == 4 && !flock(other, LOCK_EX) && !access("ended", F_OK);"""
+    lab.fmu("m", [Y], top="#include <sys/file.h>", leave=start)
+    lab.scenario("run", {"a": "m", "b": "m"})
+    found = lab.reference()
+    assert found["a.y"][-1] == found["b.y"][-1] == 5
+
+
+IN_A_PROGRAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: programs see them all")
+
+
+@needs_namespaces
+@pytest.mark.parametrize("by_program", [0, pytest.param(1, marks=IN_A_PROGRAM)])
+def test_an_instance_finds_only_its_own_solver_among_the_processes(lab, by_program):  # bug 741
+    name = secrets.token_hex(6)
+    start = f"""fgetc(popen("printf {name} > /proc/$$/comm; echo; sleep 999; true", "r"));
+        glob_t all; glob("/proc/[0-9]*/comm", 0, NULL, &all);
+        for (char **path = all.gl_pathv; *path; path++) {{
+            char text[32] = ""; int fd = open(*path, O_RDONLY);
+            read(fd, text, 12), close(fd), R[2] += !strcmp(text, "{name}");
+        }}
+        if ({by_program}) R[2] = system("exit $(grep -sx {name} /proc/[0-9]*/comm | wc -l)") >> 8;"""
+    lab.fmu("m", [Y], top="#include <fcntl.h>\n#include <glob.h>", leave=start)
+    lab.scenario("run", {"a": "m", "b": "m"})
+    found = lab.reference()
+    assert found["a.y"][-1] == found["b.y"][-1] == 1
 
 
 def test_where_namespaces_are_refused_so_is_a_model_that_needs_them_until_its_owner_says(lab, monkeypatch):
