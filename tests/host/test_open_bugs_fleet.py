@@ -1,4 +1,4 @@
-"""Habits of models that hosts do not yet deal with. Each has a file in journal/bugs."""
+"""Habits of models that are, or were, hard for hosts. Each has a file in journal/bugs."""
 
 import socket
 
@@ -9,7 +9,7 @@ from broker.runs.test_reruns_fleet import start as start
 from host.sandbox.test_child_programs import START
 from host.sandbox.test_child_programs import solvers as solvers
 from support import windows
-from support.lab import GAIN, Y, source
+from support.lab import GAIN, U, Y, source
 from support.solvers import needs_namespaces
 from support.waiting import until
 
@@ -43,14 +43,23 @@ def test_a_model_with_its_own_network_does_not_finish_without_its_server(lab, di
 
 
 @needs_namespaces
-@still_open("bug 2060: a missed server is laid on the first step of its slice")
-def test_a_call_of_an_unlisted_server_after_the_stop_does_not_count(lab, dial):
+def test_a_call_of_an_unlisted_server_after_the_stop_does_not_count(lab, dial):  # bug 2060
     lab.fmu("m", [Y], top=dial, step="if (++R[2] > 101) answers();")
     lab.up()
     stop = '[stops.full]\nsignal = "a.y"\nmax = 100'
     file = lab.scenario("run", {"a": "m"}, step=1, stop=1000, more=stop)
     for _ in range(3):  # a slice may end at the stop by chance
         assert lab.wait(lab.submit(file))["error"] is None
+
+
+@needs_namespaces
+@pytest.mark.parametrize("wires", [[], [("a.y", "b.u"), ("b.y", "a.u")]], ids=["alone", "in a loop"])
+def test_a_run_fails_at_the_step_that_calls_an_unlisted_server(lab, dial, wires):  # bug 2060
+    lab.fmu("m", [U, Y, GAIN], top=dial, step="if (++R[2] == R[3] && R[3] > 1) answers();")
+    units = {"a": ("m", "parameters.gain = 502"), "b": ("m", "parameters.gain = 500")}
+    lab.up()
+    status = lab.wait(lab.submit(lab.scenario("run", units, wires, step=1, stop=1000)))
+    assert "at step 500" in status["error"] and status["saved_step"] == 499
 
 
 @still_open("bug 274: a library that no probe loaded is in no platform")
@@ -88,9 +97,14 @@ def test_a_program_that_resets_its_limits_ends_with_its_model(lab, solvers):
     assert not solvers.alive()
 
 
-@still_open("bug 2428: the reference kills its models once it has their last row")
-def test_the_reference_shows_what_a_model_logs_as_it_ends(lab):
+def test_the_reference_shows_what_a_model_logs_as_it_ends(lab):  # bug 2428
     lab.fmu("m", [Y], end='sleep(20); fputs("closing words", stderr);')
     done = lab.convoy("reference", lab.scenario("run", {"a": "m"}), "-o", "out.csv", "--once")
     done.check_returncode()
     assert "closing words" in done.stderr
+
+
+def test_a_model_that_never_ends_keeps_its_rows_in_the_reference(lab):  # bug 2428
+    lab.fmu("m", [Y], step="R[2] += 1;", end="for (;;) pause();")
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference("--hang-timeout", "10")["a.y"][-1] == 10

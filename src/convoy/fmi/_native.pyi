@@ -56,8 +56,11 @@ def watch_trouble() -> None:
 def watch_addresses() -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
 
+def note_steps_from(progress_fd: int, /) -> None:
+    """For `noted_addresses`, if addresses are watched."""
+
 def noted_addresses() -> bytes:
-    """Each distinct use so far, in order: a letter, and the address padded to 111 bytes."""
+    """Each distinct use so far, in order: a letter, the address padded to 111 bytes, and an Int64 step."""
 
 def count_loads() -> int:
     """How many libraries this process has ever loaded."""

@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -124,6 +125,9 @@ def _attempt(
                     rows = child.stdout.read(wanted * row_bytes)
                     if not (count := len(rows) // row_bytes):
                         break
+                    if step + count > plan.steps:  # its reader asks for no more, which kills the child
+                        with suppress(subprocess.TimeoutExpired):
+                            child.wait(hang_timeout_s)
                     counted.read(plan, scratch)
                     yield step, count, rows[: count * row_bytes]
                     step += count

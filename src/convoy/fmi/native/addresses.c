@@ -10,6 +10,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -28,17 +29,20 @@ enum { SOCKETCALL = 102, MOST_NOTES = 2048, STACK_BYTES = 1 << 18, SWITCH_AT_ONC
 typedef struct {
     char use; /* 'c' it calls the address, 's' it serves, '?' unknown */
     char address[sizeof(struct sockaddr_un) + 1];
+    int64_t step; /* that was begun last, at its first use */
 } Note;
 
 static Note notes[MOST_NOTES];
 static atomic_int count;
 static int listener;
+static volatile Progress *_Atomic progress;
 
 static void keep(Note note) {
     for (int i = 0; i < count; i++)
-        if (!memcmp(&notes[i], &note, sizeof note)) return;
+        if (!memcmp(&notes[i], &note, offsetof(Note, step))) return;
     if (count == MOST_NOTES) return;
     notes[count] = count == MOST_NOTES - 1 ? (Note){'?'} : note;
+    notes[count].step = progress ? progress->step : 0;
     count++;
 }
 
@@ -126,6 +130,16 @@ PyObject *watch_addresses(PyObject *module, PyObject *unused) {
     int error = pthread_create(&thread, &small, watch, NULL);
     pthread_sigmask(SIG_SETMASK, &before, NULL);
     if (error) return errno = error, PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+PyObject *note_steps_from(PyObject *module, PyObject *arguments) {
+    int fd;
+    if (!PyArg_ParseTuple(arguments, "i", &fd)) return NULL;
+    if (!listener || fd < 0) Py_RETURN_NONE;
+    Progress *shared = mmap(NULL, sizeof *shared, PROT_READ, MAP_SHARED, fd, 0);
+    if (shared == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
+    progress = shared;
     Py_RETURN_NONE;
 }
 

@@ -13,6 +13,7 @@ PyObject *cpuid(PyObject *, PyObject *);
 PyObject *maths_features(PyObject *, PyObject *);
 PyObject *count_loads(PyObject *, PyObject *);
 PyObject *watch_addresses(PyObject *, PyObject *);
+PyObject *note_steps_from(PyObject *, PyObject *);
 PyObject *noted_addresses(PyObject *, PyObject *);
 
 #endif

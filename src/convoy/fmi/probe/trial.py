@@ -109,7 +109,7 @@ def main() -> None:
         if not task.model.is_contained:
             raise
         outcome.problem = f"this host has no runners: {error}"
-    outcome.missed_server = network.missed_server()
+    _, outcome.missed_server = network.missed_server() or (0, None)
     child_programs.end(family)  # its parent would too, but may be gone
     for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)

@@ -81,6 +81,7 @@ class UnderWine:
 
 def for_open(work_dir: Path, models: Sequence[Model], progress_fd: int) -> Home:
     """For a group that is not contained."""
+    _native.note_steps_from(progress_fd)
     if not any(model.binary.is_for_windows for model in models):
         return ThisProcess(work_dir)
     (model,) = models

@@ -111,11 +111,12 @@ class UnitProcesses:
 
     def missed_server(self, step: int) -> ModelError | None:
         """Ask before giving out the rows from `step` on: a model may go on without its server."""
+        errors = []
         for unit, model, pid in self._callers:
-            doing = network.missed_server() if pid == os.getpid() else self._forked[pid].missed_server()
-            if doing:
-                return ModelError(unit, step, "server", confinement.missed_server_advice(model.name, doing))
-        return None
+            if found := network.missed_server() if pid == os.getpid() else self._forked[pid].missed_server():
+                advice = confinement.missed_server_advice(model.name, found[1])
+                errors.append(ModelError(unit, max(step, found[0]), "server", advice))
+        return min(errors, key=lambda error: error.step, default=None)
 
     def cpu_s(self) -> float:
         """Of all its processes."""
@@ -184,7 +185,7 @@ class Remote:
     def restore(self, path: Path) -> None:
         self._call("restore", path)
 
-    def missed_server(self) -> str | None:
+    def missed_server(self) -> tuple[int, str] | None:
         return self._call("missed_server")  # type: ignore[no-any-return]
 
     def close(self) -> None:

@@ -15,7 +15,7 @@ from convoy.fmi import _native
 from convoy.fmi.package.model import Network
 from convoy.fmi.sandbox import namespaces
 
-_NOTE = struct.Struct("=cH109s")
+_NOTE = struct.Struct("=cH109sq")
 _MOST_NAMED = 8
 _NAME_SERVICE = 53
 _BY_CHANCE = range(32768, 61000)  # the ports that a new network gives out
@@ -47,25 +47,28 @@ class Calls:
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
         self._paths = (*shared_paths, *_OF_THE_SYSTEM, NOWHERE)
         self._judged_bytes = 0
-        self._uses: set[Use] = set()
+        self._uses: dict[Use, int] = {}  # with the first step of each
         self._served: set[int | bytes] = set()  # as in `Use.place`
         _native.watch_addresses()
 
     def excuse_so_far(self) -> None:
         self._judged_bytes = len(_native.noted_addresses())
 
-    def undeclared(self) -> str | None:
-        """Those uses in words, with the lines that would list them."""
+    def undeclared(self) -> tuple[int, str] | None:
+        """The first step of those uses, and them in words, with the lines that would list them."""
         notes = _native.noted_addresses()[self._judged_bytes :]
         self._judged_bytes += len(notes)
-        self._uses.update(filter(None, (self._judge(*note) for note in _NOTE.iter_unpack(notes))))
+        for letter, family, address, step in _NOTE.iter_unpack(notes):
+            if use := self._judge(letter, family, address):
+                self._uses.setdefault(use, step)
         if self._network:
-            self._uses = {use for use in self._uses - {_SERVING, _UNKNOWN} if not self._is_own(use)}
+            for use in _SERVING, _UNKNOWN, *filter(self._is_own, self._uses):
+                self._uses.pop(use, None)
         said = []
         for kind in "forward", "shared_paths", "other":
             if texts := sorted({use.text for use in self._uses if use.kind == kind})[:_MOST_NAMED]:
                 said += texts if kind == "other" else [f"calls what `{kind} = {json.dumps(texts)}` lists"]
-        return f"it {', and '.join(said)}" if said else None
+        return (min(self._uses.values()), f"it {', and '.join(said)}") if said else None
 
     def _is_own(self, use: Use) -> bool:
         by_chance = isinstance(use.place, int) and use.place in _BY_CHANCE and 0 in self._served

@@ -93,6 +93,6 @@ def excuse_calls_so_far() -> None:
         _calls.excuse_so_far()
 
 
-def missed_server() -> str | None:
-    """What this process's instance has done with sockets, beyond what its owner has declared."""
+def missed_server() -> tuple[int, str] | None:
+    """From which step this process's instance has used sockets that its owner has not declared, and how."""
     return _calls.undeclared() if _calls else None

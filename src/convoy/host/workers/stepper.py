@@ -324,9 +324,11 @@ class Stepper:
             inputs, min([block.count - taken, *self._steps_to_stretch()]), _SLICE_S
         )
         cpu_s = self._cpu_s() - began_s
-        if missed := self._missed_server(first):  # in any step of this slice, so none of its rows counts
-            self._fail(missed, bytes(inputs[:row_bytes]))
-            return
+        failure, bits = self.group.failure, self.group.warned
+        if missed := self._missed_server(first):  # the model may have gone on, but those steps do not count
+            failure, count = missed, missed.step - first
+            rows = rows[: count * self._spec.output_cells * CELL_BYTES]
+            bits = {unit: kept for unit, steps in bits.items() if (kept := steps % (1 << count))}
         if count:
             self._step_cost_s = cpu_s / count
             consumed = block.rows if count == block.count else bytes(inputs[: count * row_bytes])
@@ -337,7 +339,7 @@ class Stepper:
             self._inputs.put(first, count, consumed)
             self._outputs.put(first, count, rows)
             warned = None
-            if bits := self.group.warned:
+            if bits:
                 self._warned.keep(self._outputs.first)
                 self._warned.put(first, count, bits)
                 self._send_warning_texts()
@@ -358,7 +360,7 @@ class Stepper:
                     self._input_sum if self._tells_sum else None,
                 )
             )
-        if self.group.failure:
-            self._fail(self.group.failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
+        if failure:
+            self._fail(failure, bytes(inputs[count * row_bytes : (count + 1) * row_bytes]))
         elif taken + count == block.count and self._queue:
             self._queue.popleft()
