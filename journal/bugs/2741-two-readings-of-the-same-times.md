@@ -31,8 +31,8 @@ These are the refusals among 1,000 tables of each kind from the property test, o
 | An uneven binary clock | 0 |
 | Doubles, also with few digits | 16 |
 | Singles | 33 |
-| Jitter of 1 to 500 µs | 270 |
-| A task on a binary clock; counted from its first stamp | 398; 685 |
+| Jitter of 1 to 500 µs | 242 |
+| A task on a binary clock; counted from its first stamp | 394; 681 |
 | Shifted singles | 606 |
 
 With jitter of up to 50 or 500 µs in every row, none of 400 logs of 40 to 20,001 rows was doubted. With up to 5 µs, nearly all were.

@@ -159,3 +159,11 @@ def test_either_line_settles_any_kind_of_file(tmp_path, file):  # bug 2741
     for line, meant_s in zip(lines, (count / 100, times_s), strict=True):
         [plan] = plans(tmp_path, scenario(line))
         assert floats(table_rows(plan.tables[0], 0.01, 0, 2001)) == due(meant_s, 0.01, 2000)
+
+
+@pytest.mark.parametrize("hz", [16, 51.2, 64, 102.4, 128, 204.8, 256, 512, 1024, 1024 / 3, 2048, 2500, 4000])
+def test_an_even_log_needs_no_line_at_any_rate(tmp_path, hz):  # bug 2860
+    for k in np.arange(40), np.arange(3000), np.delete(np.arange(3000), [4, 90, 91]):
+        for form in "%.17g", "%f":
+            texts = [form % each for each in k / hz]
+            assert fed(tmp_path, texts, 0.01, 100) == due(k / hz, 0.01, 100)

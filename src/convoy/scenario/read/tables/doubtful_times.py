@@ -44,11 +44,7 @@ def _doubt(written_s: _Floats, meant_s: _Floats) -> Rounding | None:
     harmless_s = meant_times.harmless_s(meant_s)
     if (np.abs(meant_s - meant_s.round(3)) <= harmless_s).all():
         return None
-    grid_s = meant_times.binary_grid(
-        written_s - written_s[0], 2 * PRINTED_S + SEVEN_DIGITS * np.abs(written_s)
-    )
-    reach_s = SEVEN_DIGITS * (np.abs(written_s) + abs(written_s[0])) + PRINTED_S
-    reach_s += 2 * grid_s * (grid_s <= _COARSEST_GRID_S)  # shifted singles keep the grid of their old place
+    reach_s = SEVEN_DIGITS * (np.abs(written_s) + abs(written_s[0])) + PRINTED_S + 2 * _old_grid_s(written_s)
     drift_s = _drift_s(written_s)
     for rate_hz in _rates_hz(written_s):
         ticks = np.rint(meant_s * rate_hz)
@@ -71,6 +67,21 @@ def _doubt(written_s: _Floats, meant_s: _Floats) -> Rounding | None:
     return None
 
 
+def _old_grid_s(times_s: _Floats) -> float:
+    """Shifted singles keep the binary grid of their old place, which makes them uneven within a few rows."""
+    grid_s = meant_times.binary_grid(times_s - times_s[0], 2 * PRINTED_S + SEVEN_DIGITS * np.abs(times_s))
+    counts = _counts(times_s)
+    uneven_s = np.abs(times_s - times_s[0] - counts * np.ptp(times_s) / max(counts[-1], 1)).max()
+    is_even = len(times_s) >= EARLIEST and uneven_s <= min(2 * PRINTED_S, grid_s / 8)
+    return 0.0 if is_even or grid_s > _COARSEST_GRID_S else grid_s
+
+
+def _counts(times_s: _Floats) -> _Floats:
+    """How many of the usual period lie before each time. Rows may be missing."""
+    periods_s = np.diff(times_s, prepend=times_s[0])
+    return np.asarray(np.rint(periods_s / max(np.median(periods_s[1:]), _FINEST_S)).cumsum())
+
+
 def _drift_s(times_s: _Floats) -> _Floats:
     """How far a running sum of singles may have strayed by each time, if these may be a part of one."""
     periods_s, slack_s = np.diff(times_s), SEVEN_DIGITS * np.abs(times_s) + PRINTED_S
@@ -80,10 +91,8 @@ def _drift_s(times_s: _Floats) -> _Floats:
 
 
 def _rates_hz(times_s: _Floats) -> list[int]:
-    """The round ones first, and then the rows' own. Rows may be missing."""
-    periods_s = np.diff(times_s)
-    count = np.rint(periods_s / max(np.median(periods_s), _FINEST_S)).sum()
-    own_hz = count / periods_s.sum()
+    """The round ones first, and then the rows' own."""
+    own_hz = _counts(times_s)[-1] / np.ptp(times_s)
     usual = sorted({*meant_times.RATES_HZ, round(float(f"{own_hz:.2g}"))})
     return [each for each in dict.fromkeys([*usual, round(own_hz)]) if each]
 
