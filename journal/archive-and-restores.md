@@ -78,6 +78,5 @@ We rejected removing a shared file from the full archive first, as other runs wo
 ## What is left
 
 - Brokers of 7361b0ec heed no mark. A drill with that build can still delete.
-- A clone with the same machine id, name and folder passes for the owner if its operator overrides while the real cluster is down. So does one that needs no override, as its hosts or its memory were cloned too, until the real one next marks. Nothing tells it from a restore in place, or a restart.
+- A clone that has the machines' memory, and needs no override, passes for the owner until the real one next marks ([2842](bugs/2842-a-clone-with-the-machines-memory.md)). Other clones may add batches, but delete nothing ([2622](bugs/2622-a-clone-that-needs-no-override.md)).
 - Between an override and the first look at an archive, lists lack the newer batches. Other answers wait ([2111](bugs/2111-an-older-state-until-the-archive-is-read.md)).
-- A deletion whose rewriting takes more than the reserve and the rows that it frees still waits for room.

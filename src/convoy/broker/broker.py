@@ -308,7 +308,8 @@ class Broker:
             missed_suppliers=frozenset(self._pinning.suppliers - heard), wants_hosts=hosts.is_meeting,
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
             archive_trouble=self._archive_trouble(), home=self.ownership.home,
-            archive_handicap=self.ownership.handicap,
+            archive_handicap=self.ownership.handicap, boot=self.ownership.boot,
+            began_empty=self.ownership.began_empty,
         )  # fmt: skip
         self.twins.hear(self.name, beat.home)
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())

@@ -135,6 +135,7 @@ class Service:
         stores.all, stores.in_thread = open_all(config.archive), self._in_thread
         broker.cluster.archive.cluster_id = self._credentials.cluster
         broker.ownership.home = ownership.home(self._credentials.cluster, config.data)
+        broker.ownership.boot = ownership.boot(broker.ownership.home)
         self._publish_code()
         self._monitor = Monitor(broker, self._credentials)
         self._judge = JudgeDriver(config.name, config.data, self._ask)

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 from msgspec import structs
+from sim.archive.story import has_traces
 from sim.archive.world import ArchivingCluster
 from support import toys
 from support.archives import DAY_S, archived, await_archiving, batches, damage, trouble
@@ -381,46 +382,6 @@ def test_another_clusters_archive_is_neither_taken_in_nor_written_to():
     assert cluster.stores[0].objects == before
 
 
-def test_after_an_override_batches_are_archived_but_no_file_is_replaced_until_a_claim():
-    cluster = ArchivingCluster()
-    backups, runs, [store] = back_up(cluster), archived(cluster, [ring()] * 2), cluster.stores
-    before = store.list(batch_of(runs))
-    cluster.restore(backups)
-    cluster.accept_loss()
-    archived(cluster, [ring(1)])
-    cluster.demand(rq.Delete(runs[0]))
-    cluster.run(30)
-    assert store.list(batch_of(runs)) == before and "claim-archive" in trouble(cluster)
-    cluster.demand(admin.ClaimArchive(), who=OPERATOR)
-    cluster.until(lambda: not any("/rows-" in each.key and each.key in store.objects for each in before))
-    assert cluster.rows(runs[1]) == ROWS and not trouble(cluster)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2622: it equals a start after a power cut")
-def test_a_clone_that_needs_no_override_deletes_nothing_while_the_real_brokers_are_down():
-    cluster, clone = ArchivingCluster(), ArchivingCluster(archives=0)
-    runs = archived(cluster, [ring()])
-    cluster.run(5)
-    clone.use(cluster.archives)
-    cut(clone, clone.hosts)
-    clone.restore(back_up(cluster))
-    clone.run(15)
-    clone.ask(rq.Delete(batch_of(runs)))
-    clone.run(30)
-    assert cluster.stores[0].files()
-
-
-def test_a_trial_on_cloned_machines_deletes_nothing_while_the_real_brokers_are_down():
-    cluster = ArchivingCluster()
-    backups = back_up(cluster)
-    runs = archived(cluster, [ring()])
-    trial = cluster.on_trial(backups, "home")
-    trial.until(lambda: batches(trial))
-    trial.demand(rq.Delete(batch_of(runs)))
-    trial.run(30)
-    assert cluster.stores[0].files()
-
-
 def test_restored_brokers_give_no_older_batch_and_deny_no_newer_one_until_they_have_read_the_archive():
     cluster = ArchivingCluster()
     old, backups, [store] = archived(cluster, [ring(1)]), back_up(cluster), cluster.stores
@@ -451,7 +412,21 @@ def test_a_finished_run_is_never_shown_as_cancelled_while_restored_brokers_lack_
     assert [status.state for status in cluster.finish(runs)] == ["finished", "finished", "cancelled"]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2112: a shared file is rewritten before the old one goes")
+def test_runs_that_share_more_files_than_the_reserve_holds_are_deleted_from_a_full_archive(monkeypatch):
+    monkeypatch.setattr("convoy.broker.archive.stores._RESERVE_BYTES", 10)
+    monkeypatch.setattr("convoy.broker.upkeep.sealing.PIECE_BYTES", 12_000)
+    cluster = ArchivingCluster()
+    runs, [store] = archived(cluster, [ring()] * 60), cluster.stores
+    store.room_bytes, store.fault = store.size_bytes, "down"
+    for run in runs[::5]:
+        cluster.demand(rq.Delete(run))
+    store.fault = None
+    cluster.run(60)
+    assert not any(has_traces(store, run) for run in runs[::5])
+    assert sum("/index-" in key for key in store.objects) == 1
+    assert all(cluster.rows(run) == ROWS for run in runs if run not in runs[::5])
+
+
 def test_a_run_is_deleted_from_a_full_archive_whose_reserve_is_too_small(monkeypatch):
     monkeypatch.setattr("convoy.broker.archive.stores._RESERVE_BYTES", 10)
     cluster = ArchivingCluster()

@@ -206,6 +206,7 @@ class Archiving(Operations):
 
     def reboot(self, disks):
         self.cut_power(self.names)
+        self.cluster.boot += 1
         for name in self.names:
             if disks:
                 self.cluster[name].disk.swap(disks[name])
@@ -232,7 +233,7 @@ class Archiving(Operations):
             return whole and not any(has_traces(store, run) for run in self.deleted)
 
         self.wait(is_archived, "brokers without logs")
-        if any(cluster[name].logs.overrides for name in self.names):
+        if cluster.boot or any(cluster[name].logs.overrides for name in self.names):
             self.insist(admin.ClaimArchive())
         self.wait(lambda: all(map(is_tidy, cluster.stores)), "archives with all that was not deleted, only")
         if self.finished:

@@ -71,6 +71,7 @@ class _Machine(Machine):
         stores.all, stores.in_thread = self.cluster.archives, self._in_thread
         self.broker.cluster.archive.cluster_id = self.cluster.id
         self.broker.ownership.home = f"{self.cluster.place}_{self.name}"
+        self.broker.ownership.boot = str(self.cluster.boot)  # less the home, so that each is tested alone
 
     def _in_thread(self, work):
         """The work may be done after its broker has died, as a request on its way is."""
@@ -95,6 +96,7 @@ class ArchivingCluster(Cluster):
         self.stores = list(self.archives.values())
         self.archive_delay_s = 0.01
         self.id, self.place = "ours", "home"
+        self.boot = 0  # the boot id of each machine whose broker starts from now on
         super().__init__(*arguments, **options)
 
     def start_machine(self, name):
@@ -114,11 +116,11 @@ class ArchivingCluster(Cluster):
         while not isinstance(self.ask(admin.Override([], True), who=OPERATOR), rq.Failure):
             self.run(8)
 
-    def on_trial(self, backups, place="elsewhere"):
+    def on_trial(self, backups, place="elsewhere", boot=0):
         """A second cluster, with a clock of its own, that starts on the backups and has the same archives."""
         trial = ArchivingCluster(self.random.getrandbits(64), len(self.founders), archives=0)
         trial.use(self.archives)
-        trial.place = place
+        trial.place, trial.boot = place, boot
         trial.restore(backups)
         trial.accept_loss()
         return trial

@@ -52,7 +52,7 @@ class Index(Struct, kw_only=True):
     pieces: dict[str, list[Piece]] = {}  # by part, in order
     deleted: list[int] = []  # those of `without` that somebody is known to have deleted
     rowless: list[int] = []  # runs that have only their figures, though the batch `has_rows`
-    unpurged: list[str] = []  # pieces that still hold deleted runs, as they could not be read
+    unpurged: list[str] = []  # pieces that still hold deleted runs, being unreadable or not yet in turn
     cluster: str = ""  # that wrote it
     record: bytes = b""  # the directory's `Batch`, for brokers that have forgotten it
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
@@ -23,6 +24,7 @@ _CALLS = 16  # on one archive at once; one that hangs keeps its thread
 _HEAD_START_S = 1.0  # of an archive, before the next is asked for the same file
 _ROLL_CALL_S = 5.0  # an archive that takes longer, and three times as long as it last did, is passed over
 _RESERVE, _RESERVE_BYTES = "reserve", 2 << 20
+_GROWN_RESERVE = re.compile(r"reserve-of-(\d+)")  # an empty file, which outlasts the use of the reserve
 
 
 class Missing(Unavailable):
@@ -119,11 +121,16 @@ class Stores:
             await self.delete(name, marks.FOLDER, [_RESERVE])
             await self._call(name, put)
 
-    async def keep_reserve(self, name: str) -> None:
+    async def keep_reserve(self, name: str, least_bytes: int = 0) -> None:
         """Sets room aside for the files that deleting has to write first. No file system can compress it."""
-        if _RESERVE not in await self.listing(name, marks.FOLDER):
-            data = await self.offload(lambda: hashlib.shake_128().digest(_RESERVE_BYTES))
+        listing = await self.listing(name, marks.FOLDER)
+        sizes = [_RESERVE_BYTES, *(int(m[1]) for file in listing if (m := _GROWN_RESERVE.fullmatch(file)))]
+        size_bytes = 2 * least_bytes if (grows := least_bytes > max(sizes)) else max(sizes)
+        if grows or _RESERVE not in listing:
+            data = await self.offload(lambda: hashlib.shake_128().digest(size_bytes))
             await self.put(name, marks.FOLDER, _RESERVE, data)
+        if grows:
+            await self.put(name, marks.FOLDER, f"reserve-of-{size_bytes}", b"")
 
     async def mend(self, name: str, batch: str, file: str, sources: Collection[str]) -> None:
         """A copy that cannot be read is written anew, like one that is wrong."""

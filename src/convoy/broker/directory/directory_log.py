@@ -13,6 +13,7 @@ from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.broker.directory.entries import (
     AnyEntry,
     Archived,
+    Booted,
     Deleted,
     Effect,
     GenerationBegun,
@@ -86,7 +87,7 @@ class DirectoryLog:
                 self._directory.epoch = record.epoch
                 if effect := self._directory.apply(record.index, _decode(record.data)):
                     effects.append(effect)
-                if isinstance(effect, Archived | Deleted | Kept | Retention):
+                if isinstance(effect, Archived | Deleted | Kept | Retention | Booted):
                     self.results_position = record.epoch, record.index
                 elif isinstance(effect, Vouched):
                     self.vouched_position = record.epoch, record.index

@@ -148,6 +148,12 @@ class ArchiveRead(Entry, frozen=True):
     left: tuple[str, ...]  # the batches of which that is not yet so
 
 
+class Booted(Entry, frozen=True):
+    """These brokers are the real ones, and no clones. See `upkeep.boots`."""
+
+    boots: dict[str, str]  # by broker
+
+
 class Cancelled(Entry, frozen=True):
     """Whichever broker leads these runs, now or later, ends them."""
 
@@ -314,7 +320,7 @@ Effect = (
     | ModelKnown | Invited | Withdrawn | Enrolled | Revoked | MetricsToken | Stated | LossesSettled
     | SignedOut | Met | RevokedAgain | Counted | Vouched | SitesSet | Adopted | HostLeft | GenerationBegun
     | Admitted | LogsFound | Paused | ShareSet | Seated | Kept | Archived | TokenMade | TokenRevoked
-    | TakenIn | ArchiveRead
+    | TakenIn | ArchiveRead | Booted
 )  # fmt: skip
 
 

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 class Witness:
@@ -13,7 +13,7 @@ class Witness:
     """
 
     def __init__(self, folder: Path, broker: str) -> None:
-        self._boot_id = _BOOT_ID.read_bytes()
+        self._boot_id = BOOT_ID.read_bytes()
         self._path = folder / f"{broker}.witness"
         self._make_folder()
 

@@ -121,7 +121,7 @@ class Archivist:
             self._done[seal.batch] = None
             return
         file = self._random.choice([seal.index, *sorted(index.files())])
-        for name in self._ownership.access.owned:
+        for name in self._ownership.access.writable:
             with suppress(Unavailable):
                 await self._stores.has_intact(name, seal.batch, file)
 
@@ -176,7 +176,7 @@ class Archivist:
         await self._tidier.free(folder, rows_too=False)
         if await self._retriever.retrieve(folder, access) or wanted != self._wanted(batch.id):
             return wanted != self._wanted(batch.id)
-        index = new_index(self._cluster, batch, ended_at)
+        index = new_index(self._cluster, batch, ended_at, access)
         if seal:
             return await self._tend_sealed(folder, seal, index, wanted)
         if ended_at == math.inf:
@@ -186,7 +186,7 @@ class Archivist:
         return await self._seal(await self._sealer.gather(batch, index, {}), index, wanted)
 
     async def _tend_sealed(self, folder: Folder, seal: Archived, new: Index, wanted: _Wanted) -> bool:
-        if not (names := [name for name in wanted.access.owned if name in folder.listings]):
+        if not (names := [name for name in wanted.access.writable if name in folder.listings]):
             self._stores.suspects.pop(seal.batch, None)
             if folder.error:
                 raise folder.error
@@ -195,10 +195,15 @@ class Archivist:
             await self._tidier.free_unindexed(folder)
             raise folder.error or Missing(f"{seal.batch}/{seal.index} is missing or damaged in every archive")
         new.has_rows = old.has_rows and wanted.rows_days is None
-        if (new.without, new.has_rows) != (old.without, old.has_rows) or await self._can_purge(folder, old):
-            return await self._seal(await self._sealer.reduce(new, old, names), new, wanted)
         # An index without rows may be one whose seal a `keep` had made void.
         rows_too = not old.has_rows and (not seal.was_found or wanted.rows_days is not None)
+        owned = [name for name in names if name in wanted.access.owned]
+        has_more = (new.without, new.has_rows) != (old.without, old.has_rows)
+        if owned and (has_more or await self._can_purge(folder, old)):
+            if len(folder.indexes) > 1:  # the last step's old files make room for this one
+                with suppress(Unavailable):
+                    await self._tidier.tidy(folder, seal.index, owned, rows_too)
+            return await self._seal(await self._sealer.reduce(new, old, owned), new, wanted)
         await self._tidier.tidy(folder, seal.index, names, rows_too)
         return True
 

@@ -1,7 +1,8 @@
 """Which archives this cluster may change. See journal/archive-and-restores.md.
 
 A copy of a cluster has all its keys and data. What tells it apart is that it lies elsewhere, lacks later
-entries of the directory, or has needed an override. The owner's mark names all three.
+entries of the directory, or has needed an override. The owner's mark names all three. For a clone
+that shows none of these, see `boots`.
 """
 
 import hashlib
@@ -18,6 +19,8 @@ from convoy.broker.archive.marks import Mark
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.directory.entries import Vouched
+from convoy.broker.storage.witness import BOOT_ID
+from convoy.broker.upkeep import boots
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY, START, Generation, Position
 from convoy.text import listed
@@ -36,15 +39,15 @@ _SUSPENDED = (
     "retention` sets it again. After a restore, first have customers repeat each `keep` since the backup."
 )
 _INHERITED = (
-    "takes new batches, but nothing in it is deleted or mended since the override. If these brokers are the "
-    f"real ones, and not on trial, run {_CLAIM}"
+    "takes new batches, but nothing in it is deleted, as there was an override, or all the brokers' machines "
+    f"have restarted. If these brokers are the real ones, and not on trial, run {_CLAIM}"
 )
 _TROUBLES: dict[_Right, str] = {
     "heir": "is only read until the brokers have taken it over, in a few seconds",
     "stranger": "is only read, as these brokers were restored or moved, or are of another cluster than its "
     f"owner. If they are now the real ones, and not on trial, run {_CLAIM}",
     "empty": f"has none of the archived batches. Mount it or, if it is lost for good, run {_CLAIM}",
-    "unclaimed": "is only read, as it has batches but names no owner, as after an upgrade. If these brokers "
+    "unclaimed": "is only read, as it names no owner, as after an upgrade. If these brokers "
     f"are the real ones, and not on trial, run {_CLAIM}",
     "unwritable": "is only read until it takes its owner's mark",
 }
@@ -61,6 +64,11 @@ def home(cluster_id: str, data: Path) -> str:
     return _digest(cluster_id, machine, socket.gethostname(), str(data.resolve()))
 
 
+def boot(home: str) -> str:
+    """A clone has another, unless its memory was cloned too."""
+    return _digest(home, BOOT_ID.read_bytes())
+
+
 def is_settled(cluster: Cluster) -> bool:
     """Until an override is, runs may yet come back."""
     return not cluster.logs.losses and cluster.directory.settled_overrides >= cluster.logs.overrides
@@ -74,14 +82,16 @@ class Access(NamedTuple):
     trouble: str  # unless all take new batches
     was_taken_over: bool = False
     is_contested: bool = False  # some archive's mark is another cluster's, or of a later time
-    awaits_claim: str = ""  # says which only take new batches, as a clone's override looks like a real one
+    writable: tuple[str, ...] = ()  # the owned ones, and those that may only be added to
+    awaits_claim: str = ""  # says which only take new batches, as these brokers may be clones
 
 
 class Ownership:
     """Call `review` every PERIOD_S."""
 
     def __init__(self, cluster: Cluster, random: Random) -> None:
-        self.home = ""  # the shell sets it
+        self.home = self.boot = ""  # the shell sets them
+        self.began_empty = not cluster.logs.saved_index(DIRECTORY)
         self.access = Access({}, [], "")  # by the last `survey`
         self._cluster = cluster
         self._stores = cluster.archive.stores
@@ -121,6 +131,8 @@ class Ownership:
         return self.access
 
     async def review(self) -> None:
+        if is_settled(self._cluster):
+            await boots.review(self._cluster)
         position, now_s = self._cluster.directory_log.results_position, self._cluster.tasks.now_s
         is_due = position != self._looked_at or now_s >= self._looked_s + _LOOK_S
         if self._stores.all and is_due and self.is_keeper and is_settled(self._cluster):
@@ -137,6 +149,7 @@ class Ownership:
         if any(right != "owner" for right, _ in (await self._look()).values()):
             await self._cluster.directory_log.propose(Vouched(self._cluster.directory.version))
             undone = f".\n{_SUSPENDED}"
+        await boots.record(self._cluster)
         for name, (right, listing) in (await self._look()).items():
             if right != "owner":
                 await self._mark(name, listing, takes_over=True)
@@ -164,12 +177,15 @@ class Ownership:
         bid, claim = marks.bid(self.era), marks.claim(self.era)
         open_to_us = [name for name, right in rights.items() if right not in _TROUBLES]
         inherited = [name for name in open_to_us if bid in listings[name] and claim not in listings[name]]
+        if not boots.are_originals(self._cluster):
+            inherited = open_to_us
         self.access = Access(
             {name: tops[name].archive_id if name in tops else "" for name in listings},
             [name for name in open_to_us if name not in inherited],
             "; ".join(troubles),
             any(rights[name] == "owner" and top.term > 1 for name, top in tops.items()),
             "stranger" in rights.values(),
+            tuple(open_to_us),
             "; ".join(f"{name} {_INHERITED}" for name in inherited),
         )
         return {name: (rights[name], listing) for name, listing in listings.items()}
@@ -187,6 +203,8 @@ class Ownership:
                 troubles.append(str(error))
         if self._cluster.directory.seals:  # as under a missing mount
             return dict.fromkeys(listings, "empty")
+        if not boots.are_originals(self._cluster):  # the real ones may have yet to mark it
+            return dict.fromkeys(listings, "unclaimed")
         for name in new:
             try:
                 await self._keep(name, "unmarked", listings[name])

@@ -189,7 +189,7 @@ class Retriever:
         taken = {number: folder.indexes[file] for number, file in sources.items()}
         batch = self._directory.undeleted(folder.batch)
         ended_at = cluster.unix_s() if from_logs else max(each.ended_at for each in taken.values())
-        index = new_index(cluster, batch, ended_at)
+        index = new_index(cluster, batch, ended_at, access)
         index.without = sorted(set(range(1, batch.runs + 1)).difference(taken, from_logs))
         await _adopt(cluster, await self._sealer.gather(batch, index, taken), index, seal)
         return True

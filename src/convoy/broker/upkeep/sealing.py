@@ -20,6 +20,7 @@ from convoy.broker.runs.reading import ask_replicas
 from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
+from convoy.broker.upkeep.ownership import Access
 from convoy.errors import Refused, Unavailable
 from convoy.text import listed
 from convoy.wire.formats import blocks
@@ -50,13 +51,14 @@ def deleted_numbers(cluster: Cluster, batch: str) -> set[int]:
     return {index + 1 for index in gone - directory.seemingly_deleted(batch)}
 
 
-def new_index(cluster: Cluster, batch: Batch, ended_at: float) -> Index:
+def new_index(cluster: Cluster, batch: Batch, ended_at: float, access: Access) -> Index:
+    """Brokers that may be clones record no deletion, as the real ones would repeat it."""
     return Index(
         batch=batch.id,
         customer=batch.customer,
         ended_at=ended_at,
         without=sorted(index + 1 for index in cluster.directory.deleted_runs(batch.id)),
-        deleted=sorted(deleted_numbers(cluster, batch.id)),
+        deleted=sorted(deleted_numbers(cluster, batch.id)) if access.owned else [],
         cluster=cluster.archive.cluster_id,
         record=msgpack.encode(batch),
     )
@@ -100,6 +102,8 @@ class _Writer:
         self._frees_room = frees_room
         self._open: dict[str, tuple[Members, int]] = {}  # by part, with their size
         self._writing = deque[tuple[str, Awaitable[Piece]]]()
+        self._shared_bytes: list[int] = []  # of each piece that several runs share
+        self._rewritten_bytes = 0
 
     async def add(self, part: Part, key: Key, data: bytes) -> None:
         members, size_bytes = self._open.pop(part, ({}, 0))
@@ -110,10 +114,29 @@ class _Writer:
         members[key] = data
         self._open[part] = members, size_bytes + len(data) + _MEMBER_BYTES
 
-    async def write(self, part: str, members: Members) -> Piece:
+    async def _pack(self, part: str, members: Members) -> tuple[Piece, bytes]:
         file, data = await self._cluster.archive.stores.offload(lambda: files.pack(part, members))
-        await self._store(file, data)
-        return Piece(file, min(members), max(members))
+        return Piece(file, min(members), max(members)), data
+
+    async def _write(self, part: str, members: Members) -> Piece:
+        piece, data = await self._pack(part, members)
+        await self._store(piece.file, data)
+        self._shared_bytes += [len(data)] * (len(piece.numbers) > 1)
+        return piece
+
+    @property
+    def may_rewrite(self) -> bool:
+        """One index takes one rewritten piece, or PIECE_BYTES of them, so that the reserve is enough."""
+        return self._rewritten_bytes <= PIECE_BYTES
+
+    async def rewrite(self, part: str, members: Members) -> Piece | None:
+        """None if it must wait for a later index."""
+        piece, data = await self._pack(part, members)
+        is_first, self._rewritten_bytes = not self._rewritten_bytes, self._rewritten_bytes + len(data)
+        if not (is_first or self.may_rewrite):
+            return None
+        await self._store(piece.file, data)
+        return piece
 
     async def _store(self, file: str, data: bytes) -> None:
         stores, batch = self._cluster.archive.stores, self._index.batch
@@ -124,7 +147,7 @@ class _Writer:
 
     async def _begin(self, part: str, members: Members) -> None:
         await self._settle(_PIECES_AT_ONCE - 1)
-        self._writing.append((part, self._cluster.tasks.begin(self.write(part, members))))
+        self._writing.append((part, self._cluster.tasks.begin(self._write(part, members))))
 
     async def _settle(self, most: int) -> None:
         while len(self._writing) > most:
@@ -139,6 +162,9 @@ class _Writer:
         await self._settle(0)
         stores, batch = self._cluster.archive.stores, self._index.batch
         file, data = await stores.offload(lambda: files.pack_index(self._index))
+        step_bytes = max([min(sum(self._shared_bytes), PIECE_BYTES), *self._shared_bytes])
+        for name in self._names if step_bytes and not self._frees_room else ():
+            await stores.keep_reserve(name, step_bytes + 3 * len(data))  # `unpurged` can double an index
         await self._store(file, data)
         written = self._index.files() - (old.files() if old else set())
         for name in self._names:
@@ -261,16 +287,13 @@ class Sealer:
                 if without.issuperset(piece.numbers):
                     continue
                 if piece.file in old.unpurged or not deleted.isdisjoint(piece.numbers):
-                    try:
-                        members: Members = await self._cluster.archive.load(old.batch, piece.file)
-                    except Unavailable:  # other runs need it, and a sound copy may yet turn up
-                        index.unpurged.append(piece.file)
+                    left = await self._left_of(old.batch, piece, without) if writer.may_rewrite else None
+                    if left == {}:
+                        continue
+                    if left and (purged := await writer.rewrite(part, left)):
+                        piece = purged
                     else:
-                        if not (
-                            left := {key: data for key, data in members.items() if key[0] not in without}
-                        ):
-                            continue
-                        piece = await writer.write(part, left)
+                        index.unpurged.append(piece.file)
                 index.pieces.setdefault(part, []).append(piece)
         if expires:
             numbers = [n for piece in old.pieces.get("status", ()) for n in piece.numbers if n not in without]
@@ -279,6 +302,13 @@ class Sealer:
                 for number, figures in [(n, tasks.begin(self._figures(old, n))) for n in some]:
                     await writer.add("figures", (number, 0), msgpack.encode(await figures))
         return await writer.finish(old)
+
+    async def _left_of(self, batch: str, piece: Piece, without: set[int]) -> Members | None:
+        try:
+            members: Members = await self._cluster.archive.load(batch, piece.file)
+        except Unavailable:  # other runs need it, and a sound copy may yet turn up
+            return None
+        return {key: data for key, data in members.items() if key[0] not in without}
 
     async def _figures(self, old: Index, number: int) -> Judgement | None:
         """A run whose files are damaged in every archive has none, and holds up no other."""

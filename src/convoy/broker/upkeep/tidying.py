@@ -58,6 +58,10 @@ class Tidier:
                 needed |= _rows(folder)
             strays = sorted(folder.present() - needed)
             void = {file for file in strays if await self._is_void(folder, file, deleted, rows_too)}
+            left = folder.present() - void
+            void.update(
+                f for f in strays if f in folder.indexes and _is_earlier_step(folder, f, sealed, left)
+            )
             await self._delete(folder, void, complete)
         if folder.error:
             raise folder.error
@@ -107,6 +111,17 @@ class Tidier:
 
 def _rows(folder: Folder) -> set[str]:
     return {file for file in folder.present() if files.kind_of(file) == "rows"}
+
+
+def _is_earlier_step(folder: Folder, file: str, sealed: str, left: set[str]) -> bool:
+    """Whether an index has the sealed one's runs, in some piece that has been purged since."""
+    index, later = folder.indexes[file], folder.indexes[sealed]
+    is_same = (index.without, index.has_rows, index.ended_at) == (
+        later.without,
+        later.has_rows,
+        later.ended_at,
+    )
+    return is_same and not left.issuperset(index.unpurged)
 
 
 def _is_draft(file: str) -> bool:

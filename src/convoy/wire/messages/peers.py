@@ -53,6 +53,8 @@ class Beat(Part):
     archive_trouble: str = ""  # with one of the batches that fall to it
     trips_ms: dict[str, int] = {}  # its round trip to each supplier, if it has a site
     home: str = ""  # stands for its machine and its data folder
+    boot: str = ""  # stands for those, and for that machine's last start
+    began_empty: bool = False  # this process found no data
     archive_handicap: int = 0  # see `upkeep.ownership`
 
 
