@@ -18,6 +18,7 @@ from convoy.examples.write import write as write_example
 from convoy.fleet import deploy, processes
 from convoy.fmi.package.model import Access
 from convoy.host.owner import config as host_config
+from convoy.objects.store import DirectoryStore
 from convoy.wire.trust.identity import Credentials
 
 SITES = """
@@ -226,3 +227,25 @@ def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):
             assert [run.state for run in client.wait(client.submit(scenarios).batch)] == ["finished"]
     finally:
         processes.send(homes, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_a_deployed_host_inherits_its_vault_only_where_it_has_run_before(tmp_path, is_rebuilt):  # bug 2748
+    (port,), home = free_ports(1), tmp_path / "out/machines/m/s-m"
+    text = f'replicas = 1\n[brokers.a]\naddress = "127.0.0.1:{port}"\n[suppliers.s]\nmachines = ["m"]\n'
+    text += f'models = "{tmp_path}/models"\nvault = "{tmp_path}/vault"\n'
+    (tmp_path / "models").mkdir()
+    write(tmp_path, text)
+    for file in home.glob("credentials/*"):
+        if file.name in ("vault-inherited", "deployed"):  # which earlier releases did not write
+            file.unlink()
+    write(tmp_path, text)
+    DirectoryStore(tmp_path / "vault/s").put("models/build/0.whole", b"")
+    if not is_rebuilt:
+        (home / "data/transit").mkdir(parents=True)
+    try:
+        processes.start(home, "convoy", "host", "--config", str(home / "host.toml"))
+        until((inherited := home / "credentials/vault-inherited").exists)
+    finally:
+        processes.send([home], signal.SIGKILL)
+    assert inherited.read_text() == ("" if is_rebuilt else "build")

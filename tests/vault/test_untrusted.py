@@ -12,6 +12,7 @@ import zstandard
 from support.library import hurry, offered, opened, pin, put, refresh_until, settle
 from support.supplier import host_config
 
+from convoy.host.commands import check
 from convoy.host.models.vault_builds import VaultBuilds
 from convoy.host.snapshots.open_vault import Storage
 from convoy.host.snapshots.store import Snapshots
@@ -131,6 +132,48 @@ def test_an_upgraded_host_trusts_only_the_builds_and_signers_that_it_first_found
 
     (config.credentials / "vault-inherited").unlink()
     assert [loaded_after_a_start(step) for step in (1, 2)] == [(True, 1), (False, 1)]
+
+
+def built_by_a_stranger(config, tmp_path, build):
+    stranger, key = host_config(tmp_path, "x", vault_secret=None), put(config, build)
+    asyncio.run(VaultBuilds(stranger).keep(*key, config.models / "lag.fmu"))
+    return key
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_mount_point", [False, True])
+def test_an_upgraded_host_inherits_a_vault_that_is_mounted_late(config, tmp_path, is_mount_point, restarts):
+    """Bug 2743."""
+
+    def loads(key):
+        return asyncio.run((VaultBuilds(config) if restarts else running).fetch(*key, tmp_path / "fetched"))
+
+    vault, running = tmp_path / "vault", VaultBuilds(config)
+    old = built_by_a_stranger(config, tmp_path, "old")
+    (config.credentials / "vault-inherited").unlink()
+    away = vault.rename(tmp_path / "away")
+    if is_mount_point:
+        vault.mkdir()
+    assert not loads(old)
+    assert not loads(built_by_a_stranger(config, tmp_path, "new"))  # an empty vault is not listed again
+    beneath = vault.rename(tmp_path / "beneath")
+    away.rename(vault)
+    assert loads(old)
+    vault.rename(away)
+    beneath.rename(vault)
+    assert not loads(built_by_a_stranger(config, tmp_path, "new"))  # nor is any, once one has been found
+
+
+def test_check_tells_a_secret_that_the_vault_was_not_written_with(config, tmp_path):
+    def verdicts(host):
+        return [each.verdict for each in asyncio.run(check.vault(host)) if "vault_secret" in each.text]
+
+    mistyped, key = host_config(tmp_path, "x", vault_secret="t" * 32), put(config, "old")
+    assert verdicts(config) == verdicts(mistyped) == []
+    asyncio.run(VaultBuilds(config).keep(*key, config.models / "lag.fmu"))
+    assert (verdicts(config), verdicts(mistyped)) == ([], ["problem"])
+    asyncio.run(VaultBuilds(mistyped).keep(*key, config.models / "lag.fmu"))
+    assert verdicts(config) == verdicts(mistyped) == ["note"]
 
 
 def with_checksum(packed):

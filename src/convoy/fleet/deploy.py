@@ -16,7 +16,7 @@ from convoy.errors import Refused
 from convoy.fleet import configs, edits, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
-from convoy.host.owner.config import INHERITED_FILE
+from convoy.host.owner.config import DEPLOYED_FILE, INHERITED_FILE
 from convoy.wire.messages.survival import Survival
 from convoy.wire.trust.authority import ROOT_KEY_FILE, Authority
 from convoy.wire.trust.identity import Identity
@@ -136,6 +136,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
             settings["defaults"] = {"customers": described.customers} | settings.get("defaults", {})
             is_new = not (folder / name).exists()
             configs.write_host(folder / name, authority, identity, public, settings)
+            write_secret(folder / name / configs.CREDENTIALS / DEPLOYED_FILE, b"")
             if is_new:
                 write_secret(folder / name / configs.CREDENTIALS / INHERITED_FILE, b"")
             _write_unit(folder, described, identity, supplier.data, systemd.HOST)

@@ -37,6 +37,7 @@ from convoy.host.owner.config import HostConfig
 from convoy.host.policy_watcher import PolicyWatcher
 from convoy.host.probe_seats import ProbeSeats
 from convoy.host.snapshots.deposits import Deposit
+from convoy.host.snapshots.open_vault import disinherit_if_rebuilt
 from convoy.host.snapshots.store import Snapshots
 from convoy.host.workers.orphans import WORK, end_of_probes
 from convoy.host.workers.supervisor import Process, Supervisor
@@ -69,6 +70,7 @@ class Service:
         self._config = config
         self._loop = asyncio.get_running_loop()
         self._credentials = Credentials.load(config.credentials)
+        disinherit_if_rebuilt(config)
         self._transit = config.data / TRANSIT
         remove(self._transit)  # what an earlier life left
         self._transit.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -338,11 +340,19 @@ class Service:
         path, deposits = self._config.data / "deposits", self._agent.deposits
         saved = await in_thread(partial(checked_file.read, path, dict[str, Deposit])) or {}
         deposits.by_copy = saved | deposits.by_copy
+        owed_path = self._config.data / "deletions"
+        saved_owed = await in_thread(partial(checked_file.read, owed_path, set[tuple[str, int]])) or set()
+        for run, group in saved_owed:
+            self.forget(run, group)
         self._agent.delete_barred_images()
         while True:
             await asyncio.sleep(_CHORES_S)
-            if (now := dict(deposits.by_copy)) != saved:
-                with suppress(OSError):
+            now, owed = dict(deposits.by_copy), set(self._snapshots.to_delete)
+            with suppress(OSError):
+                if owed != saved_owed:  # first, so that one file or the other names each series
+                    await in_thread(partial(checked_file.write, owed_path, owed))
+                    saved_owed = owed
+                if now != saved:
                     await in_thread(partial(checked_file.write, path, now))
                     saved = now
 

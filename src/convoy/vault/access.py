@@ -135,6 +135,10 @@ class Vault:
         if keys:
             await self._call(remove)
 
+    async def look(self, work: Callable[[], T]) -> T:
+        """For other blocking work on the vault's disk."""
+        return await self._call(lambda *_: work())
+
     async def _call(self, action: Callable[[Store, Callable[[], None]], T]) -> T:
         """An action of many requests calls its second argument as the store answers them."""
         news_s, awaited = time.monotonic(), True

@@ -1,5 +1,6 @@
 """A host deletes what its copies have left in the vault, also after its restart."""
 
+import pytest
 from support.lab import U, Y
 from support.waiting import find, until
 
@@ -18,7 +19,8 @@ def is_settled(node, images):
     return {path.parent.name for path in images()} <= noted
 
 
-def test_images_false_deletes_those_of_a_paused_run(lab):  # bug 2682
+@pytest.mark.parametrize("vault_fails", [False, True])  # bug 2744
+def test_images_false_deletes_those_of_a_paused_run(lab, vault_fails):  # bug 2682
     def images():
         return [
             path for path in find(lab.dir / "vaults/s/s/snapshots") if path.suffix in (".whole", ".parts")
@@ -35,5 +37,15 @@ def test_images_false_deletes_those_of_a_paused_run(lab):  # bug 2682
     assert images()
     file = node / "host.toml"
     file.write_text(file.read_text().replace("[defaults]", "[defaults]\nimages = false"))
+    if vault_fails:
+        vault = lab.dir / "vaults/s"
+        away = vault.rename(lab.dir / "away")
+        vault.touch()
+        lab.fleet("start", "s")
+        until(lambda: not checked_file.read(node / "data/deposits", dict[str, Deposit]), 60)
+        lab.fleet("kill", "s")
     lab.fleet("start", "s")
+    if vault_fails:
+        (link := lab.dir / "link").symlink_to(away)
+        link.replace(vault)
     until(lambda: not images(), 60)

@@ -21,6 +21,7 @@ from convoy.fmi.sandbox.network import addresses_of
 from convoy.host import policy_watcher
 from convoy.host.models.library import Library
 from convoy.host.models.unpacked import ModelStore
+from convoy.host.models.vault_builds import VaultBuilds
 from convoy.host.owner import access_log, closings, status_file
 from convoy.host.owner.config import NO_VAULT_SECRET, HostConfig, chosen
 from convoy.host.snapshots.open_vault import Storage
@@ -140,6 +141,7 @@ async def vault(config: HostConfig) -> list[Finding]:
         intact = await storage.get(key) == data
         entry = next((each for each in await storage.list("checks") if each.key == key), None)
         await storage.delete([key])
+        own, others = await VaultBuilds(config).count_vouchers() if config.shares_vault else (0, 0)
     except VaultDown as error:
         advice = (
             "check the bucket, [s3] and vault_proxy" if config.vault_is_s3 else "check its mount and rights"
@@ -152,6 +154,12 @@ async def vault(config: HostConfig) -> list[Finding]:
     share_mbit_s = config.link_mbit_s * config.upload_share
     text = f"{config.vault} works; all hosts' uploads together keep within {share_mbit_s:g} Mbit/s"
     found = [Finding("ok", "vault", text)]
+    if others:
+        text = (
+            f"{'some' if own else 'all'} of its builds were stored under another vault_secret than this "
+            "host's. Unless you have changed it on all hosts, they differ, and load nothing of each other's"
+        )
+        found.append(Finding("note" if own else "problem", "vault", text))
     if config.lacks_vault_secret:
         found.append(Finding("note", "vault", NO_VAULT_SECRET))
     elif not config.shares_vault:

@@ -97,6 +97,13 @@ class VaultBuilds:
         tags = await in_thread(partial(self._storage.signer.tags, f"convoy build {label}".encode()))
         return [f"{_VOUCHERS}/{label}/{tag.hex()}" for tag in tags]
 
+    async def count_vouchers(self) -> tuple[int, int]:
+        """How many in the vault were made with this host's secrets, and how many with others."""
+        found = {each.key for each in await self._vault.list(_VOUCHERS) if not each.key.endswith(".draft")}
+        labels = {key.split("/")[1] for key in found}
+        own = {key for label in filter(_LABEL.fullmatch, labels) for key in await self._vouchers(label)}
+        return len(found & own), len(found - own)
+
     async def _is_vouched_for(self, name: str, sha256: str) -> bool:
         """A mark will do, but each host writes over the others', which may have other secrets."""
         if _label(name, sha256) in await self._storage.inherited():

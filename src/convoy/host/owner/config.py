@@ -35,6 +35,7 @@ _MOST_FORWARDED = 256
 _HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
 # In `credentials`: what the vault held at the upgrade to 0.6.0. A host that is newer has an empty one.
 INHERITED_FILE = "vault-inherited"
+DEPLOYED_FILE = "deployed"  # among credentials that a rebuilt machine gets again
 NO_VAULT_SECRET = (
     "without vault_secret, this host loads no other host's snapshots or builds, so units replay from step 0. "
     "Put the same one in each host.toml, such as from `openssl rand -hex 16`"

@@ -2,10 +2,12 @@
 
 import asyncio
 import math
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from convoy.host.owner.config import INHERITED_FILE, HostConfig
+from convoy.host.base.worker_messages import TRANSIT
+from convoy.host.owner.config import DEPLOYED_FILE, INHERITED_FILE, HostConfig
 from convoy.objects.store import DirectoryStore, Store
 from convoy.vault.access import Vault, in_thread
 from convoy.vault.proof import Signer
@@ -15,6 +17,7 @@ from convoy.wire.trust.key_files import lasting_secret, write_secret
 
 _PATIENCE_S = 3.0
 _SURVEYED_OBJECTS = 1000  # the newest, whose signers an upgraded host goes on trusting
+_EMPTY = "empty-folder-"  # and its inode: a folder that had nothing to inherit
 _PAYLOAD_SHARE = 0.95  # the rest is packet headers
 _TYPICAL_CHUNK_BYTES = 160_000
 _LONGEST_ROUND_TRIP_S = 0.15  # that the downloads in flight must cover
@@ -45,6 +48,17 @@ def _secrets(config: HostConfig) -> list[str]:
     return [*given, lasting_secret(own)] if own.exists() or not given else given
 
 
+def disinherit_if_rebuilt(config: HostConfig) -> None:
+    """A deployed host is an upgraded one only where an agent has run. Call it before this one does."""
+    if (config.credentials / DEPLOYED_FILE).exists() and not (config.data / TRANSIT).exists():
+        with suppress(FileExistsError):
+            (config.credentials / INHERITED_FILE).touch(0o600, exist_ok=False)
+
+
+def _awaits_mount(inherited: frozenset[str]) -> bool:
+    return bool(inherited) and all(each.startswith(_EMPTY) for each in inherited)
+
+
 class Storage:
     """A host's open vault."""
 
@@ -57,19 +71,38 @@ class Storage:
         queued_s = self._at_once * _TYPICAL_CHUNK_BYTES / self.link_bytes_s
         self.signer = Signer(config.load_credentials, partial(_secrets, config))
         self.vault = Vault(lambda: open_store(config), _PATIENCE_S + queued_s)
+        self._folder = None if config.vault_is_s3 else Path(config.vault)
         self._inherited_file = config.credentials / INHERITED_FILE
         self._inheriting, self._has_inherited = asyncio.Lock(), False
 
     async def inherited(self) -> frozenset[str]:
         """The builds' labels and the signers' keys that an upgraded host first found. They need no secret."""
+        if self._inheriting.locked() and self.signer.inherited:  # many recoveries need not each look in turn
+            return self.signer.inherited
         async with self._inheriting:
             if not self._has_inherited:
-                if not await in_thread((file := self._inherited_file).exists):
-                    text = "\n".join(sorted(await self._survey()))
-                    await in_thread(partial(write_secret, file, text.encode(errors="replace")))
-                text = await in_thread(partial(file.read_text, errors="replace"))
-                self.signer.inherited, self._has_inherited = frozenset(text.split()), True
+                self.signer.inherited = await self._inherit()
+                self._has_inherited = not _awaits_mount(self.signer.inherited)
         return self.signer.inherited
+
+    async def _inherit(self) -> frozenset[str]:
+        """An empty folder may be a mount point, so another that takes its place is surveyed too."""
+        file, found = self._inherited_file, frozenset[str]()
+        if has_looked := await in_thread(file.exists):
+            found = frozenset((await in_thread(partial(file.read_text, errors="replace"))).split())
+            if not _awaits_mount(found):
+                return found
+        folder = await self.vault.look(partial(self._folder_marks, make=not has_looked))
+        if not (has_looked and folder <= found):
+            found = frozenset(await self._survey()) or found | folder
+            await in_thread(partial(write_secret, file, "\n".join(sorted(found)).encode(errors="replace")))
+        return found
+
+    def _folder_marks(self, make: bool) -> set[str]:
+        """One, if the vault is a folder that exists."""
+        if self._folder and make:
+            self._folder.mkdir(parents=True, exist_ok=True)
+        return {f"{_EMPTY}{self._folder.stat().st_ino}"} if self._folder and self._folder.exists() else set()
 
     async def _survey(self) -> set[str]:
         async def signer_of(key: str) -> str:
@@ -78,9 +111,8 @@ class Storage:
 
         builds = {entry.key.split("/")[1] for entry in await self.vault.list("models")}
         newest = sorted(await self.vault.list("snapshots"), key=lambda entry: -entry.modified_s)
-        return builds.union(
-            await asyncio.gather(*(signer_of(each.key) for each in newest[:_SURVEYED_OBJECTS]))
-        )
+        signers = await asyncio.gather(*(signer_of(each.key) for each in newest[:_SURVEYED_OBJECTS]))
+        return builds.union(filter(None, signers))
 
     def share(self, weight: int) -> Share:
         return Share(self.vault, self._upload_bytes_s, weight)

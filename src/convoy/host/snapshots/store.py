@@ -32,6 +32,8 @@ _LINK_EFFICIENCY = 0.9
 _ROUND_TRIPS_S = 0.25  # the listing, the manifest and the first chunk
 _COMPLAIN_EVERY_S = 60
 _INHERIT_AGAIN_S = 5
+_DELETE_AGAIN_S = 5
+_MOST_DELETIONS = 10_000  # that wait. The oldest are left to the sweep for orphans
 _MOST_DELTAS = 64  # then a chain gets a new base, as it does once they are half its base's size
 _MOST_DELTA_BYTES = 16 << 20  # before it is compressed
 _CHAIN_IDLE_S = 600
@@ -86,7 +88,9 @@ class Snapshots:
         self._chains: dict[tuple[str, int], _Chain] = {}
         self._tasks = Background()
         self._next_sweep_s = time.monotonic() + random.uniform(0, _SWEEP_EVERY_S)
-        self._next_complaint_s = 0.0
+        self._next_complaint_s = self._next_deletion_s = 0.0
+        self.to_delete: dict[tuple[str, int], None] = {}  # forgotten runs and groups that the vault may have
+        self._has_failed_deletions = False
         self._inheriting: asyncio.Task[None] | None = None
 
     async def fetch(
@@ -172,6 +176,9 @@ class Snapshots:
         if upload := self._uploads.get((run, group)):
             upload.cancel()
         self._drop_chain((run, group))
+        self.to_delete[run, group] = None
+        if len(self.to_delete) > _MOST_DELETIONS:
+            del self.to_delete[next(iter(self.to_delete))]
         self._start(self._remove(run, group))
 
     async def idle(self) -> None:
@@ -270,21 +277,37 @@ class Snapshots:
         async def insist() -> None:
             while True:
                 with suppress(VaultDown, OSError):
-                    await self._storage.inherited()
-                    return
+                    await self._storage.inherited()  # again, as the vault may be mounted late
                 await asyncio.sleep(_INHERIT_AGAIN_S)
 
         self._inheriting = asyncio.create_task(insist())
 
     def tend(self, late_s: float = _SWEEP_EVERY_S) -> None:
-        """Sweeps orphans away, if that has been due for so long. A host that uploads nothing must too."""
+        """Sweeps orphans away, if that has been due for so long. A host that uploads nothing must too.
+
+        It also tries failed deletions again.
+        """
+        if self._has_failed_deletions and time.monotonic() >= self._next_deletion_s:
+            self._has_failed_deletions, self._next_deletion_s = False, time.monotonic() + _DELETE_AGAIN_S
+            self._start(self._remove_rest())
         if time.monotonic() > self._next_sweep_s + late_s:
             self._next_sweep_s = time.monotonic() + _SWEEP_EVERY_S
             self._start(sweep(self._storage.vault, KIND, ORPHAN_AGE_S, _SWEEP_EVERY_S))
 
     async def _remove(self, run: str, group: int) -> None:
         async with self._removals:
-            await self._series(run, group).remove()
+            try:
+                await self._series(run, group).remove()
+            except VaultDown:
+                self._has_failed_deletions = True
+                raise
+        self.to_delete.pop((run, group), None)
+
+    async def _remove_rest(self) -> None:
+        """It stops at a failure. The order is random, so that one that always fails holds up no other."""
+        for key in random.sample(list(self.to_delete), len(self.to_delete)):
+            if key in self.to_delete:
+                await self._remove(*key)
 
     def _start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[bool]:
         async def attempt() -> bool:
