@@ -1,6 +1,7 @@
 """Imports point down the layers. That brokers and customers cannot import model code is part of promise 4."""
 
 import ast
+import gc
 import graphlib
 import re
 import subprocess
@@ -32,6 +33,12 @@ MAY_IMPORT = {
     "web": BASE | {"client", "judge"},
 }
 INPUT_AND_OUTPUT = {"asyncio", "socket", "time", "os", "sqlite3", "threading", "subprocess"}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def no_garbage():
+    """On Python 3.11, `ast.parse` fails if pytest meanwhile reports a finalizer that an earlier test left."""
+    gc.collect()
 
 
 def imports(package):
