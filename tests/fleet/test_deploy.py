@@ -171,31 +171,51 @@ def test_systemd_accepts_the_units(tmp_path):
     assert len(units) == 7 and done.returncode == 0 and "convoy-" not in done.stderr, done.stderr
 
 
-def test_founders_that_are_rebuilt_in_their_one_site_found_no_second_cluster(tmp_path):  # bug 760
-    def machine(name, port, site):
-        address = f'"127.0.0.1:{port}"'
-        return f"[brokers.{name}]\naddress = {address}\nlisten = {address}\n" + f'site = "{site}"\n' * bool(
-            site
-        )
+def describe(tmp_path, ports, sites):
+    lines = [f'witness = "{tmp_path}/live/witness"', 'customers = ["korvath"]']
+    for name, port, site in zip("abcde", ports, sites, strict=False):
+        lines += [f"[brokers.{name}]", f'address = "127.0.0.1:{port}"', f'listen = "127.0.0.1:{port}"']
+        lines += [f'site = "{site}"'] * bool(site)
+    return write(tmp_path, "\n".join(lines))
 
-    head, ports = f'witness = "{tmp_path}/witness"\ncustomers = ["korvath"]\n', free_ports(5)
-    write(tmp_path, head + "".join(map(machine, "abc", ports, [""] * 3)))
-    write(tmp_path, head + "".join(map(machine, "abcde", ports, "xxxyz")))
-    homes = [tmp_path / f"out/machines/{name}/{name}-1" for name in "abc"]
 
+def answer_of_new_founders(tmp_path, customers):
     def answer():
         try:
-            return f"served {client.batches()}"
+            client.batches()
+            return "served"
         except Unavailable as error:
             return "halted" * ("have halted" in str(error))
 
+    live = shutil.copytree(tmp_path / "out/machines", tmp_path / "live")
+    homes = [live / f"{name}/{name}-1" for name in "abc"]
     try:
         for home in homes:
             processes.start(home, "convoy", "broker", "--config", str(home / "broker.toml"))
-        with Client(tmp_path / "out/customers/korvath.toml") as client:
-            assert until(answer) == "halted"
+        with Client(tmp_path / customers / "korvath.toml") as client:
+            return until(answer)
     finally:
         processes.send(homes, signal.SIGKILL)
+        until(lambda: not any(map(processes.is_running, homes)))
+        shutil.rmtree(live)
+
+
+def test_founders_that_are_rebuilt_in_their_one_site_found_no_second_cluster(tmp_path):  # bug 760
+    describe(tmp_path, ports := free_ports(5), [""] * 3)
+    shutil.copytree(tmp_path / "out/customers", tmp_path / "unused")  # which has no receipt to show
+    assert answer_of_new_founders(tmp_path, "out/customers") == "served"
+    assert not describe(tmp_path, ports, "xxxyz").may_found_again
+    assert answer_of_new_founders(tmp_path, "unused") == "halted"
+    shutil.rmtree(tmp_path / "out/customers")
+    describe(tmp_path, ports, "xxxyz")
+    assert broker_config.load(tmp_path / "out/machines/a/a-1/broker.toml").has_run
+
+
+def test_a_deployment_that_gains_sites_before_its_first_start_serves(tmp_path):  # bug 2921
+    describe(tmp_path, ports := free_ports(5), [""] * 3)
+    deployment = describe(tmp_path, ports, "xxxyz")
+    assert answer_of_new_founders(tmp_path, "out/customers") == "served"
+    assert deployment.may_found_again
 
 
 def test_the_units_commands_run_a_scenario_from_copied_folders(tmp_path):

@@ -17,9 +17,10 @@ from convoy.fleet import configs, edits, sites, systemd
 from convoy.fleet.configs import OPERATOR
 from convoy.fleet.sites import Sites
 from convoy.host.owner.config import DEPLOYED_FILE, INHERITED_FILE
+from convoy.wire.messages import receipt_file
 from convoy.wire.messages.survival import Survival
 from convoy.wire.trust.authority import ROOT_KEY_FILE, Authority
-from convoy.wire.trust.identity import Identity
+from convoy.wire.trust.identity import Credentials, Identity
 from convoy.wire.trust.key_files import write_secret
 
 _FOUNDING_FILE = "founding.json"
@@ -31,6 +32,7 @@ class _Founding(Struct):
 
     replicas: int
     brokers: dict[str, Location]
+    has_run: bool = False  # a profile here has had a receipt from it
 
 
 class Deployment(Struct):
@@ -41,6 +43,7 @@ class Deployment(Struct):
     left_over: list[str]  # MACHINE/NODE of an earlier description; their files were not touched
     sites_to_set: dict[str, list[str]]  # by site, the machines that a running cluster may have in another
     survives: Survival  # once the cluster is as described
+    may_found_again: bool  # its founders need `has_run` once it has run, which nothing here shows yet
 
 
 def write(path: Path, out: Path) -> Deployment:
@@ -91,7 +94,21 @@ def _found(described: Sites, path: Path, out: Path) -> _Founding:
                 f"{path}: brokers.{founder.machine}: {name} founded the cluster in {out} at other addresses; "
                 f"to move it, add a broker of a new name and remove this one; {fresh}"
             )
+    if not founding.has_run and any(map(_has_receipt, _people(out))):
+        founding.has_run = True
+        write_secret(record, msgspec.json.format(msgspec.json.encode(founding)))
     return founding
+
+
+def _people(out: Path) -> list[Path]:
+    return [configs.credentials_of(out / "operator.toml"), *out.glob(f"customers/*-{configs.CREDENTIALS}")]
+
+
+def _has_receipt(credentials: Path) -> bool:
+    try:
+        return receipt_file.path_of(Credentials.load(credentials)).exists()
+    except Refused:
+        return False
 
 
 def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
@@ -118,7 +135,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
                 "authority": f"../{_AUTHORITY}",
                 "witness": str(witness),
                 "replicas": described.replicas,
-                "has_run": (has_spread and name in founding.brokers) or None,
+                "has_run": (has_spread and founding.has_run and name in founding.brokers) or None,
                 "archive_is_redundant": described.archive_is_redundant or None,
                 "archive": msgspec.to_builtins(described.archive),
                 "tls": msgspec.to_builtins(section.tls),
@@ -147,8 +164,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         profile = out / "customers" / f"{company}.toml"
         configs.write_client(profile, authority, Identity("customer", company, company), public, {})
 
-    people = [configs.credentials_of(out / "operator.toml"), *out.glob(f"customers/*-{configs.CREDENTIALS}")]
-    configs.tell_brokers(authority, [*people, *out.glob(f"machines/*/*/{configs.CREDENTIALS}")])
+    configs.tell_brokers(authority, [*_people(out), *out.glob(f"machines/*/*/{configs.CREDENTIALS}")])
     homes = sorted(path.parent for path in out.glob(f"machines/*/*/{configs.CREDENTIALS}"))
     return Deployment(
         machines,
@@ -162,6 +178,7 @@ def _write(described: Sites, founding: _Founding, out: Path) -> Deployment:
         ],
         sites_to_set=sites_to_set,
         survives=Survival(described.replicas // 2, dict.fromkeys(site_names, len(site_names) >= 3)),
+        may_found_again=has_spread and not founding.has_run,
     )
 
 

@@ -37,6 +37,8 @@ def deploy(
         more = ["--site", peer.site] if peer.site else []
         more += ["--public-address", peer.public_address] if peer.public_address else []
         say(f"  convoy broker add {shlex.join([name, peer.address, '--machine', peer.machine, *more])}")
+    if deployment.may_found_again:
+        say("Use that profile. Then deploy again, or rebuilt founders could found a second cluster.")
     if deployment.left_over:
         say(f"No longer described, so remove or revoke them, then delete: {listed(deployment.left_over)}")
     if groups or deployment.added:
