@@ -34,3 +34,15 @@ It was slow too. In one measurement each, at a load of 60 on 32 cores, a call of
 | A seccomp filter that stops only some calls | The program is still traced, so ignored signals still wake it. `read` and `write` are most calls, and must stop. |
 | Trace every open instance, and leave its libc alone | The same faults, for more models. |
 | A thread of the instance as the tracer | The model's own `wait` would get the stops. |
+
+## Looking at the disk from outside
+
+This cannot change what a program sees. A worker already looks after each block, so we tried a thread that looks all the time, outside the product. A shell filled a tmpfs of 64 MiB, failed to write a file, and ran `rm`, 40 times for each period.
+
+| Period | Seen | The thread's share of a core |
+| --- | --- | --- |
+| 1 ms | 40 | 5.6 % |
+| 10 ms | 40 | 1.4 % |
+| 100 ms | 6 | 0.1 % |
+
+So it would narrow the bug, and is what is left to build. It cannot close it: it misses a shorter spell, a request for more than is free, quotas, and every error but a full disk.

@@ -4,19 +4,22 @@
 
 **Cause.** Since [2042](2042-running-units-kept-an-old-policy.md) the copy is rebuilt under the narrower policy. Nothing remembers what its run began with, so the model's error counts as its own.
 
-**Fix.** Each copy tells its master a digest of every path, server and network that it may reach. One that has only a part of what the last working copy had takes no step: its host is passed over, and the run stalls with the reason.
-A change that also adds something, as when a licence server moves, is taken for the owner's replacement, and the run goes on.
+**Fix.** One rule: a copy takes no step unless it can reach all that its unit's first copy could. Otherwise its host is passed over, and the run stalls with the reason.
+A folder covers what lies in it, a link counts as its target, and the host's network covers every server. The master sees only digests: for each entry of the first copy's, those of all entries that would do.
+
+Our first rule compared the lists' text with the last copy's, and let any addition pass for a replacement. That was wrong both ways ([2802](2802-an-addition-passed-for-a-replacement.md), [2804](2804-harmless-edits-stalled-runs.md)).
 
 | Option | Why not |
 | --- | --- |
 | Not rebuilding | A unit would keep what its owner has withdrawn. |
 | Stalling only once the model fails | One that takes a missing table for zeros never does. |
 | The host remembers | The run would move to the next host, which has the same edit and no memory of it. |
-| Pinning the grants in the plan | A server could then never move under a run. |
+| Taking an addition for a replacement | Nothing tells a server that has moved from one that was added for another purpose. |
 
-**Cost.** Taking away a path that no model uses stalls open units' runs too. A host that allows only a part of what another does cannot take over or repeat that one's units.
-`Reading` and `Attached` have a new field. A broker that guesses a path can check its guess.
+**Cost.** Taking away a path that no model uses stalls open units' runs too. A path or a server that moves must stay listed beside the new one until the runs have ended. A host cannot take over or repeat another's units unless it lists all that the other does.
+`Reading` and `Attached` have new fields. A broker that guesses a path can check its guess.
 
 **What remains.** The master holds this in memory. If it too is replaced while the path is withdrawn, the run goes on with less, and can fail as before.
+`network = "own"` grants no reach, so deleting it still fails the run of a model that starts its own server, with that reason.
 
 **Test.** `test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn`.

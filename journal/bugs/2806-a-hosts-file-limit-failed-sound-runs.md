@@ -4,7 +4,7 @@
 
 **Cause.** An attempt at [2452](2452-a-models-own-errors-count-as-the-hosts.md) took any `EMFILE` under an ample limit for a leak.
 
-**Fix.** That is undone: the run stalls.
+**Fix.** That is undone: the run stalls. Its reason names the limit, be it on open files, file sizes or memory, for which `Lost` has three new causes.
 
 **Cost.** A model that truly leaks stalls too, until a host allows more or the run is cancelled.
 

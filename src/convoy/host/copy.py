@@ -1,5 +1,6 @@
 """One copy on a host, from Start until it is released or lost."""
 
+import errno
 import os
 import signal
 from collections.abc import Callable
@@ -66,6 +67,12 @@ _OUTLOOK_S = 5.0
 _HELD_UP_PATIENCE = 10  # times as long for a worker that the kernel keeps waiting
 _SILENT_S = 60.0  # a worker that owes an answer and calls no model for so long is stopped or blocked
 _IDLE_S = 10.0
+_LIMITS: dict[int, LossCause] = {
+    errno.EMFILE: "open_files",
+    errno.ENFILE: "open_files",
+    errno.EFBIG: "file_size",
+    errno.ENOMEM: "memory",
+}
 _FROM_OUTSIDE = (-signal.SIGKILL, -signal.SIGTERM)
 
 _FromMaster = Inputs | Guess | Exchange | Attach | Resume
@@ -106,7 +113,7 @@ class HostedCopy:
         is_barred = any(map(leave.runner_obstacle, models))  # their probes may be older than that
         self.fits_runner = not is_barred and all(model.is_contained for model in models)
         self.leaves = list(map(leave.of, place.spec.units, models))
-        self._grants = leave.grants(place.run, models)
+        self._grants, self._needs = leave.grants(place.run, models), leave.needs(place.run, models)
         self.has_images = may_use_runner and self.fits_runner
         # A runner lets no signal out, and a model that may share a process imports nothing that sends one.
         self._can_kill_itself = not self.has_images and any(model.own_process for model in models)
@@ -297,8 +304,10 @@ class HostedCopy:
         meter, cpu_s, now_s = self._agent.meter, 0.0, self._shell.now_s()
         self._answered_s = now_s
         for message in messages:
-            if type(message) is Attached or type(message) is Reading:
-                message.grants = self._grants
+            if type(message) is Attached:
+                message.grants, message.needs = self._grants, self._needs
+            elif type(message) is Reading:
+                message.needs = self._needs
             if type(message) is Outputs:
                 self._is_pure = message.is_pure
                 meter.step_cpu_s += message.cpu_s
@@ -375,7 +384,8 @@ class HostedCopy:
         elif exit_code == DISK_FULL:
             self._lose("disk_full", "the disk had no room for the worker's files")
         elif error := trouble.error_of(exit_code):
-            self._lose("unknown", f"this machine failed a call of the worker: {os.strerror(error)}")
+            detail = f"this machine failed a call of the worker: {os.strerror(error)}"
+            self._lose(_LIMITS.get(error, "unknown"), detail)
         elif exit_code == UNBOUND_STATUS:
             self._lose("unbound", "the loader refused its model")
         elif exit_code < 0:

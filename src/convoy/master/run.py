@@ -251,8 +251,8 @@ class Run:
             return
         if type(message) is Lost and message.cause == "open":
             copy.slot.history.is_open = True
-        elif type(message) is Reading:
-            copy.slot.grants = frozenset(message.grants)
+        elif type(message) is Reading and self.opening:
+            copy.slot.needs = message.needs
         if opening := self.opening:
             opening.receive(copy, message)
             self._follow(opening)
@@ -312,11 +312,11 @@ class Run:
             case Scouted() if loop and copy.role is Role.WORKING and message.turn == stream.turn:
                 loop.take(marks, message)
                 self._dataflow.advance(marks.stage)
-            case Attached() if copy.slot.grants > set(message.grants):
+            case Attached() if any(map(set(message.grants).isdisjoint, copy.slot.needs or ())):
                 self._blame.note_mishap(copy, mishaps.WITHDRAWN)
             case Attached() if message.turn == stream.turn and not stream.attached:
-                if copy.role is Role.WORKING:
-                    copy.slot.grants = frozenset(message.grants)
+                if copy.role is Role.WORKING and copy.slot.needs is None:
+                    copy.slot.needs = message.needs
                 if not self._feeder.fits_log(copy, message):
                     self._supervisor.drop(copy)
                     return

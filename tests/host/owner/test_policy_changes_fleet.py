@@ -1,6 +1,7 @@
 """Each setting of a supplier's policy holds for units that are running, or are restored (bugs 2041, 2042)."""
 
 import json
+import re
 import select
 import socket
 import tomllib
@@ -19,9 +20,9 @@ SETS_TEXT = "int fmi2SetString(Model *m, unsigned *r, size_t n, char **x) { retu
 needs_namespaces = pytest.mark.skipif(bool(namespaces.refusal()), reason="namespaces are refused here")
 
 
-def change(lab, **settings):
+def change(lab, hosts="s-*", **settings):
     """Gives the settings that undo it. None leaves a key out."""
-    for path in lab.dir.glob("nodes/s-*/host.toml"):
+    for path in lab.dir.glob(f"nodes/{hosts}/host.toml"):
         document = tomllib.loads(path.read_text())
         before = document["defaults"]
         document["defaults"] = {key: value for key, value in (before | settings).items() if value is not None}
@@ -112,6 +113,20 @@ def test_a_run_that_has_used_a_path_stalls_while_that_is_withdrawn(lab):
     until(lambda: set(snapshots(lab)) - before)  # its build is not blamed for the image that was refused
 
 
+def stalls_for_reach(lab, run):
+    status = lab.wait(run, lambda now: now["state"] == "stalled" and "shared_paths" in str(now), 60)
+    assert status["state"] == "stalled"
+
+
+def awaits_a_new_copy(lab):
+    def copies():
+        logs = find(lab.dir / "nodes/s-1", "*.jsonl")
+        return {copy for log in logs for copy in re.findall('"copy":"(.*?)"', log.read_text())}
+
+    before = copies()
+    until(lambda: copies() - before)
+
+
 @needs_namespaces
 @pytest.mark.parametrize("key", ["shared_paths", "forward", "network"])
 def test_a_running_unit_loses_what_it_could_reach(lab, key):
@@ -137,11 +152,40 @@ def test_a_running_unit_loses_what_it_could_reach(lab, key):
         run = endless_run(lab, f"defaults.{key} = {value!r}")
         was_reached()  # by its probe
         until(was_reached)
-        change(lab, **{key: None} | {"network": "own"})
-        is_rebuilt(lab, run)
+        undo = change(lab, **{key: None} | {"network": "own"})  # which replaces nothing: bug 2802
+        stalls_for_reach(lab, run)
+        awaits_a_new_copy(lab)
         was_reached()
-        goes_on(lab, run)
+        awaits_a_new_copy(lab)
         assert not was_reached()
+        change(lab, **undo)
+        is_rebuilt(lab, run)
+        until(was_reached)
+
+
+@needs_namespaces
+def test_a_run_goes_on_while_it_has_all_that_it_began_with(lab):  # bug 2804
+    logs, other = (str(lab.write(f"{name}/sub/x", "").parents[1]) for name in ("logs", "other"))
+    marks = f'close(creat("{other}/x", 0600)) ? unlink("{logs}/wide") : close(creat("{logs}/wide", 0600));'
+    lab.fmu("m", [Y, GAIN], step=f"if (R[3] > 1) {{ usleep(9999); {marks} }}")
+    run = endless_run(lab, f'defaults.network = "own"\ndefaults.shared_paths = {[logs, logs + "/sub"]}')
+    wide = lab.folder / "logs/wide"
+    change(lab, shared_paths=[logs, other])
+    until(wide.exists)
+    change(lab, shared_paths=[logs], network=None)
+    until(lambda: not wide.exists())
+    goes_on(lab, run)
+
+
+@needs_namespaces
+def test_a_run_finishes_among_hosts_that_share_different_paths(lab):
+    lab.fmu("m", [Y], step='R[2] += !system("true");')
+    lab.up(hosts=2)
+    for host in ("s-1", "s-2"):
+        lab.fleet("kill", host)
+        change(lab, host, shared_paths=[str(lab.write(f"{host}/x", "").parent)])
+        lab.fleet("start", host, "--wait")
+    assert lab.run({"a": "m"}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
 
 
 FORGETS = pytest.mark.xfail(strict=True, reason="bug 2454: a new master does not know what was withdrawn")
@@ -162,8 +206,7 @@ def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_ne
         lab.wait(run, lambda now: now["state"] == "stalled")
         lab.fleet("kill", "broker-1")
         lab.fleet("start", "broker-1", "--wait")
-    status = lab.wait(run, lambda now: now["state"] == "stalled" and "shared_paths" in str(now), 60)
-    assert status["state"] == "stalled"
+    stalls_for_reach(lab, run)
     change(lab, **undo)
     is_rebuilt(lab, run)
 

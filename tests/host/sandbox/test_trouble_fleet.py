@@ -18,6 +18,7 @@ TOP = """
 #include <signal.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <unistd.h>
 #define ONCE if (t == 5 && !unlink("TRIGGER"))
 #define fill() ({ ONCE system("FILLER DISK/filler"); })
@@ -220,6 +221,51 @@ def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
 
 
+TRANSFERS = """
+static char big[1 << 20];
+static struct iovec parts[] = {{big, 6}, {big + 6, 0}, {big + 6, sizeof big - 7}, {big + sizeof big - 1, 1}};
+static int s[2];
+/* The other end pauses this process once it sleeps in its call, and only then moves the rest. */
+static void other_end(int sends) {
+    int me = getpid(), state = open("/proc/thread-self/stat", 0); char text[99] = {0};
+    if (sends) write(s[0], big, 4);
+    if (fork()) return;
+    close(s[1]);
+    do pread(state, text, 98, 0); while (!strstr(text, ") S"));
+    kill(me, SIGSTOP);
+    do pread(state, text, 98, 0); while (!strstr(text, ") T"));
+    kill(me, SIGCONT);
+    if (sends) write(s[0], big, sizeof big - 4); else while (read(s[0], big, sizeof big) > 0);
+    _exit(0);
+}
+static int gave(long count, long due) { close(s[0]), close(s[1]), wait(0L); return count == due; }
+#define PAIR socketpair(AF_UNIX, SOCK_STREAM, 0, s)
+#define WHOLE(opens, sends, call) (opens, other_end(sends), gave(call, sizeof big))
+#define TIMEOUT(...) PAIR, setsockopt(s[1], SOL_SOCKET, SO_RCVTIMEO, (long[]){__VA_ARGS__}, 16)
+#define RECEIVE recv(s[1], big, sizeof big, MSG_WAITALL)
+#define PARTS &(struct msghdr){.msg_iov = parts, 4}
+"""
+
+
+def test_a_pause_cuts_no_transfer_short(lab):  # bug 2809
+    cases = [
+        "WHOLE(PAIR, 1, RECEIVE)",
+        "WHOLE((TIMEOUT(999, 0)), 1, RECEIVE)",
+        "WHOLE(PAIR, 1, recvmsg(s[1], PARTS, MSG_WAITALL))",
+        "WHOLE(PAIR, 0, send(s[1], big, sizeof big, 0))",
+        "WHOLE(PAIR, 0, sendmsg(s[1], PARTS, 0))",
+        "WHOLE(pipe(s), 0, write(s[1], big, sizeof big))",
+        "WHOLE(pipe(s), 0, writev(s[1], parts, 4))",
+        "PAIR, write(s[0], big, 4), shutdown(s[0], SHUT_WR), gave(RECEIVE, 4)",
+        "TIMEOUT(0, 50000), write(s[0], big, 4), gave(RECEIVE, 4)",
+        "pipe2(s, O_NONBLOCK), gave(write(s[1], big, sizeof big) < sizeof big, 1)",
+    ]
+    step = "".join(f"if (R[3] > 1 && t == {i}) R[2] = ({case});" for i, case in enumerate(cases))
+    lab.fmu("m", [Y, GAIN], top=TOP + TRANSFERS, step=step)
+    rows = lab.run({"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=len(cases))
+    assert rows["a.y"] == [0] + [1] * len(cases)
+
+
 @pytest.mark.parametrize(
     "step",
     [
@@ -240,8 +286,12 @@ def test_a_run_waits_for_a_higher_limit_on_open_files_and_says_so(lab, images): 
     lab.prefix = ["prlimit", "--nofile=1024"]
     lab.up(more=f"defaults.images = {images}")
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=1100))
-    status = lab.wait(run, lambda now: now["state"] == "stalled" and "no progress" in str(now))
+    status = lab.wait(run, lambda now: now["state"] == "stalled" and "limit on open files" in str(now))
     assert status["state"] == "stalled"
+    lab.prefix = []
+    lab.fleet("kill", "s-1")
+    lab.fleet("start", "s-1", "--wait")
+    assert lab.columns(run)["a.y"] == list(range(1101))
 
 
 def test_a_machine_that_forbids_writable_code_refuses_models_and_says_why(lab):  # bug 2451

@@ -1,12 +1,16 @@
 """The part of its owner's policy that is built into an instance, and so holds for as long as that lives."""
 
-from collections.abc import Iterable
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import PurePath
 
 from msgspec.structs import replace
 from xxhash import xxh32_intdigest
 
 from convoy.fmi.package.model import Access, Model
 from convoy.scenario.model.plan import UnitSpec
+
+_real_paths: dict[str, str] = {}
 
 
 def guarded_inputs(unit: UnitSpec, model: Model) -> list[str]:
@@ -20,15 +24,32 @@ def of(unit: UnitSpec, model: Model) -> tuple[list[str], Access | None]:
     return guarded_inputs(unit, model), reach
 
 
+def resolve(shared_path: str) -> str:
+    """Follows its links, and remembers where they led, so that placing a copy waits for no disk."""
+    _real_paths[shared_path] = os.path.realpath(shared_path)
+    return _real_paths[shared_path]
+
+
+def _ways(run: str, model: Model) -> Iterator[tuple[int, ...]]:
+    """For each entry of its policy, a digest of that entry, and then of every other that would cover it."""
+    entries: list[list[object]] = [[server, "host"] for server in model.access.forward]
+    if model.access.network == "host":
+        entries.append(["host"])
+    for path in model.access.shared_paths:
+        listed, real = PurePath(path), PurePath(_real_paths.get(path, path))
+        entries += [[listed, real, *real.parents], [real, listed, *real.parents]]
+    for ways in entries:
+        yield tuple(xxh32_intdigest(f"{run} {model.name} {each}".encode()) for each in ways)
+
+
 def grants(run: str, models: Iterable[Model]) -> tuple[int, ...]:
-    """A digest for each thing that they may reach. Those of two runs cannot be compared."""
-    named = {
-        repr((run, model.name, each))
-        for model in models
-        for each in (*model.access.shared_paths, *model.access.forward, model.access.network)
-        if each and model.own_process
-    }
-    return tuple(sorted(xxh32_intdigest(each.encode()) for each in named))
+    """A digest for each path, server and network that they may reach. Two runs' cannot be compared."""
+    return tuple(sorted({ways[0] for model in models for ways in _ways(run, model)}))
+
+
+def needs(run: str, models: Iterable[Model]) -> tuple[tuple[int, ...], ...]:
+    """Another copy can reach all that theirs can if it has one grant from each of these."""
+    return tuple(sorted({ways for model in models if model.own_process for ways in _ways(run, model)}))
 
 
 def runner_obstacle(model: Model) -> str | None:

@@ -89,7 +89,7 @@ class Blame:
     def note_mishap(self, copy: Copy, mishap: Mishap) -> None:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
         supervisor, slot = self._supervisor, copy.slot
-        slot.history.last_reference = mishap.reference
+        slot.history.last_reference, slot.history.last_kind = mishap.reference, mishap.kind
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
                 supervisor.drop(copy)

@@ -131,6 +131,7 @@ class History:
     futile_step: int = 0  # ...than this
     futile_host: str = ""  # of the last of those
     last_reference: str = ""
+    last_kind: str = ""  # of mishap
     shunned: dict[str, float] = field(default_factory=dict)  # host: until when
     crashes: Counter[tuple[int, int]] = field(default_factory=Counter)  # by unit and step
     crashed_by_step: int = 0  # its worker last crashed between calls, having come so far
@@ -172,7 +173,7 @@ class Slot:
     last_host: str | None = None  # of its working copy
     outlook: Outlook | None = None  # the last of any working copy
     history: History = field(default_factory=History)
-    grants: frozenset[int] = frozenset()  # of its last working copy
+    needs: tuple[tuple[int, ...], ...] | None = None  # of its first working copy; see Attached
     repeating: Repeating = field(default_factory=Repeating)
     ageing: Ageing = field(default_factory=Ageing)  # of its real rows
     cpu_s: float = 0.0

@@ -34,6 +34,7 @@ _STANDSTILLS = {
     "stopped": "has been stopped",
     "disk": "waits for a disk that does not answer",
 }
+_LIMITS = {"open_files": "open files", "file_size": "the size of a file", "memory": "memory"}
 _TROUBLES = {
     "crashed": "crashed",
     "hung": "hung",
@@ -92,8 +93,8 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
         sentence = f"{', '.join(marks.units)} could not be started on {host}, as its disk is full."
     elif mishap.kind == "withdrawn":
         sentence = (
-            f"The worker of {', '.join(marks.units)} cannot go on, as {host} allows less in "
-            "`shared_paths`, `forward` or `network` than this run has had."
+            f"The worker of {', '.join(marks.units)} cannot go on, as {host} lacks something in "
+            "`shared_paths`, `forward` or `network` that this run began with."
         )
     else:
         deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"
@@ -101,10 +102,12 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
     return f"{sentence} Convoy keeps trying its supplier's hosts."
 
 
-def futility(marks: Marks, count: int, host: str, reference: str) -> str:
+def futility(marks: Marks, count: int, host: str, kind: str, reference: str) -> str:
     sentence = (
         f"The worker of {', '.join(marks.units)} was lost {count} times with no progress, last on {host}."
     )
+    if kind in _LIMITS:
+        sentence += f" It met that host's limit on {_LIMITS[kind]}."
     return f"{sentence}{_lookup(marks, reference)} Convoy keeps trying its supplier's hosts."
 
 
@@ -117,8 +120,10 @@ def stuck(copy: Copy | None) -> str | None:
 
 def not_repeated(marks: Marks, count: int, host: str, mishap: Mishap) -> str:
     """For a group whose second copies keep being lost."""
-    known = mishap.unit >= 0 or mishap.kind in ("disk_full", "withdrawn")
-    reason = trouble(marks, host, mishap) if known else futility(marks, count, host, mishap.reference)
+    known = (mishap.unit >= 0 and mishap.kind not in _LIMITS) or mishap.kind in ("disk_full", "withdrawn")
+    reason = (
+        trouble(marks, host, mishap) if known else futility(marks, count, host, mishap.kind, mishap.reference)
+    )
     return f"Its rows cannot be computed a second time. {reason}"
 
 

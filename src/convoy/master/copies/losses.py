@@ -41,7 +41,9 @@ def reason(slot: Slot) -> str | None:
         return stuck
     if history.futile < _MOST_FUTILE or slot.marks.real > history.futile_step:
         return None
-    return failure.futility(slot.marks, history.futile, history.futile_host, history.last_reference)
+    return failure.futility(
+        slot.marks, history.futile, history.futile_host, history.last_kind, history.last_reference
+    )
 
 
 def strike(slot: Slot, mishap: Mishap, step: int) -> bool:

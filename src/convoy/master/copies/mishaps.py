@@ -23,7 +23,7 @@ class Mishap(NamedTuple):
 
 
 WITHDRAWN = Mishap(Event.TROUBLE, "withdrawn")
-"""The copy may reach less than the last one, and nothing in its place. Its model might go on regardless."""
+"""The copy may not reach all that the first one could. Its model might go on regardless."""
 
 
 def of_message(copy: Copy, message: Failed | Lost | Declined) -> Mishap:

@@ -160,7 +160,7 @@ class Starter:
     def _note_mishap(self, copy: Copy, message: Failed | Lost | Declined, dialogue: Dialogue | None) -> None:
         slot, now_s = copy.slot, self._clock.now_s
         mishap = mishaps.before_row_0(message, repeating=not dialogue or dialogue.is_repeating)
-        slot.history.last_reference = mishap.reference
+        slot.history.last_reference, slot.history.last_kind = mishap.reference, mishap.kind
         if mishap.kind == "unbound":  # no treatment helps, and no licence is awaited
             self.outcome = failure.describe(slot.marks, mishap)
             return

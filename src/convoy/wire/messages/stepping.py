@@ -246,7 +246,7 @@ class Reading(ForCopy):
     unread: tuple[int, ...] = ()  # cells that hold no value, as their units sleep
     unsound: tuple[int, ...] = ()  # units that gave a NaN or an infinity
     warned: Annotated[tuple[int, ...], Meta(max_length=limits.UNITS)] = ()  # with row 0: units that have
-    grants: tuple[int, ...] = ()  # as in Attached
+    needs: tuple[tuple[int, ...], ...] = ()  # as in Attached
 
 
 class Resumed(ForCopy):
@@ -267,6 +267,7 @@ class Attached(ForCopy):
     is_pure: bool = False  # as in Outputs. Any image that it came through was shown to hold the same memory
     worked_step: Count = 0  # the last that it took in an earlier turn, other than as a second copy
     grants: tuple[int, ...] = ()  # a digest for each path, server and network that a unit may reach
+    needs: tuple[tuple[int, ...], ...] = ()  # with one grant from each, another copy reaches as much
 
 
 class Outputs(ForCopy):
@@ -315,7 +316,10 @@ class Failed(ForCopy):
 
 
 # "open": a model was about to reach outside its runner.
-LossCause = Literal["unknown", "killed", "crashed", "hung", "saving", "disk_full", "unbound", "open"]
+LossCause = Literal[
+    "unknown", "killed", "crashed", "hung", "saving", "disk_full", "unbound", "open",
+    "open_files", "file_size", "memory",  # a limit of its host's
+]  # fmt: skip
 
 
 class Lost(ForCopy):

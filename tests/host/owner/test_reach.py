@@ -1,0 +1,40 @@
+"""Whether one policy lets a unit reach all that another did (bugs 2454, 2802, 2804)."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from convoy.fmi.run import leave
+from convoy.host.owner.config import Policy
+
+SERVER = Policy(forward=("licences:27000",))
+
+
+def paths(*listed):
+    return Policy(shared_paths=tuple(map(str, listed)))
+
+
+def suffices(first, later, own_process=True):
+    def models(policy):
+        return [SimpleNamespace(name="m", access=policy.access(), own_process=own_process)]
+
+    return all(set(ways) & set(leave.grants("r", models(later))) for ways in leave.needs("r", models(first)))
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "expected"),
+    [
+        (paths("/a", "/a/b"), paths("/a/"), True),
+        (paths("/a"), paths("/a", "/b"), True),
+        (Policy(network="own"), Policy(), True),
+        (SERVER, Policy(network="host"), True),
+        (paths("/a"), paths("/a/b"), False),
+        (paths("/ab"), paths("/a"), False),
+        (Policy(network="host"), Policy(network="own"), False),
+        (Policy(network="host"), SERVER, False),
+        (SERVER, Policy(forward=("licences:27001",)), False),
+    ],
+)
+def test_reach_is_compared_and_not_its_spelling(first, later, expected):
+    assert suffices(first, later) == expected
+    assert suffices(first, later, own_process=False)
