@@ -38,3 +38,10 @@ def suffices(first, later, own_process=True):
 def test_reach_is_compared_and_not_its_spelling(first, later, expected):
     assert suffices(first, later) == expected
     assert suffices(first, later, own_process=False)
+
+
+def test_a_link_counts_as_its_target_and_as_itself(tmp_path):
+    (link := tmp_path / "link").symlink_to("/a")
+    first = paths(tmp_path, link)
+    assert not suffices(first, paths(tmp_path))
+    assert suffices(first, paths(tmp_path, "/a")) and suffices(paths("/a"), first)

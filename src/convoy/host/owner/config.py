@@ -16,6 +16,7 @@ from msgspec import Meta, Struct, field, structs
 
 from convoy.errors import Refused
 from convoy.fmi.package.model import Access, Network
+from convoy.fmi.run import leave
 from convoy.objects.locations import S3
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.patterns import fits
@@ -91,7 +92,7 @@ class Policy(Struct, frozen=True):
     def __post_init__(self) -> None:
         self.access()
         for path in self.shared_paths or ():
-            if not path.startswith("/") or "\0" in path or os.path.realpath(path) == "/":
+            if not path.startswith("/") or "\0" in path or leave.resolve(path) == "/":
                 raise ValueError(f'shared_paths: {quoted(path)} is not a full path such as "/srv/licences"')
 
 
