@@ -130,3 +130,21 @@ def test_a_trial_on_cloned_machines_deletes_nothing_while_the_real_brokers_are_d
     trial.demand(rq.Delete(batch_of(runs)))
     trial.run(30)
     assert cluster.stores[0].files()
+
+
+def test_the_real_brokers_do_not_repeat_what_a_clone_cancelled():
+    cluster = ArchivingCluster()
+    cut(cluster, cluster.hosts)
+    runs = cluster.submit([ring(5000)])
+    cluster.run(3)
+    clone = ArchivingCluster(archives=0)
+    clone.use(cluster.archives)
+    clone.boot += 1
+    cut(clone, clone.hosts)
+    clone.restore(back_up(cluster))
+    clone.run(15)
+    clone.demand(rq.Cancel(runs[0]))
+    await_archiving(clone)
+    clone.run(3)
+    cluster.run(70)
+    assert cluster.status(runs)[0].state != "cancelled"

@@ -55,6 +55,7 @@ class Index(Struct, kw_only=True):
     unpurged: list[str] = []  # pieces that still hold deleted runs, being unreadable or not yet in turn
     cluster: str = ""  # that wrote it
     record: bytes = b""  # the directory's `Batch`, for brokers that have forgotten it
+    is_unclaimed: bool = False  # its writers may have been clones on trial
 
     def all_pieces(self) -> list[Piece]:
         return [piece for pieces in self.pieces.values() for piece in pieces]

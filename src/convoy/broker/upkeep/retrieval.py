@@ -172,7 +172,9 @@ class Retriever:
             for number, worth in own.items():
                 if worth > best.get(number, _NOTHING):
                     best[number], sources[number] = worth, file
-        held = versions[sealed] if seal else await self._ends(folder.batch, best)
+        may_be_trial = all(index.is_unclaimed for index in folder.indexes.values())  # which stops no real run
+        final = {number: worth for number, worth in best.items() if worth.is_finished or not may_be_trial}
+        held = versions[sealed] if seal else await self._ends(folder.batch, final)
         from_logs = {number for number, worth in held.items() if worth > best.get(number, _NOTHING)}
         sources = {number: file for number, file in sources.items() if number not in from_logs}
         if not (others := set(sources.values()) - {sealed}):

@@ -61,6 +61,7 @@ def new_index(cluster: Cluster, batch: Batch, ended_at: float, access: Access) -
         deleted=sorted(deleted_numbers(cluster, batch.id)) if access.owned else [],
         cluster=cluster.archive.cluster_id,
         record=msgpack.encode(batch),
+        is_unclaimed=not access.owned,
     )
 
 
