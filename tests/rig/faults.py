@@ -352,7 +352,7 @@ class Nemesis:
             self.fleet.do("kill", second)
             self.members[:] = [whole]
             time.sleep(rng.uniform(2, 5))
-            done = self.fleet.admin("override", first, second, "--accept-loss")
+            done = self.fleet.admin("override", first, second, "--accept-loss", "--without-hosts")
             self.record.add(
                 "override", t0=now(), status=done.returncode, text=(done.stdout + done.stderr)[-600:]
             )

@@ -7,16 +7,20 @@ from support.restores import with_known_hosts
 from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2348: nothing tells it of that")
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2348: nothing tells it of the override")
-def test_a_written_off_majority_that_meets_nobody_who_knows_swallows_no_batch():
+
+@pytest.mark.parametrize("out_of_reach", [["b3"], pytest.param(["b1", "b2"], marks=UNTOLD)], ids=str)
+def test_a_majority_that_is_only_cut_off_swallows_no_batch(out_of_reach):
     cluster, _ = with_known_hosts()
     cluster.network.cut(["b1", "b2"], ["b3"])
     for host in cluster.hosts.values():
-        host.blocked.add("b3")
-        host.hang_up(["b3"])
+        host.blocked.update(out_of_reach)
+        host.hang_up(out_of_reach)
     cluster.run(5)
-    cluster.demand(admin.Override(["b1", "b2"], accept_loss=True), "b3", OPERATOR)
+    answer = cluster.ask(admin.Override(["b1", "b2"], accept_loss=True), "b3", OPERATOR)
+    assert ("--without-hosts" if out_of_reach == ["b3"] else "Done") in answer.text
+    cluster.run(5)
     reply = cluster.ask(cluster.submission([ring(2)]), "b1")
     cluster.network.heal()
     for host in cluster.hosts.values():

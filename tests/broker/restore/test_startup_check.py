@@ -406,7 +406,9 @@ def test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_
 def test_brokers_that_were_written_off_during_such_a_pause_accept_no_batch(paused):
     cluster, _ = with_known_hosts()
     pause_without_hosts(
-        cluster, paused, lambda: cluster.demand(admin.Override(["b1", "b2"], True), "b3", OPERATOR)
+        cluster,
+        paused,
+        lambda: cluster.demand(admin.Override(["b1", "b2"], True, without_hosts=True), "b3", OPERATOR),
     )
     assert cluster["b3"].logs.written_off() == {"b1", "b2"}
     for name in "b1", "b2":

@@ -219,6 +219,13 @@ class OperatorRequests:
         statement = self._statement(lost, at_risk, doomed)
         if not request.accept_loss:
             return lambda: f"{statement}\n{_UNCHANGED}"
+        needs_hosts = DIRECTORY in at_risk and not request.without_hosts
+        if needs_hosts and not await self._startup_check.hears_most_hosts():
+            raise Refused(
+                f"nothing was changed, as most hosts do not reach {cluster.name} either. It may be the one "
+                f"that is cut off, while they work for {listed(lost)}. Once you have made sure that those "
+                "are turned off, add --without-hosts"
+            )
 
         def write_off() -> str:
             risks_nothing = not (at_risk or doomed.runs or doomed.batches)

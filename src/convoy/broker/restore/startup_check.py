@@ -197,6 +197,16 @@ class StartupCheck:
             self._quorum_s = min(self._quorum_s, now_s)
         return now_s > max(self._quorum_s, self._put_off_s) + _DIALLING_S
 
+    async def hears_most_hosts(self) -> bool:
+        """Those would tell any broker that is written off here, but runs on."""
+        until_s, known = self._tasks.now_s + 2 * _DIALLING_S, self._known_hosts()
+        hosts = self._cluster.masters.hosts
+        while known and 2 * len(known & {host.name for host in hosts if host.reachable}) <= len(known):
+            if self._tasks.now_s > until_s:
+                return False
+            await self._tasks.sleep(_POLL_S)
+        return True
+
     def _known_hosts(self) -> set[str]:
         """Those that have offered a model, and are neither short-lived, nor gone by revocation or leave."""
         suppliers = self._cluster.directory.suppliers.closings.values()

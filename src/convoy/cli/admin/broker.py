@@ -239,10 +239,13 @@ def override(
     keep: Annotated[
         str, typer.Option(metavar="BROKER", help="Where histories have parted, go on with this broker's.")
     ] = "",
+    without_hosts: Annotated[
+        bool, typer.Option("--without-hosts", help="Write off a majority though most hosts are away too.")
+    ] = False,
     profile: Profile = None,
 ) -> None:
     """Write off lost brokers or, with no name, go on without missing data. Saved steps may be lost."""
-    _order(profile, admin.Override(lost or [], accept_loss, code.strip(), keep))
+    _order(profile, admin.Override(lost or [], accept_loss, code.strip(), keep, without_hosts))
 
 
 @app.command()

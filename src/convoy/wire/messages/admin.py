@@ -45,6 +45,7 @@ class Override(Change):
     accept_loss: bool = False
     code: str = ""  # see `override_code`. On a broker's machine, the session fills it in.
     keep: str = ""  # where histories have parted, a broker of the one that is to go on
+    without_hosts: bool = False  # write off a majority though most hosts are out of reach too
 
 
 class SetRetention(Change):
