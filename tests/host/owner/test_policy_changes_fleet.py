@@ -194,7 +194,8 @@ FORGETS = pytest.mark.xfail(strict=True, reason="bug 2454: a new master does not
 @needs_namespaces
 @pytest.mark.parametrize("has_new_master", [False, pytest.param(True, marks=FORGETS)])
 def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_new_master):
-    needs = f'while (t == 200) if (usleep(9999), access("{lab.write("table", "")}", W_OK)) return 3;'
+    table, go = lab.write("table", ""), lab.folder / "go"
+    needs = f'while (t == 200 && access("{go}", F_OK)) if (usleep(9999), access("{table}", W_OK)) return 3;'
     lab.fmu(
         "m", [Y, GAIN], step=f"if (R[3] > 1) {{ usleep(9999); {needs} }}"
     )  # in a step that has no row yet
@@ -207,8 +208,9 @@ def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_ne
         lab.fleet("kill", "broker-1")
         lab.fleet("start", "broker-1", "--wait")
     stalls_for_reach(lab, run)
+    go.touch()
     change(lab, **undo)
-    is_rebuilt(lab, run)
+    assert lab.wait(run)["state"] == "finished"
 
 
 def test_a_lower_hang_timeout_holds_for_a_step_under_way(lab):
