@@ -6,7 +6,7 @@
 
 **Causes.** The new second copy went on from an image of its own, and a restored copy does not stand in. Or it was placed beside the working copy, as one loss weighed as much as that, and stayed there. And three losses in a whole run ended its early copies.
 
-**Fix.** Where the vault is not shared, an early copy takes no images. The working copy's host comes last until the others have failed three times. A copy that catches up clears the count of losses.
+**Fix.** Where the vault is not shared, an early copy takes no images. The working copy's host comes last until the others have failed twice. A copy that catches up clears the count of losses.
 
 **Not chosen.** Letting a restored pure copy stand in. It would help no other model, and every judge of a difference would need to know of it.
 

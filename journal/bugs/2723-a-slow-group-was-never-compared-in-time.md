@@ -6,7 +6,7 @@
 
 **Cause.** A second copy stayed 64 steps behind, so that a stall would not find both at one step, where a model's watchdog would fire alike. That was 4 s, and saving waits for 2.5 s.
 
-**Fix.** It stays behind by the steps of the working copy's last second, at least by its slowest unit's stride, and at most by 64. That distance holds through a stall.
+**Fix.** It stays behind by the steps of the working copy's last second, at least by its slowest unit's stride, and at most by 64. Most of that distance holds through a stall: 13 steps of 16 on the fake clock.
 
 **Cost.** A slow model that looks at its watchdog less than once a second can now meet a stall in the same look in both copies. It took one look in 64 steps before.
 

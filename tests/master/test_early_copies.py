@@ -218,6 +218,19 @@ def test_a_wrong_row_does_not_fail_the_unit_that_reads_it_in_the_same_step(monke
     assert (log.status().state, log.rows()) == ("finished", right)
 
 
+def test_a_host_that_kills_every_second_copy_leaves_the_group_one_elsewhere():  # bug 2944
+    world = world_of()
+    log = world.submit(toys.ring(["ash", "birch"], 2000), scouts=False)
+    world.until(lambda: log.status().saved_step >= 600)
+    (host,) = seconds(world)
+    for _ in range(500):
+        for worker in [each for each in host.workers if each.events]:
+            worker.events.ended(-9)
+        world.run(0.02)
+    world.run(10)
+    assert log.status().repeated_step == log.status().saved_step > 800
+
+
 def test_an_early_copy_gives_its_memory_to_another_runs_recovery(monkeypatch):  # bug 2725
     def memory_bytes(host, group):
         return group.spec.units[0].parameters["x0"]

@@ -305,7 +305,7 @@ def test_a_model_that_may_hold_a_licence_or_a_port_is_trailed_only_by_leave_and_
     assert len(seconds(world)) == early
 
 
-def test_early_copies_give_up_their_licences_before_another_units_error_is_believed(saving_at_once):
+def test_early_copies_give_up_their_licences_before_another_units_error_is_believed():  # bug 2940
     world = using_the_system(world_of())
     scenario = replace(LONG, units={**LONG.units, "late": Unit("birch/toy")})
     scenario = replace(scenario, connections=(*LONG.connections, Wire("u1.x", "late.a")))

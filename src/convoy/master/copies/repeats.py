@@ -280,7 +280,8 @@ class Repeats:
     ) -> None:
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
-            weight = 1 if self._exact.is_complete else _EARLY_TRIES  # and an early one must outlive it
+            is_last_try = self._exact.is_complete or slot.repeating.losses >= _EARLY_TRIES - 1
+            weight = 1 if is_last_try else _EARLY_TRIES  # an early copy should outlive that host
             shunned = slot.repeating.lost_on + Counter(
                 {h: weight for h in candidates if h.name == slot.last_host}
             )

@@ -379,6 +379,8 @@ class CopySupervisor:
         """Replace a working copy that has failed by one from step 0, on another host if there is one."""
         slot.history.replays = True
         self._record.drained_groups.append(slot.marks.index)  # no fault is known, so it is listed as a move
+        if slot.second and not slot.purity.holds:  # it may have met the same passing trouble
+            self._roster.release(slot.second)
         if copy := slot.working:
             losses.note(copy, self._clock.now_s)
             self._roster.retire(copy)
