@@ -86,3 +86,30 @@ def test_more_room_for_texts_is_no_difference(lab):
     with Client(lab.dir / "profile.toml") as client:
         assert client.job(second["id"]).plan.row_cells > client.job(first["id"]).plan.row_cells
     assert (second["state"], second["notes"]) == ("finished", [])
+
+
+def test_a_rerun_is_compared_with_all_rows_of_a_run_that_was_still_under_way(lab, start, monkeypatch):
+    """Bug 2561. The library changes between the original's end and the rerun's start."""
+    start("t")
+    with Client(lab.dir / "profile.toml") as client:
+        first = client.submit(lab.folder / "run.toml")
+        early, submit = replace(client.run(first), state="running", saved_step=2), client._submit
+
+        def submit_late(*arguments):
+            client.wait(first)
+            install(lab, "t > 0.55 ? 0 : t")
+            return submit(*arguments)
+
+        monkeypatch.setattr(client, "_submit", submit_late)
+        (second,) = client.wait(client.rerun([early]))
+    assert second.state == "failed" and "a.y differs at step 7" in second.error
+
+
+def test_a_cancelled_rerun_with_more_rows_than_its_original_is_itself_the_original(lab, start):  # bug 2904
+    first = start("t")
+    with Client(lab.dir / "profile.toml") as client:
+        short = replace(client.run(first["id"]), state="cancelled", saved_step=2)
+        (second,) = client.wait(client.rerun([short]))
+        install(lab, "t > 0.55 ? 0 : t")
+        (third,) = client.wait(client.rerun([replace(second, state="cancelled", saved_step=9)]))
+    assert third.state == "failed" and f"bits of {second.id}" in third.error

@@ -85,6 +85,11 @@ def rerun(
             if as_json:
                 print_json({"batch": None, "runs": [], "notes": []})
             return
+        going = [run for run in runs if run.state not in ENDED and not run.is_out_of_reach]
+        if going and not current_models:
+            say(f"Nothing is submitted until {target} has ended, as a rerun needs all its rows.", err=True)
+            with deadline(timeout_s):
+                client.wait(*going)
         accepted = client.rerun(runs, current_models=current_models, priority=priority, scouts=not no_scouts)
         _report_batch(client, accepted, wait, timeout_s, as_json)
 

@@ -17,7 +17,7 @@ from convoy.scenario.model.definition import Original, Scenario
 from convoy.wire.formats import packed_batch
 from convoy.wire.formats.records import Job
 from convoy.wire.messages import requests
-from convoy.wire.messages.status import RunStatus
+from convoy.wire.messages.status import ENDED, RunStatus
 
 if TYPE_CHECKING:
     from convoy.client.progress.forecast import Forecast
@@ -101,11 +101,16 @@ class Submitting(Following):
     ) -> requests.Submitted:
         """Submit the target's runs again, on the same model builds and platforms, which gives the same bits.
 
-        One that gives others fails. With `current_models` they run on what the suppliers offer today.
+        One that gives others fails. This waits for runs that have not ended, as it needs all their rows.
+        With `current_models` they run at once, on what the suppliers offer today.
         """
         from convoy.scenario.resolve.unresolve import pinned
 
         runs = self.status(target) if isinstance(target, Target) else target
+        going = [run for run in runs if run.state not in ENDED and not run.is_out_of_reach]
+        if going and not current_models:
+            ended = {run.id: run for run in self.wait(*going)}
+            runs = [ended.get(run.id, run) for run in runs]
         jobs = self.jobs(runs)
         scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
         if not current_models:
@@ -118,12 +123,17 @@ class Submitting(Following):
         return self._submit(scenarios, priority, scouts, secrets.token_hex(16), advice)
 
     def _original(self, run: RunStatus, job: Job) -> Original:
-        """An unfinished rerun hands on its own, or the next would pass with the same wrong bits."""
-        if job.original and run.state != "finished":
+        """An unfinished rerun hands on its own, or the next would pass with the same wrong bits.
+
+        One that was cancelled with more rows than that has is the stricter measure.
+        """
+        last_step = -1 if run.served_step is None else run.served_step
+        is_longer = job.original and run.state == "cancelled" and last_step > job.original.last_step
+        if job.original and run.state != "finished" and (job.original.state == "finished" or not is_longer):
             return job.original
         if run.is_out_of_reach:
             raise Unavailable(f"{run.name} cannot be repeated now: it waits for {', '.join(run.waiting_for)}")
-        return Original(run.id, run.state, -1 if run.served_step is None else run.served_step)
+        return Original(run.id, run.state, last_step)
 
     def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
         """When the target's runs will finish, what limits them, and what a declared delay would save."""
