@@ -131,7 +131,7 @@ def test_a_large_batch_is_counted_again_once_an_archive_has_given_it_other_ends(
     monkeypatch.setattr(large_batch, "LISTED_RUNS", 100)
     client, nights = Campaign(140), Nights()
     client.runs = {each.id: each for each in (run(n, "cancelled") for n in range(140))}
-    assert nights.to_judge(client, "b")[1].verdicts == {"did not finish": 140}
+    assert nights.to_judge(client, "b")[1].verdicts == {"did not finish": 120, "broke a limit": 20}
     client.go_to(140)
     client.session.ask = lambda *_: RunIds(list(client.runs), "index-1")
     assert nights.to_judge(client, "b")[1].verdicts == {"passed": 120, "broke a limit": 20}
@@ -190,3 +190,20 @@ def test_a_large_batchs_forecast_leaves_out_a_pause_between_its_runs(monkeypatch
         return nights.night(client, "b").overview.remaining_s
 
     assert remaining_s(5000) == remaining_s(0) > 0
+
+
+def test_a_large_batch_counts_the_limits_that_unfinished_runs_broke(monkeypatch):  # bug 2560
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 10)
+    client = Campaign(14)
+    client.go_to(14)
+    client.runs["b-0"].state = client.runs["b-6"].state = "failed"
+    client.runs["b-13"].state = "cancelled"
+    _, tally = Nights().to_judge(client, "b")
+    assert tally.verdicts == {"passed": 11, "broke a limit": 2, "did not finish": 1}
+
+
+def test_a_large_batch_lists_the_runs_that_failed_before_they_started(monkeypatch):  # bug 2900
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 10)
+    client = Campaign(14)
+    client.runs["b-0"].state, client.runs["b-1"].state = "cancelled", "failed"
+    assert [each.id for each in Nights().to_judge(client, "b")[0]] == ["b-1"]

@@ -66,8 +66,8 @@ class Tally:
         """Gives those that have not ended, and how many of them are queued. If it raises, it counts none."""
         runs = client.statuses(ids, brief=True).runs if ids else []
         ended = [run for run in runs if run.state in ENDED]
-        reports = client.verdicts([run for run in ended if run.state == "finished"]).runs
-        judged = {each.id: each for each in reports}
+        with_rows = [run for run in ended if run.served_step is not None and run.served_step >= 0]
+        judged = {each.id: each for each in client.verdicts(with_rows).runs}
         self._paused += _lives(ended)
         self._busy = _joined(self._busy, ended)
         for run in ended:
@@ -77,7 +77,7 @@ class Tally:
             self.recoveries += len(run.recoveries)
             self.ended_at = max(self.ended_at, run.ended_at or 0.0)
             kept = self._kept[bool(report and report.passed and not run.warnings)]
-            if len(kept) < _KEPT_RUNS and run.started_at:
+            if len(kept) < _KEPT_RUNS and (run.started_at or run.state == "failed"):
                 kept.append(run.id)
         return [run.id for run in runs if run.state not in ENDED], sum(run.state == "queued" for run in runs)
 
