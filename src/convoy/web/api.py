@@ -140,7 +140,7 @@ class Api:
         from convoy.web.series import Plotter
 
         status = _status(client, asked.id)
-        if status.saved_step is None:
+        if status.served_step is None:
             raise Unavailable(unreadable(status))
         plan, names = self._job(client, status).plan, signal_names(asked.signals)
         if not 1 <= len(names) <= PLOTTED_SIGNALS:
@@ -151,7 +151,7 @@ class Api:
                 raise Refused(f"{plan.name} has no numeric signal {quoted(name)}{suggestion(name, known)}")
         last = min(asked.last, plan.steps)
         stride = max(last - asked.first, 0) // asked.points + 1
-        steps = range(asked.first, min((last // stride + 1) * stride, status.saved_step + 1))
+        steps = range(asked.first, min((last // stride + 1) * stride, status.served_step + 1))
         self._plotter = self._plotter or Plotter()
         with self._readers:
             wanted = [known[name] for name in names]

@@ -41,7 +41,7 @@ def _extremes(kind: np.dtype[Any]) -> NDArray[Any]:
 
 
 class Plotter:
-    """Saved rows never change, so they are kept, by run, chunk and cell."""
+    """Saved rows never change, so they are kept, by run, chunk and cell. Ask for none that is withheld."""
 
     def __init__(self, plotted_bytes: int = _PLOTTED_BYTES, spare_bytes: int = _SPARE_BYTES) -> None:
         self._plotted: Cache[tuple[str, int, int], Cells] = Cache(plotted_bytes)

@@ -106,10 +106,10 @@ export function baselineOf(signal, id, settings, changed, point) {
         say(dim("Comparing…"));
         changed();
       }
-      const { name, id: base, submitted_at, saved_step } = found.status;
+      const { name, id: base, submitted_at, saved_step, confirmed_step } = found.status;
       if (!result?.final) result = await get("comparison", { id, base }, stop);
       found.status = await get("baseline", { id: base, base }, stop); // it may have gone on, or been deleted
-      if (found.status.saved_step !== saved_step) changed();
+      if (found.status.saved_step !== saved_step || found.status.confirmed_step !== confirmed_step) changed();
       const title = h("b", `Against ${name} of ${moment(submitted_at, true)}: ${result.comparison.verdict}`);
       say(
         h(".changes", title, changeItems(result.comparison)),

@@ -371,7 +371,8 @@ export function signalsTab(signal, id, outline, settings) {
     view.last = clamp(Math.round(to), view.first + 1, outline.steps);
   }
 
-  const isBehind = () => !(fetched.saved >= Math.min(view.saved, view.last));
+  /** Rows have come, or some that were fetched are now withheld. */
+  const isBehind = () => !(fetched.saved >= Math.min(view.saved, view.last)) || fetched.saved > view.saved;
 
   function update({ status }) {
     view.saved = Math.min(status.saved_step ?? view.saved, status.confirmed_step ?? Infinity);
