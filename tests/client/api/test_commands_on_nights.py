@@ -5,11 +5,15 @@ from functools import partial
 
 import pandas
 import pytest
+from msgspec.structs import replace
 from support.fleets import Fleet, convoy
 from support.lab import Lab, var
 
 from convoy import Client
-from convoy.errors import Unavailable
+from convoy.client.api.submitting import load_scenarios
+from convoy.client.tuning.pilots import Pilots
+from convoy.errors import Refused, Unavailable
+from convoy.web import api as web
 from convoy.wire.messages import requests
 
 pytestmark = pytest.mark.xdist_group("client-nights")
@@ -180,3 +184,48 @@ def test_a_batch_is_exported_past_the_runs_whose_brokers_are_out(lab):
         assert all(f"{each.name} ({each.run})" in each.error for each in missing)
         with pytest.raises(Unavailable):
             client.result(missing[-1].run).table()
+
+
+def test_previous_before_a_run_compares_that_run_alone(nights):  # bug 2901
+    old, new = (night(nights, "pair", f"parameters.limit = {limit}", GRID) for limit in (9, 1.5))
+    done = nights.convoy("compare", "previous", f"{new}-1", "--json", "--exit-code")
+    said = json.loads(done.stdout)
+    assert [each["verdict"] for each in said["runs"]] == ["identical"]
+    assert (done.returncode, said["before"], said["after"]) == (0, f"{old}-1", f"{new}-1")
+
+
+def test_last_is_never_a_pilot(nights):  # bug 2903
+    batch = night(nights, "tuned")
+    with Client(nights.dir / "profile.toml") as client, Pilots(client) as pilots:
+        pilots.start("exact", load_scenarios(nights.folder / "tuned.toml"))
+        assert client.run("last").batch == batch
+
+
+def test_wait_follows_the_other_runs_to_their_end_if_one_is_deleted(nights):  # bug 2902
+    with Client(nights.dir / "profile.toml") as client:
+        batch = client.submit(nights.scenario("endless", {"a": "pack"}, step=1, stop=10**7, more=GRID))
+        client.pause(batch)
+        gone, kept = batch.runs
+        next(watching := client.watch(batch))
+        client.cancel(gone)
+        client.wait(gone)
+        client.delete(gone)
+        assert [run.id for run in next(watching)] == [kept.id]
+        client.cancel(kept)
+        client.wait(kept)
+        assert [run.state for run in next(watching)] == ["cancelled"]
+        with pytest.raises(Refused, match="deleted"):
+            next(watching)
+
+
+def test_a_plot_ends_at_the_last_row_that_is_served(nights, monkeypatch):  # bug 2562
+    query = {"id": f"{night(nights, 'plotted')}-1", "signals": '["a.y"]'}
+    with Client(nights.dir / "profile.toml") as client:
+
+        def last_step(api):
+            return json.loads(api.answer(client, "/api/series", query).body)["last_step"]
+
+        assert last_step(seen := web.Api()) == 10
+        doubted = replace(client.run(query["id"]), state="failed", confirmed_step=3)
+        monkeypatch.setattr(web, "_status", lambda *_: doubted)
+        assert last_step(seen) == last_step(web.Api()) == 3

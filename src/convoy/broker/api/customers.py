@@ -210,6 +210,7 @@ class CustomerRequests:
         older, runs = self._batches(customer_of(who)), list[str]()
         if only_last:
             older = [b for b in older if b.customer == who.company and b.submitted_by in (who.name, None)]
+            older = [b for b in older if not b.key.startswith(rq.PILOT_KEY)]
             if any(b.submitted_by for b in older) and not older[-1].submitted_by:
                 raise Refused(
                     f'it is not known who submitted {older[-1].id}, so give an id in place of "last"'

@@ -46,7 +46,7 @@ def compare(
 ) -> None:
     """Show which models and settings changed, and where and how far the results differ.
 
-    The runs of two batches are paired by name. `previous` as BEFORE is the batch that came before AFTER.
+    The runs of two batches are paired by name. `previous` as BEFORE is the run or batch before AFTER.
     Each tolerance may be repeated, for other signals. Without one, bits must be equal.
     """
     from convoy.client.compare.comparison import ALIKE
@@ -54,8 +54,11 @@ def compare(
     with Client(profile) as client:
         after = "last" if after is None else after
         if before in (None, "previous"):
-            after = client.status(after)[0].batch
-            before = client.batch_before(after)
+            first = client.status(after)[0]
+            if after in ("last", first.batch):
+                before, after = client.batch_before(first.batch), first.batch
+            else:
+                before, after = client.run_before(first).id, first.id
         comparisons = client.compare(
             before,
             after,

@@ -182,14 +182,29 @@ class Following:
         """The targets' runs, a few times a second, until all have ended.
 
         A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
+        If a run is deleted before its end was seen, this follows the others to theirs, and then raises.
         """
         runs: dict[str, RunStatus] = {}
+        deletions: list[Refused] = []
+
+        def poll(ids: list[str]) -> list[RunStatus]:
+            try:
+                return self.statuses(ids).runs
+            except Refused as refusal:  # later pages leave deleted runs out, so it asks as for those
+                left = self._completed(requests.Statuses([], rest=ids), "status", False, False).runs
+                if not (gone := set(ids).difference(run.id for run in left)) or len(gone) == len(runs):
+                    raise
+                deletions.append(refusal)
+            for id in gone:
+                del runs[id]
+            return left
+
         answered_s, queued_runs = time.monotonic(), _POLLED_QUEUE
         while True:
             asked_s = time.monotonic()
             open_ids = _worth_asking(runs.values(), queued_runs)
             try:
-                fresh = self.statuses(open_ids).runs if runs else self.status(*targets)
+                fresh = poll(open_ids) if runs else self.status(*targets)
             except Unavailable:
                 if time.monotonic() - answered_s >= patience_s:
                     raise
@@ -199,6 +214,8 @@ class Following:
             runs.update((run.id, run) for run in fresh)
             yield list(runs.values())
             if all(run.state in ENDED for run in runs.values()):
+                if deletions:  # it may have failed, so the others' ends do not answer for all
+                    raise deletions[0]
                 return
             time.sleep(min(max(POLL_S, 4 * (answered_s - asked_s)), 1.0 + len(fresh) / 1000))
 

@@ -21,7 +21,7 @@ from convoy.client.tuning.errors import Rows, Values, length
 from convoy.errors import ConvoyError
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.plan import Plan
-from convoy.wire.messages.requests import Submitted
+from convoy.wire.messages.requests import PILOT_KEY, Submitted
 from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
 
@@ -191,7 +191,7 @@ class Pilots:
             priority=self._priority,
             scouts=scouts,
             cold=True,
-            key=secrets.token_hex(16),
+            key=PILOT_KEY + secrets.token_hex(16),
         )
         self._batches.append(batch := self._unanswered().batch)
         self._unanswered = None

@@ -26,6 +26,7 @@ MAX_DIGEST_BYTES = 32 << 20  # of the rows in one digest
 MAX_JUDGED_RUNS = 50  # in one request
 MAX_RECALLED_RUNS = 500
 MAX_OPEN_REQUESTS = 64  # on one connection
+PILOT_KEY = "convoy-pilot:"  # begins the keys of the batches of `tune`, for which "last" never stands
 
 
 class Request(Struct, tag=True, kw_only=True):
