@@ -1,6 +1,7 @@
 """A run has the same state, warnings and rows through the commands, Python, /v1 and the dashboard."""
 
 import json
+import os
 from collections import Counter
 
 import pytest
@@ -55,12 +56,41 @@ def facts(runs, *keys):
     return [[each.get(key) or None for key in ("id", "name", "state", *keys)] for each in runs]
 
 
-@pytest.mark.parametrize("size", [3, 520])
-def test_a_batch_looks_the_same_everywhere_as_it_ends_and_once_it_is_archived(lab, monkeypatch, size):
+LOW_LIMITS = """
+import sys
+if "broker" in sys.orig_argv:
+    from convoy.wire.messages import requests
+    requests.PAGE_RUNS, requests.MAX_PAGE_BYTES = 5, 16
+    from convoy.broker.api import customers
+    from convoy.broker.runs import status
+    from convoy.broker.submit import resolving, submission
+    customers.LISTED_RUNS, resolving._PART_RUNS = 5, 3
+    submission._LEAST_AT_ONCE = submission._MOST_AT_ONCE = 2
+    if {limit!r} == "bytes":
+        status.PAGE_BYTES = 1
+    open({mark!r}, "w").close()
+"""
+
+
+def lower(limit, lab, monkeypatch):
+    """Makes a dozen runs fill several parts, and several pages by their `limit`."""
+    (site := lab.folder / "site").mkdir()
+    (site / "sitecustomize.py").write_text(LOW_LIMITS.format(limit=limit, mark=str(lab.folder / "lowered")))
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
+    monkeypatch.setattr("convoy.wire.messages.requests.PAGE_RUNS", 5)
+    monkeypatch.setattr(large_batch, "_PAGE_RUNS", 5)
+    monkeypatch.setattr(large_batch, "_KEPT_RUNS", 7)
+
+
+@pytest.mark.parametrize(("size", "limit"), [(3, None), (520, None), (12, "runs"), (12, "bytes")])
+def test_a_batch_looks_the_same_everywhere_as_it_ends_and_once_it_is_archived(lab, monkeypatch, size, limit):
     """520 is past a request's 16 verdicts, a page's 50 statuses, and the 512 runs that need not wait."""
+    if limit:
+        lower(limit, lab, monkeypatch)
     lab.fmu("m", [Y, GAIN], step="R[2] += h; if (m->s.k >= 3 && m->s.k <= 7) return 1;")
     (archive := lab.folder / "archive").mkdir()
     lab.up(archive=archive)
+    assert (lab.folder / "lowered").exists() == bool(limit)
     sweep = f'[sweep.grid]\n"a.gain" = {list(range(1, size + 1))}'
     first = lab.submit(lab.scenario("one", {"a": "m"}, step=1, stop=10, more=sweep))
     batch = first.rpartition("-")[0]
