@@ -85,4 +85,4 @@ is copied from a store that was set aside, so an older backup still saves its ru
 If its disk has no room for both, move the file to another, and leave a symbolic link.
 
 Two histories have **parted** if each has a generation that the other missed, or each was founded by itself. Their brokers ignore each other.
-A store that started without a witness yields to a cluster that serves and has closed a generation without it. Otherwise [you choose](../docs/operating.md#backup-and-restore).
+A store that started without a witness yields to a cluster that serves and has closed a generation without it. So does a founding that nobody has used (760). Otherwise [you choose](../docs/operating.md#backup-and-restore).

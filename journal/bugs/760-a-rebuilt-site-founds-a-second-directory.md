@@ -12,6 +12,22 @@ neither listens to the other, neither is overwritten, and no override goes ahead
 So `convoy deploy` now writes `has_run = true` for founders that all lie in one of several sites. Their empty stores then count as lost ones, and if they meet no other broker they halt.
 Writing it whenever any broker was added was rejected: a description that grows before the cluster's first start is plain use, and that cluster would halt. `test_founders_that_are_rebuilt_in_their_one_site_found_no_second_cluster` shows it on real brokers.
 
-**Left.** A stall until the operator has decided. Founders that start from the very files of their first start still found a second cluster, as [nothing tells the two apart](../losses-nobody-can-see.md).
+Since [2921](2921-sites-before-the-first-start-halted-a-cluster.md), it also wants proof that the cluster has run.
 
-**Test.** `test_a_second_founding_displaces_nothing_and_the_operator_must_choose` in `tests/broker/upkeep/test_sites.py`.
+**Third fix.** A founding that nobody has used gives way to a used one that serves. A store is unused while it has no log but the directory, and that has only entries which brokers write by themselves, and none that is unsaved.
+Each broker judges its own store. Whatever was granted is on a majority, which then stays, so no grant is set aside. Any kind of entry that is not listed counts as a use.
+
+| Version | Seeds that still stalled |
+| --- | --- |
+| The rule alone | 2 of 12, by [2923](2923-emptied-founders-noted-a-false-loss.md) |
+| With that fixed | 4 of 50: a host had taken a receipt from the second directory just before it gave way |
+| And hosts get no receipt from an unused directory | 0 of 75 |
+
+On real brokers it first did nothing, as they note their boots in the directory, and that entry was not listed. It costs one field in heartbeats.
+
+**Left, and why it must wait.** Founders that start from the very files of their first start still found a second cluster, as [nothing tells the two apart](../losses-nobody-can-see.md).
+If a client or host has then used it, each history has something that was confirmed and that the other lacks: a batch, a revocation, or an owner's closing. Any choice undoes one, and neither age nor size says which:
+an operator who wipes the founders to begin anew, and forgets two brokers, gives the same stores. So the operator chooses, and accepts that loss.
+A client that has only read from the second cluster has its receipt, and can still halt the first with it until an override. That client has been told that its runs are unknown.
+
+**Tests.** Those that use `with_a_rebuilt_site_that_is_cut_off` in `tests/broker/upkeep/test_sites.py`. The one in which the operator must choose now uses the second cluster first.

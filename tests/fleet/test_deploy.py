@@ -3,7 +3,9 @@ import shlex
 import shutil
 import signal
 import subprocess
+import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -269,3 +271,35 @@ def test_a_deployed_host_inherits_its_vault_only_where_it_has_run_before(tmp_pat
     finally:
         processes.send([home], signal.SIGKILL)
     assert inherited.read_text() == ("" if is_rebuilt else "build")
+
+
+def test_founders_that_come_back_empty_catch_up_from_the_other_sites(tmp_path):  # bug 2924
+    def start(names):
+        for home in map(homes.get, names):
+            processes.start(home, "convoy", "broker", "--config", str(home / "broker.toml"))
+
+    def broker(*words):
+        command = ["convoy", "broker", *words, "--profile", str(tmp_path / "out/operator.toml")]
+        done = subprocess.run([sys.executable, "-m", *command], capture_output=True, text=True)
+        assert "have halted" not in done.stderr
+        return done.stdout
+
+    describe(tmp_path, ports := free_ports(5), [""] * 3)
+    describe(tmp_path, ports, [""] * 5)
+    homes = {name: tmp_path / f"out/machines/{name}/{name}-1" for name in "abcde"}
+    try:
+        start("abc")
+        for name, port in zip("de", ports[3:], strict=True):
+            until(partial(broker, "add", f"{name}-1", f"127.0.0.1:{port}", "--machine", name), 60)
+        start("de")
+        until(partial(broker, "sites", "x=a,b,c", "y=d", "z=e"), 60)
+        until(lambda: "any one site" in broker("list"), 60)
+        processes.send(founders := [homes[name] for name in "abc"], signal.SIGKILL)
+        until(lambda: not any(map(processes.is_running, founders)))
+        for home in founders:
+            shutil.rmtree(home / "data")
+        until(lambda: "any one site" not in broker("list"), 60)
+        start("abc")
+        until(lambda: "any one site" in broker("list"), 60)
+    finally:
+        processes.send(list(homes.values()), signal.SIGKILL)

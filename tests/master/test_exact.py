@@ -1,6 +1,7 @@
 """The exact core alone, with no host, copy or clock: blocks in any order and size, and wrong ones."""
 
 import ast
+import gc
 import struct
 from pathlib import Path
 from random import Random
@@ -144,6 +145,7 @@ def test_a_failure_stands_only_once_the_rows_before_it_are_confirmed_and_the_ear
 def test_only_the_exact_core_changes_a_mark():
     root, marks = Path(convoy.master.__file__).parent, {"checked", "real", "proven", "confirmed", "released"}
     marks |= {"outer_limit", "end_step"}
+    gc.collect()  # not inside `ast.parse`: bug 2922
     assert [
         f"{path.name}:{node.lineno}"
         for path in root.rglob("*.py")

@@ -73,6 +73,7 @@ class Engine:
         self._parted_at_s: dict[str, float] = {}  # when each peer of a parted history was last heard
         self._keeps, self._keeps_until_s = "", 0.0
         self.is_undone = False
+        self.unused_through = 0  # the directory up to here has only what brokers write by themselves
         self._ticked_at_s: float | None = None
         self._writing_since_s = self._store_claims_at_s = self._needs_at_s = 0.0
         self._slow_at_s = float("-inf")  # when a write was last seen to be slow
@@ -115,9 +116,10 @@ class Engine:
             return Origin(ledger.lineage, is_blank, is_stored=state.outbox.ledger_is_on_disk)
         members, saved, is_vouched = directory.members, directory.head.saved, not ledger.unvouched
         is_serving = members is not None and is_vouched and state.majority(members, state.peers.alive)
+        is_unused = 0 < directory.head.length <= self.unused_through and len(state.replicas) == 1
         return Origin(
             ledger.lineage, is_blank, is_serving, state.outbox.ledger_is_on_disk, is_vouched,
-            directory.position_at(min(saved, 1))[0], saved, self._keeps,
+            directory.position_at(min(saved, 1))[0], saved, self._keeps, is_unused,
         )  # fmt: skip
 
     def meet(self, peer: str, origin: Origin) -> bool:
@@ -134,6 +136,10 @@ class Engine:
         self.is_undone = relation is Relation.SUPERSEDING or origin.keeps in self._parted_at_s
         may_be_leaving = bool(origin.keeps) and ledger.is_new  # and would pass on its history's losses
         return not (self.is_undone or may_be_leaving or relation in (Relation.UNDONE, Relation.PARTED))
+
+    def await_caller(self) -> None:
+        """A broker has been told to dial again, and may hold later copies."""
+        self._merge.listen_on()
 
     def parted(self) -> dict[str, Origin]:
         """The brokers that are up with a store of a history that has parted from this one's."""
@@ -247,7 +253,7 @@ class Engine:
             self._store_claims()
             self._merge.poll()
             for part in (self._elections, self._replication, self._repairs, self._losses, self._scrub):
-                if not state.ledger.losses:
+                if not (state.ledger.losses or (part is self._losses and self._merge.awaits_later_copies())):
                     part.poll()
         state.outbox.wake()
 

@@ -7,7 +7,7 @@ believed, and its broker sets it aside.
 
 Two histories have *parted* if each has a generation that the other missed, or each was founded by itself.
 Their numbers do not say which is the present one. So a store of one is given up for the other only if an
-operator says so, or if it has just been put in beside a cluster that serves.
+operator says so, or beside a cluster that serves: if it has just been put in, or was founded and never used.
 """
 
 from enum import Enum, auto
@@ -48,6 +48,8 @@ def relate(own: Origin, peer: Origin) -> Relation:
 
 
 def _supersedes(store: Origin, other: Origin) -> bool:
+    if _founded_apart(store, other) and other.is_unused and store.is_serving and not store.is_unused:
+        return True
     if not _has_missed(other, store.lineage):
         return False
     past = other.lineage.generations

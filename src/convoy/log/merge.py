@@ -105,6 +105,14 @@ class Merge:
             self._listens_until_s = None
         return self._listens_until_s is None
 
+    def awaits_later_copies(self) -> bool:
+        """Whether it will note a loss anyway, unless a broker that it has yet to hear has the records."""
+        return bool(self._suspected)
+
+    def listen_on(self) -> None:
+        if self._is_listening():
+            self._listens_until_s = self._state.now_s + LISTEN_S
+
     def _is_listening(self) -> bool:
         return self._listens_until_s is not None and self._state.now_s < self._listens_until_s
 
@@ -275,7 +283,7 @@ class Merge:
         # Without records, a log's members are only its founders, and it may have moved on.
         for each in answer.summaries:
             if each.members and (each.length or each.log == DIRECTORY):
-                if answer.remembered is None:
+                if answer.remembered is None and each.length:
                     self._sets.update(map(frozenset, each.members.sets))
                     self._positions[each.log] = max(each.position, self._positions.get(each.log, START))
                 else:

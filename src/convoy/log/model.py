@@ -128,6 +128,7 @@ class Origin(Struct, frozen=True, array_like=True):
     founding: int = 0  # the epoch of the directory's first record, once that is saved
     entries: int = 0  # the directory's saved records
     keeps: str = ""  # an operator has just chosen this broker's history over those that have parted from it
+    is_unused: bool = False  # it holds nothing that came from a client or a host, saved or not
 
 
 class Ledger(Struct):

@@ -1,5 +1,6 @@
 """A store that has missed a generation is set aside, and no other is."""
 
+from itertools import product
 from random import Random
 
 import pytest
@@ -160,6 +161,35 @@ def test_an_emptied_broker_that_hears_the_undone_store_first_costs_no_sound_one(
     assert "b1" not in set_aside(cluster) and {each.state for each in cluster.status(runs)} == {"finished"}
 
 
+def test_a_broker_that_is_restored_with_its_memory_outvotes_no_rebooted_one():
+    """The mirror of bug 761: the brokers and hosts show the same, but it is b1 that is of the undone time."""
+    cluster, _ = with_known_hosts()
+    cut(cluster, cluster.hosts)
+    restore_and_accept(cluster, monday := back_up(cluster))
+    cut(cluster, cluster.hosts, False)
+    cluster.finish(cluster.submit([ring(2)]))
+    cluster.run(2)
+    cut(cluster, cluster.hosts)
+    undone = back_up(cluster)
+    restore_and_accept(cluster, monday)
+    restore_and_accept(cluster, back_up(cluster))
+    cluster.demand(admin.SetSites({"b1": "x", "b2": "y", "b3": "z"}), "b3", OPERATOR)
+    cluster.run(2)
+    cluster.network.cut(["b1"], ["b2", "b3"])
+    cluster["b1"].kill()
+    cluster["b1"].disk.swap_with_memory(undone["b1"])
+    cluster["b1"].boot()
+    reboot(cluster, ["b3"])
+    cluster["b2"].kill(empty_disk=True)
+    cluster["b2"].boot()
+    cut(cluster, cluster.hosts, False)
+    cluster.run(5)
+    cluster.network.heal()
+    cluster.run(10)
+    assert [cluster[name].logs.origin.is_vouched for name in ("b1", "b2", "b3")] == [True, False, False]
+    assert not set_aside(cluster) and cluster["b3"].broker.cluster.directory.brokers["b3"].site == "z"
+
+
 def test_hosts_vouch_for_no_brokers_of_another_history_than_their_last():
     cluster, runs, undone = with_an_undone_time_of_a_higher_number()
     reboot(cluster, list(undone), undone)
@@ -296,3 +326,12 @@ def test_a_broker_that_does_not_hear_the_best_copy_accepts_no_loss():  # bug 640
     cluster.run(5)
     assert "cannot ask what b2 holds" in cluster.ask(admin.Override([], True), "b4", OPERATOR).text
     assert all(machine.logs.losses for machine in cluster.machines.values())
+
+
+def test_an_unused_founding_yields_only_to_a_used_one_that_serves():  # bug 760
+    unused = Origin(is_serving=True, is_vouched=True, founding=1, is_unused=True)
+    for is_serving, is_unused in product([False, True], repeat=2):
+        other = Origin(is_serving=is_serving, is_vouched=True, founding=2, is_unused=is_unused)
+        yields = is_serving and not is_unused
+        expected = (Relation.SUPERSEDING, Relation.UNDONE) if yields else (Relation.PARTED, Relation.PARTED)
+        assert (relate(unused, other), relate(other, unused)) == expected

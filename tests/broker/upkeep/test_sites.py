@@ -148,8 +148,8 @@ def test_a_site_that_is_being_retired_is_vital_while_it_has_a_majority():
     assert "any one site" not in said.sentences()[0] and not said.sites["x"]
 
 
-def with_a_rebuilt_site_that_is_cut_off(founders):
-    cluster, first = Cluster(brokers=founders), ["b1", "b2", "b3"]
+def with_a_rebuilt_site_that_is_cut_off(founders, seed=0):
+    cluster, first = Cluster(brokers=founders, seed=seed), ["b1", "b2", "b3"]
     for name in ["b4", "b5"][founders - 3 :]:
         cluster.demand(admin.AddBroker(name, f"{name}:443"), who=OPERATOR)
         cluster.start_machine(name)
@@ -180,6 +180,7 @@ def test_a_rebuilt_site_that_cannot_reach_the_other_founders_founds_no_second_di
 @pytest.mark.parametrize("rebooted", [[], ["b4", "b5"]])
 def test_a_second_founding_displaces_nothing_and_the_operator_must_choose(at, rebooted):  # bug 760
     cluster, runs = with_a_rebuilt_site_that_is_cut_off(3)
+    cluster.demand(admin.SetSites({"b1": "p", "b2": "q", "b3": "r"}), "b1", OPERATOR)  # a use
     reboot(cluster, rebooted)
     cluster.network.heal()
     for host in cluster.hosts.values():
@@ -198,9 +199,9 @@ def test_a_second_founding_displaces_nothing_and_the_operator_must_choose(at, re
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 760: the site founds a second cluster")
-def test_brokers_serve_again_by_themselves_once_a_rebuilt_site_of_all_founders_is_heard():
-    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3)
+@pytest.mark.parametrize("seed", range(5))
+def test_brokers_serve_again_by_themselves_once_a_rebuilt_site_of_all_founders_is_heard(seed):  # bug 760
+    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3, seed)
     cluster.network.heal()
     for host in cluster.hosts.values():
         host.blocked = set()

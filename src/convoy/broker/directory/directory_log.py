@@ -11,13 +11,16 @@ from convoy.broker.base.peers import Peers
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.base.tasks import Future, Signal, Tasks
 from convoy.broker.directory.entries import (
+    Adopted,
     AnyEntry,
     Archived,
     Booted,
+    Counted,
     Deleted,
     Effect,
     GenerationBegun,
     Kept,
+    Met,
     Retention,
     Vouched,
 )
@@ -69,6 +72,7 @@ class DirectoryLog:
         self._peers = peers
         self._tasks = tasks
         self._applied = applied
+        self._is_used = False  # by a client or a host
         self._changed = Signal(tasks)
         self._begun: tuple[int | None, GenerationId] | None = None  # the epoch in which it appended that
         self._next_round: Future[str | None] | None = None  # of catching up, until it begins
@@ -85,7 +89,9 @@ class DirectoryLog:
                 if not capabilities.CAPABILITIES.issuperset(self._directory.adopted):
                     return []  # it might misread the rest, and its broker is about to end
                 self._directory.epoch = record.epoch
-                if effect := self._directory.apply(record.index, _decode(record.data)):
+                entry = _decode(record.data)
+                self._is_used |= not isinstance(entry, Adopted | Booted | Counted | Met)
+                if effect := self._directory.apply(record.index, entry):
                     effects.append(effect)
                 if isinstance(effect, Archived | Deleted | Kept | Retention | Booted):
                     self.results_position = record.epoch, record.index
@@ -93,6 +99,10 @@ class DirectoryLog:
                     self.vouched_position = record.epoch, record.index
                 if self._directory.brokers_version == record.index:
                     self.brokers_position = record.epoch, record.index
+        if not self._is_used and self._logs.last_index(DIRECTORY, _ENTRY_KIND) <= self._directory.version:
+            self._logs.unused_through = self._logs.saved_index(DIRECTORY)
+        else:
+            self._logs.unused_through = 0
         if self._directory.version != before:
             self._applied(effects)
             self._changed.fire()

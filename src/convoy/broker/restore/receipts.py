@@ -124,6 +124,8 @@ class ReceiptBook:
         self._believed.clear()
         self._digests.clear()
         self._unmasked.clear()
+        if self._logs.unused_through:  # this directory may yet give way, and its records would be missed
+            return
         for host, supplier in self._hosts.items():
             if not self._withholds(host) and (receipt := self._receipt(supplier)):
                 self._sent[host] = receipt

@@ -145,6 +145,7 @@ class StartupCheck:
         """Whether a broker from an unknown home must dial again. It may know of a loss, so it is awaited."""
         if is_early := self._is_in_doubt() and self._tasks.now_s < self._sure_s + _MEETING_S:
             self._put_off_s = self._tasks.now_s
+            self._logs.await_caller()
         return is_early
 
     def are_most_hosts(self, hosts: set[str]) -> bool:

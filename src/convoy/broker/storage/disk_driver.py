@@ -79,7 +79,7 @@ class DiskDriver:
         with closing(self._disk):
             if self.logs.is_undone:
                 logger.error(
-                    "this broker's store is from before an accepted loss. It is set aside as %s, and the "
+                    "this broker's store is of an abandoned history. It is set aside as %s, and the "
                     "peers fill a new one. Remove that file once `convoy broker list` shows every broker up",
                     self._disk.set_aside_as_undone(),
                 )
