@@ -37,3 +37,5 @@ which fails the run unless the neighbour left the same value all over. Whole sta
 
 **Tests.** `test_no_accepted_reference_differs_by_what_a_neighbour_left`, `test_a_new_block_holds_nothing_that_a_neighbour_has_freed` and `test_a_groups_sixteenth_unit_has_a_whole_stack`.
 `test_a_neighbour_with_a_deep_stack_changes_no_row` is expected to fail.
+
+**Since then.** Blanking whole blocks made sound models hang or fill their images (bugs 2980 and 2981), so only a block's first 4 KiB are blanked. Larger ones are a further case that is expected to fail.

@@ -104,6 +104,13 @@ def test_the_reference_shows_what_a_model_logs_as_it_ends(lab):  # bug 2428
     assert "closing words" in done.stderr
 
 
+def test_nor_is_it_lost_if_many_models_end_slowly(lab):  # bug 2984
+    lab.fmu("m", [Y], end='sleep(4); fputs("closing words", stderr);')
+    scenario = lab.scenario("run", dict.fromkeys("abcd", "m"))
+    done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--hang-timeout", "14")
+    assert done.stderr.count("closing words") == 4
+
+
 def test_a_model_that_never_ends_keeps_its_rows_in_the_reference(lab):  # bug 2428
     lab.fmu("m", [Y], step="R[2] += 1;", end="for (;;) pause();")
     lab.scenario("run", {"a": "m"})

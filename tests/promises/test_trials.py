@@ -15,6 +15,7 @@ from convoy.client.api import Client
 from convoy.wire.trust.identity import Credentials
 
 pytestmark = pytest.mark.heavy
+CONSENT = "--accept-loss", "--without-hosts"
 
 
 @contextlib.contextmanager
@@ -56,7 +57,7 @@ def test_a_trial_that_dials_a_real_broker_is_turned_away(lab):  # bug 2580
         log = lab.folder / "trial/log.txt"
         assert until(lambda: "a copy" in log.read_text() or f"connected to {added}" in log.read_text(), 60)
         assert f"connected to {added}" not in log.read_text()
-        words = "override", "broker-2", "broker-3", added, "--accept-loss"
+        words = "override", "broker-2", "broker-3", added, *CONSENT
         assert until(lambda: not operate(*words).returncode, 60)
         assert_whole(cluster)
 
@@ -68,7 +69,7 @@ def test_an_operator_brings_no_halt_and_no_write_off_back_from_a_trial(lab):  # 
     cluster = Cluster(lab)
     cluster.finish()
     with trial(cluster) as operate:
-        assert until(lambda: not operate("override", "broker-2", "broker-3", "--accept-loss").returncode, 60)
+        assert until(lambda: not operate("override", "broker-2", "broker-3", *CONSENT).returncode, 60)
         assert until(lambda: operate("list") and written_off() == {"broker-2", "broker-3"}, 60)
     settings = tomllib.loads(cluster.fleet.operator_profile.read_text())
     settings["brokers"] = {"broker-2": settings["brokers"]["broker-2"]}

@@ -127,7 +127,7 @@ def _attempt(
                         break
                     if step + count > plan.steps:  # its reader asks for no more, which kills the child
                         with suppress(subprocess.TimeoutExpired):
-                            child.wait(hang_timeout_s)
+                            child.wait(hang_timeout_s * len(plan.units))  # they end in turn
                     counted.read(plan, scratch)
                     yield step, count, rows[: count * row_bytes]
                     step += count

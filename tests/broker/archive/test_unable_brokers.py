@@ -52,6 +52,18 @@ def test_newer_batches_come_back_though_the_first_broker_cannot_read_them(flaw):
     assert cluster.rows(runs[0], "b2") == ROWS
 
 
+def test_a_claim_marks_no_empty_mount_point():  # bug 2962
+    cluster = ArchivingCluster()
+    archived(cluster, [ring()])
+    cluster.restore(back_up(cluster))
+    spoil_mount(cluster, "b1", "empty")
+    cluster.accept_loss()
+    cluster.run(10)
+    reply = cluster.ask(admin.ClaimArchive(), "b1", OPERATOR)
+    assert isinstance(reply, rq.Failure) and not reply.refused
+    assert "may now change" in cluster.demand(admin.ClaimArchive(), "b2", OPERATOR).text
+
+
 @pytest.mark.parametrize("flaw", ["full disk", "missing"])
 def test_no_batch_waits_for_a_broker_that_cannot_archive_it(flaw):  # bug 2582
     cluster = ArchivingCluster(archives=2)

@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 from sim.archive.world import ArchivingCluster
 from support.front import ring
-from support.restores import back_up, reboot, with_known_hosts
+from support.restores import back_up, cut, reboot, with_known_hosts
 
 from convoy.errors import Unavailable
 from convoy.wire.messages.receipts import Receipts
@@ -76,6 +76,13 @@ def test_the_cluster_that_most_hosts_have_worked_for_is_believed():
     real, receipt = with_trial()
     assert not halts_on(real, receipt, ["ash-1"])
     assert halts_on(real, receipt, ["birch-1"])
+
+
+def test_a_cluster_that_its_hosts_have_left_disowns_nobody():  # bug 2960
+    old_site, receipt = with_trial()
+    cut(old_site, old_site.hosts)
+    old_site.run(10)
+    assert halts_on(old_site, receipt)
 
 
 def test_a_copy_gets_no_link_whichever_broker_restarts():  # bug 2580

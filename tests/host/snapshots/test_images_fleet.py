@@ -144,16 +144,30 @@ def test_no_accepted_reference_differs_by_what_a_neighbour_left(lab, unset, leav
     assert lab.convoy("reference", "run.toml", "-o", "right.csv").returncode or rows == lab.read("right.csv")
 
 
-def test_a_new_block_holds_nothing_that_a_neighbour_has_freed(lab):  # bug 1931
-    step = """for (int size = 64; size < 99999; size *= 4) {
+LARGE_BLOCKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: only 4 KiB are blank")
+
+
+@pytest.mark.parametrize("most_bytes", [4096, pytest.param(65536, marks=LARGE_BLOCKS)])
+def test_a_new_block_holds_nothing_that_a_neighbour_has_freed(lab, most_bytes):  # bug 1931
+    step = """for (int size = 64; size <= MOST; size *= 4) {
         void *all[] = {malloc(size), realloc(malloc(9), size), memalign(64, size), aligned_alloc(8, size), 0};
         posix_memalign(all + 4, 64, size);
         for (int n = 0; n < 5; free(all[n++]))
             for (volatile char *a = all[n]; a < (char *)all[n] + size; *a++ = 1) R[2] += *a != 0;
     }"""
-    lab.fmu("m", [U, Y], top="#include <malloc.h>", step=step)
+    lab.fmu("m", [U, Y], top=f"#include <malloc.h>\n#define MOST {most_bytes}\n", step=step)
     rows = lab.run({"a": "m", "b": "m"}, [("a.y", "b.u"), ("b.y", "a.u")])
     assert rows == lab.reference() and rows["a.y"][-1] == rows["b.y"][-1] == 0
+
+
+def test_a_block_costs_no_page_that_its_model_leaves_alone(lab):  # bugs 2980 and 2981
+    start = """void *volatile first = malloc(20 << 20); free(first);
+        char *block = malloc(16 << 20); unsigned char pages[2048];
+        R[2] = mincore((void *)((long)block + (4 << 20) & -4096), 8 << 20, pages) ? 2048 : 0;
+        for (int page = 0; page < 2048; page++) R[2] += pages[page] & 1;"""
+    lab.fmu("m", [Y], top="#include <sys/mman.h>", leave=start)
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference()["a.y"][-1] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1931: a unit's part of the stack is small")

@@ -198,11 +198,15 @@ class StartupCheck:
             self._quorum_s = min(self._quorum_s, now_s)
         return now_s > max(self._quorum_s, self._put_off_s) + _DIALLING_S
 
+    @property
+    def has_most_hosts(self) -> bool:
+        reachable = {host.name for host in self._cluster.masters.hosts if host.reachable}
+        return not self._known_hosts() or self.are_most_hosts(reachable)
+
     async def hears_most_hosts(self) -> bool:
         """Those would tell any broker that is written off here, but runs on."""
-        until_s, known = self._tasks.now_s + 2 * _DIALLING_S, self._known_hosts()
-        hosts = self._cluster.masters.hosts
-        while known and 2 * len(known & {host.name for host in hosts if host.reachable}) <= len(known):
+        until_s = self._tasks.now_s + 2 * _DIALLING_S
+        while not self.has_most_hosts:
             if self._tasks.now_s > until_s:
                 return False
             await self._tasks.sleep(_POLL_S)

@@ -70,7 +70,8 @@ class Twins:
         is_heard = (
             signer.broker in self._beats or self._cluster.directory.brokers.keys() <= self._beats.keys()
         )
-        return is_heard and self._has_served_since(signer.unix_s)
+        # Hosts that have moved to the other cluster never call here to say so.
+        return is_heard and self._has_served_since(signer.unix_s) and self._startup_check.has_most_hosts
 
     def note_host_of_twin(self, host: str) -> None:
         """The cluster that most hosts have worked for is the real one, though this one has run on."""

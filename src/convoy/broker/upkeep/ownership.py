@@ -145,8 +145,12 @@ class Ownership:
         """On an operator's word. Gives the answer."""
         if not any(beat.has_archive for beat in self._cluster.peers.beats.values()):
             raise Refused("there is no archive to claim; set `archive` in broker.toml")
-        undone = ""
-        if any(right != "owner" for right, _ in (await self._look()).values()):
+        undone, found = "", await self._look()
+        others = (b for n, b in self._cluster.peers.beats.items() if n != self._cluster.name)
+        sees_less = any(beat.has_archive and beat.archive_handicap // 2 < self._unseen for beat in others)
+        if sees_less and not all(self.access.readable.values()):  # that may be an empty mount point
+            raise Unavailable(f"other brokers see more of the archives than {self._cluster.name} does")
+        if any(right != "owner" for right, _ in found.values()):
             await self._cluster.directory_log.propose(Vouched(self._cluster.directory.version))
             undone = f".\n{_SUSPENDED}"
         await boots.record(self._cluster)

@@ -14,14 +14,12 @@ static void *(*plain_memalign)(size_t, size_t), *(*plain_aligned_alloc)(size_t, 
 static int (*plain_posix_memalign)(void **, size_t, size_t);
 static size_t (*usable_size)(void *);
 
-/* It writes no piece that is blank already, so that pages which a model never uses take no memory. */
+/* Only a block's start: even reading the pages that a model never uses would cost it time and memory. */
 static void *blank_from(size_t at, char *block) {
-    enum { PIECE_BYTES = 1024, IS_MMAPPED = 2 }; /* glibc's flag, in the word before a block that has new pages to itself */
+    enum { MOST_BYTES = 4096, IS_MMAPPED = 2 }; /* glibc's flag, in the word before a block that has new pages to itself */
     if (!block || ((size_t *)block)[-1] & IS_MMAPPED) return block;
-    for (size_t end = usable_size(block); at < end; at += PIECE_BYTES) {
-        size_t size = MIN(end - at, PIECE_BYTES);
-        if (block[at] || memcmp(block + at, block + at + 1, size - 1)) explicit_bzero(block + at, size);
-    }
+    size_t end = MIN(usable_size(block), MOST_BYTES);
+    if (at < end && (block[at] || memcmp(block + at, block + at + 1, end - at - 1))) explicit_bzero(block + at, end - at);
     return block;
 }
 
