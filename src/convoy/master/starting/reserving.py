@@ -92,9 +92,8 @@ class Reserving:
 
     def tick(self) -> None:
         now_s = self._around.clock.now_s
-        for slot in [slot for slot, at_s in self._ask_again_s.items() if now_s >= at_s]:
-            del self._ask_again_s[slot]
-            self._declined[slot].clear()
+        for slot in self._reasons:
+            self._review_refusal(slot, now_s)
         copies = [slot.working for slot in self._slots if slot.working]
         if any(not copy.is_connected or not copy.host.reachable for copy in copies) or self._must_yield():
             self.start_over()
@@ -113,6 +112,14 @@ class Reserving:
                 elif slot in self.pending and now_s - slot.working.placed_s > _REPLACE_S:
                     slot.history.lost_on.clear()  # the host that failed it may be free, and well again
                     self._place(slot)
+
+    def _review_refusal(self, slot: Slot, now_s: float) -> None:
+        refusals, group = self._around.refusals, slot.marks.group
+        needs_turn = refusals.keep_counting(self._job.batch, group, now_s)
+        is_due = slot in self._ask_again_s and now_s >= self._ask_again_s[slot]
+        if is_due and (not needs_turn or refusals.take_turn(group.supplier, now_s)):
+            del self._ask_again_s[slot]
+            self._declined[slot].clear()
 
     def _must_yield(self) -> bool:
         """Until a run has started, an earlier one may take its seats."""
@@ -206,7 +213,8 @@ class Reserving:
         slot = copy.slot
         if isinstance(message, Reserved):
             self.refused.discard(slot)
-            self._reasons.pop(slot, None)
+            if self._reasons.pop(slot, None):
+                self._around.refusals.clear(self._job.batch, slot.marks.group)
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)

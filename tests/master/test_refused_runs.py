@@ -1,0 +1,96 @@
+"""New runs that a supplier refuses wait for five minutes, and hold up no others meanwhile."""
+
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+from support import toys
+from support.stepping import Host, World
+
+from convoy.host.owner.config import Policy
+from convoy.master.placement.refusals import PATIENCE_S, Refusals
+from convoy.scenario.model.definition import Scenario, Unit
+from convoy.scenario.resolve.resolver import resolve
+
+REFUSED = "birch refused the run: not today."
+
+
+def world_of(hosts=1):
+    """Ash has one seat."""
+    world = World()
+    world.supplier("ash", hosts=1, defaults=Policy(seats=1))
+    world.supplier("birch", hosts=hosts)
+    world.run(4)
+    return world
+
+
+def using(*suppliers):
+    return Scenario("toy", "toy.toml", 1.0, 10.0, {name: Unit(f"{name}/toy") for name in suppliers})
+
+
+def refuse(world, does=True):
+    """With no new offer, so that only asking shows the change."""
+    host = world.hosts["birch-1"]
+    host.refusal = (lambda *_, **__: "not today") if does else partial(Host.refusal, host)
+
+
+def test_refused_runs_leave_another_suppliers_seat_to_sound_ones():  # bug 2942
+    world = world_of()
+    refuse(world)
+    refused = [world.submit(using("ash", "birch")) for _ in range(80)]
+    world.run(1)
+    sound = world.submit(using("ash"))
+    world.until(lambda: sound.status().state == "finished", limit_s=60)
+    refuse(world, False)
+    assert world.finish() < PATIENCE_S / 2
+    assert {log.status().state for log in refused} == {"finished"}
+
+
+def test_the_count_goes_on_while_a_refused_run_waits_for_a_seat():  # bug 2943
+    world = world_of()
+    world.supplier("cedar", hosts=1, round_trip_s=0.3)
+    world.run(4)
+    refuse(world)
+    refused = world.submit(using("ash", "birch"))
+    world.run(2)
+    for _ in range(8):
+        world.submit(toys.ring(["ash", "cedar"], 500), scouts=False)
+    world.until(lambda: refused.status().error == REFUSED, limit_s=PATIENCE_S + 120)
+
+
+def test_groups_that_have_a_model_in_common_share_its_count():  # bug 2943
+    (group,) = resolve(using("ash"), [toys.interface("ash")]).groups
+
+    def group_of(*models):
+        units = tuple(replace(group.spec.units[0], model=model) for model in models)
+        return replace(group, spec=replace(group.spec, units=units))
+
+    refusals = Refusals()
+    assert not any(refusals.is_final("batch", group_of("m", "v0"), at_s) for at_s in range(0, 300, 10))
+    assert refusals.is_final("batch", group_of("m", "v1"), 300)
+    assert not refusals.is_final("batch", group_of("other"), 300)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2943: a closing looks like one host's own refusal")
+def test_a_dead_host_does_not_keep_a_closed_models_runs_waiting():
+    world = world_of(hosts=2)
+    world.hosts["birch-2"].kill()
+    host = world.hosts["birch-1"]
+    host.interface = replace(host.interface, customers=())
+    refuse(world)
+    host.agent.offer()
+    log = world.submit(using("birch"), [toys.interface("birch")])
+    world.run(PATIENCE_S - 10)
+    assert log.status().state == "stalled" and REFUSED in " ".join(log.status().notes)
+    world.until(lambda: log.status().error == REFUSED, limit_s=60)
+
+
+def test_a_second_closing_is_counted_afresh():  # bug 3040
+    world = world_of()
+    for closed_s in PATIENCE_S - 20, 40:
+        refuse(world)
+        log = world.submit(using("birch"))
+        world.run(closed_s)
+        refuse(world, False)
+        world.finish()
+        assert log.status().error is None
