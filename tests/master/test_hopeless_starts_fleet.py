@@ -51,6 +51,7 @@ def test_one_licence_for_two_units_only_stalls_their_run(lab):
     assert lab.wait(run)["state"] == "finished"
 
 
+OPEN = pytest.mark.xfail(strict=True, reason="bug 201: one refused word looks like a name that is in use")
 CALL = 'access("/", F_OK);'
 
 
@@ -60,7 +61,7 @@ CALL = 'access("/", F_OK);'
         ("", '!strcmp(m->name, "front_left_wheel")'),
         (CALL, "strlen(m->name) > 8"),
         (CALL, "strchr(m->name, '_')"),
-        (CALL, '!strcmp(m->name, "front_left_wheel")'),
+        pytest.param(CALL, '!strcmp(m->name, "front_left_wheel")', marks=OPEN),
     ],
 )
 def test_a_name_that_the_model_refuses_fails_the_run(lab, call, refused):
@@ -69,17 +70,20 @@ def test_a_name_that_the_model_refuses_fails_the_run(lab, call, refused):
     assert outcome(lab, lab.scenario("run", {"front_left_wheel": "m"})) == "failed"
 
 
+@OPEN
 def test_so_does_a_short_one(lab):
     lab.fmu("m", [Y], enter=f'{CALL} if (!strcmp(m->name, "a")) return 3;')
     lab.up()
     assert outcome(lab, lab.scenario("run", {"a": "m"})) == "failed"
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="bug 201: one refused word looks like a name that is in use")
-
-
 @pytest.mark.parametrize(
-    "refused", ["strlen(m->name) > 8", pytest.param('!strcmp(m->name, "front_left_wheel")', marks=OPEN)]
+    "refused",
+    [
+        "strlen(m->name) > 8",
+        "strchr(m->name, '_')",
+        pytest.param('!strcmp(m->name, "front_left_wheel")', marks=OPEN),
+    ],
 )
 def test_so_it_does_though_the_model_has_a_shared_path(lab, refused):
     lab.fmu("m", [Y], enter=f'access("{lab.folder}", F_OK); if ({refused}) return 3;')

@@ -1,5 +1,6 @@
 """On a real fleet and in the reference, what a model writes at a fixed path stays with its instance."""
 
+import fcntl
 import json
 import os
 import re
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from support import refusing
-from support.lab import GAIN, U, Y, var
+from support.lab import GAIN, U, Y, tells_of_a_failed_start, var
 from support.solvers import needs_namespaces
 from support.waiting import until
 
@@ -234,6 +235,22 @@ def test_a_lock_on_a_file_of_the_host_holds_within_its_instance(lab):  # bug 741
     lab.scenario("run", {"a": "m", "b": "m"})
     found = lab.reference()
     assert found["a.y"][-1] == found["b.y"][-1] == 5
+
+
+@needs_namespaces
+@pytest.mark.own_mounts
+def test_a_name_that_a_models_program_finds_locked_only_stalls_the_run(lab):  # bug 2941
+    (table := mount("/media") / "wheel").touch()
+    start = """char line[99]; sprintf(line, "flock -n /media/%s true", m->name);
+        if (system(line) >> 8 == 1) return 3;"""
+    lab.fmu("m", [Y], leave=start)
+    lab.shares_folder = False
+    lab.up()
+    with table.open() as taken:
+        fcntl.flock(taken, fcntl.LOCK_EX)
+        run = lab.submit(lab.scenario("run", {"wheel": "m"}))
+        assert lab.wait(run, tells_of_a_failed_start)["state"] == "stalled"
+    assert lab.wait(run)["state"] == "finished"
 
 
 IN_A_PROGRAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: programs see them all")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import convoy
 from convoy.errors import Refused
-from convoy.fmi.package.model import Access, Model
+from convoy.fmi.package.model import Model
 from convoy.fmi.sandbox import landlock, namespaces, trouble
 from convoy.fmi.sandbox.isolate import HOME_TEMPLATE
 from convoy.fmi.sandbox.network import OwnNetwork, watch
@@ -63,16 +63,8 @@ def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> P
 
 def is_confined(model: Model) -> bool:
     """Whether it runs only in namespaces. One that imports nothing by which to reach another needs none."""
-    return bool(model.own_process) and not (_may_do_without(model.access) and namespaces.refusal())
-
-
-def _may_do_without(access: Access) -> bool:
-    return access.unconfined or os.environ.get(UNCONFINED) == "1"
-
-
-def isolates(access: Access) -> bool:
-    """Whether instances share no path, server or network, so that none can take a name from another."""
-    return not (access.shared_paths or access.forward or access.network == "host" or _may_do_without(access))
+    may_do_without = model.access.unconfined or os.environ.get(UNCONFINED) == "1"
+    return bool(model.own_process) and not (may_do_without and namespaces.refusal())
 
 
 def is_watched(model: Model) -> bool:

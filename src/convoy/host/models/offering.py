@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from msgspec import structs
 
 from convoy.fmi.runner import purity
-from convoy.fmi.sandbox.confinement import isolates
 from convoy.host.models.unpacked import Prepared
 from convoy.host.owner.config import HostConfig, Rules, chosen, least
 from convoy.scenario.model.interface import PROBED_STEPS, Interface
@@ -65,7 +64,4 @@ def offer_of(
     stop_s = PROBED_STEPS * model.default_step_s * (prepared.start == "told_stop")
     limits = Limits(rules.seats, rules.instances, rules.host_seats)
     likeness = purity.likeness() if model.is_pure and model.access.compute_once and config.shares_vault else 0
-    is_isolated = isolates(config.policy_of(name).access())
-    return Offered(
-        interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits, likeness, is_isolated
-    )
+    return Offered(interface, *costs, current, seats, shared_seats, prepared.start, stop_s, limits, likeness)

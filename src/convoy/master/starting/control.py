@@ -120,8 +120,8 @@ def as_probed(group: GroupSpec, wanted: Sequence[UnitSpec], host: Host) -> Dialo
         if cells + sum(variable.cells for variable in outputs) > ROW_CELLS:
             outputs = []
         name, namesakes = unit.name, unit.namesakes
-        # Any other model may fail because another run's instance has taken its name.
-        if len(wanted) == 1 and (offered.is_isolated or not offered.interface.own_process):
+        # A model that calls on the system may fail because another run's instance has taken its name.
+        if len(wanted) == 1 and not offered.interface.own_process:
             name, namesakes = plain_name(unit.model), 0
         names = tuple(variable.name for variable in outputs)
         units.append(UnitSpec(name, unit.model, unit.sha256, unit.platform, {}, (), names, namesakes))

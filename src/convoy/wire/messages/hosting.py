@@ -52,7 +52,6 @@ class Offered(Struct):
     probed_stop_s: Amount = 0.0  # the stop time that its probe told it, if any
     limits: Limits = Limits()  # from which `seats` and `shared_seats` follow
     likeness: Count = 0  # of a pure model: a host with the same number can take this one's samples
-    is_isolated: bool = False  # its instances share no path, server or network
     sent_ahead: bool = False  # `interface` only names the build. The whole is the last that this link carried
 
 
