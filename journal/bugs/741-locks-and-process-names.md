@@ -10,10 +10,8 @@ Before Linux 5.19 they share the host's named pipes, and before 7.1 a socket fil
 | An overlay over the host's files, which would have inodes of its own | An ordinary user can make none over a folder that holds other mounts. |
 | A PID namespace | Only children enter one, so the model would have to run in a further process, with a `/proc` of its own. |
 
-**Fix.** The watch over a [host's trouble](../hosts-trouble.md) sees a model's calls of libc, so `native/neighbours.c` mends both there.
+**Fix.** The watch over a [host's trouble](../hosts-trouble.md) sees a model's calls of libc, so `native/neighbours.c` mends the list there.
 
-- A `flock` on a file or folder that the instance can only read takes a shared lock, which still keeps the host's writers out. Within the instance it keeps its meaning,
-  by read locks on two bytes of its own, far beyond the file's end. Those belong to the open file, so they pass to children and end just as a `flock` does. Locks on devices and in `shared_paths` stay real.
 - A listing of `/proc` leaves out the processes of other instances. The host's own daemons stay in sight.
 
 | Also considered | Why not |
@@ -23,11 +21,9 @@ Before Linux 5.19 they share the host's named pipes, and before 7.1 a socket fil
 | The same for programs, by `ptrace` | It was drafted, but the tracer that it needed was taken out before it could be tried. |
 | A new `/proc` with `hidepid` | Only root can mount one without a PID namespace. |
 
-**Cost.** A wait for a lock of the instance's own is a poll, which no signal ends. Two threads that try at the very same moment may both be refused.
-A model's exclusive lock and a shared one of its own program no longer exclude each other.
-A model that took such a lock to keep to one instance on a host now needs `host_seats = 1`, or that file in `shared_paths`.
+**Tried and undone: private locks.** A `flock` on a file that the instance could only read took a shared lock, and kept its meaning within the instance by read locks on two far bytes. That gave wrong rows with no fault (bug 2983).
 
-**What remains.** A model's programs, such as `pgrep` and Wine, still share the locks and the list. So do old kernels' pipes and socket files, which only Landlock can close. A model can also still ask about others' read locks, with `F_GETLK` or `/proc/locks`, or try every pid.
-Only the programs' case has a test, which is expected to fail.
+**What remains.** Instances share such locks. A model's programs, such as `pgrep` and Wine, share the list. Old kernels leave them pipes and socket files, which only Landlock can close. A model can also still ask about others' read locks, with `F_GETLK` or `/proc/locks`, or try every pid.
+The lock and the programs' list have tests, which are expected to fail.
 
 **Tests.** `test_a_lock_on_a_file_of_the_host_is_the_instances_own` and the two after it, in `tests/host/sandbox/test_fixed_paths.py`.

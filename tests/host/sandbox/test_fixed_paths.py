@@ -212,7 +212,8 @@ def test_a_named_pipe_of_the_host_cannot_be_written(lab):
 
 @needs_namespaces
 @pytest.mark.own_mounts
-def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):  # bug 741
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 741: a lock needs only to read its file")
+def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):
     (table := mount("/media") / "table").touch()
     start = f'R[2] = !flock(open("{table}", O_RDONLY), LOCK_EX | LOCK_NB);'
     lab.fmu("m", [Y], top="#include <sys/file.h>", leave=start)
@@ -222,9 +223,10 @@ def test_a_lock_on_a_file_of_the_host_is_the_instances_own(lab):  # bug 741
 
 @needs_namespaces
 @pytest.mark.own_mounts
-def test_a_lock_on_a_file_of_the_host_holds_within_its_instance(lab):  # bug 741
+def test_a_lock_on_a_file_of_the_host_holds_within_its_instance(lab):  # bug 2983
     (table := mount("/media") / "table").touch()
     start = f"""int one = open("{table}", O_RDONLY), other = open("{table}", O_RDONLY);
+        fcntl(one, F_SETLK, &(struct flock){{F_RDLCK}});
         R[2] = !flock(one, LOCK_SH | LOCK_NB) && !flock(other, LOCK_SH | LOCK_NB);
         R[2] += flock(other, LOCK_EX | LOCK_NB) && !flock(other, LOCK_UN);
         R[2] += !flock(one, LOCK_EX | LOCK_NB) && flock(other, LOCK_SH | LOCK_NB);
@@ -232,9 +234,8 @@ def test_a_lock_on_a_file_of_the_host_holds_within_its_instance(lab):  # bug 741
         if (!fork()) usleep(50000), creat("ended", 0600), _exit(0);
         close(one), R[2] += R[2] == 4 && !flock(other, LOCK_EX) && !access("ended", F_OK);"""
     lab.fmu("m", [Y], top="#include <sys/file.h>", leave=start)
-    lab.scenario("run", {"a": "m", "b": "m"})
-    found = lab.reference()
-    assert found["a.y"][-1] == found["b.y"][-1] == 5
+    lab.scenario("run", {"a": "m"})
+    assert lab.reference("--once")["a.y"][-1] == 5
 
 
 @needs_namespaces

@@ -119,10 +119,7 @@ static long set_action(int signal, Action *new, Action *old) {
     return result;
 }
 
-static pid_t first_process; /* of the instance */
-
 static long call(long number, long a, long b, long c, long d, long e, long f) {
-    if (number == SYS_flock && f != OWN_CALL_MARK && neighbours_only_read(a)) return neighbours_lock(a, b, first_process);
     long result = trouble_call(number, a, b, c, d, e, f);
     if (number == SYS_getdents64 && f != OWN_CALL_MARK) neighbours_hide(a, (char *)b, result);
     return with_errno(result);
@@ -145,7 +142,6 @@ static int our_posix_fallocate(int fd, off_t offset, off_t size) {
 }
 
 static void prepare(void) {
-    first_process = getpid();
     Action action; /* such as Python's */
     for (int signal = 1; signal < NSIG; signal++)
         if (!set_action(signal, NULL, &action) && action.handler > (void *)SIG_IGN) set_action(signal, &action, NULL);
@@ -204,7 +200,7 @@ static void find_restorer(void) {
     X(memfd_create, call, memfd_create, a, b) X(epoll_create, call, epoll_create, a) X(epoll_create1, call, epoll_create1, a) \
     X(socket, call, socket, a, b, c) X(socketpair, call, socketpair, a, b, c, d) X(shmget, call, shmget, a, b, c)       \
     X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)                              \
-    X(connect, waiting_call, connect, a, b, c) X(flock, call, flock, a, b)                                              \
+    X(connect, waiting_call, connect, a, b, c)                                                                          \
     X(recv, waiting_call, recvfrom, a, b, c, d) X(recvfrom, waiting_call, recvfrom, a, b, c, d, e, f)                   \
     X(send, waiting_call, sendto, a, b, c, d) X(sendto, waiting_call, sendto, a, b, c, d, e, f)                         \
     X(recvmsg, waiting_call, recvmsg, a, b, c) X(sendmsg, waiting_call, sendmsg, a, b, c)                               \
