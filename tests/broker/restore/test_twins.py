@@ -85,6 +85,14 @@ def test_a_cluster_that_its_hosts_have_left_disowns_nobody():  # bug 2960
     assert halts_on(old_site, receipt)
 
 
+def test_a_broker_that_was_removed_before_this_one_met_it_is_no_twin():  # bug 2961
+    real, _ = with_trial()
+    broker = real["b2"].broker
+    signer = structs.replace(broker.twins.signer(), broker="b0")
+    broker.cluster.directory.removed.add("b0")
+    assert not broker.twins.is_twin(signer)
+
+
 def test_a_copy_gets_no_link_whichever_broker_restarts():  # bug 2580
     real, _ = with_trial()
     own, copy = real["b1"].broker.twins.caller(b""), elsewhere(real, "b1")

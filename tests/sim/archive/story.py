@@ -228,12 +228,16 @@ class Archiving(Operations):
             require(not self.is_halted(), "the brokers have halted in vain")
             return all(cluster[name].broker.state == "up" and not cluster[name].runs() for name in self.names)
 
+        def are_whole():
+            return all(is_whole(store, run) for store in cluster.stores for run in self.finished)
+
         def is_tidy(store):
             whole = all(is_whole(store, run) for run in self.finished)
             return whole and not any(has_traces(store, run) for run in self.deleted)
 
         self.wait(is_archived, "brokers without logs")
         if cluster.boot or any(cluster[name].logs.overrides for name in self.names):
+            self.wait(are_whole, "archives that are whole without a claim")
             self.insist(admin.ClaimArchive())
         self.wait(lambda: all(map(is_tidy, cluster.stores)), "archives with all that was not deleted, only")
         if self.finished:

@@ -194,7 +194,8 @@ class History(Operations):
         """One of two dies, and is taken out once its successor has the files."""
         cluster = self.cluster
         if len(cluster.stores) == 2:
-            self.insist(admin.ClaimArchive())
+            if cluster.boot or any(cluster[name].logs.overrides for name in cluster.live()):
+                self.insist(admin.ClaimArchive())
             self.wait(
                 lambda: not any(b.archive_trouble for b in self.insist(rq.GetBrokers()).brokers), "calm"
             )

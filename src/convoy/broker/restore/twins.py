@@ -66,6 +66,8 @@ class Twins:
         home, since_unix_s = self._home_of(signer.broker)
         if signer.home == home or signer.unix_s <= since_unix_s:
             return False
+        if not home and signer.broker in {*self._cluster.directory.removed, *self._logs.written_off()}:
+            return False  # it left before this broker could meet it
         # Any broker that is out of touch may have gone on elsewhere, and added a broker of a new name.
         is_heard = (
             signer.broker in self._beats or self._cluster.directory.brokers.keys() <= self._beats.keys()
