@@ -23,3 +23,5 @@ Two brokers that are cut off together and never pause do serve on, as [guarantee
 
 **Tests.** In `tests/broker/restore/test_startup_check.py`, `test_a_pause_beside_a_dead_broker_shuts_no_customer_out_while_the_hosts_are_away` is expected to fail.
 `test_brokers_that_were_written_off_during_such_a_pause_accept_no_batch` is its twin, which any fix must keep passing.
+
+A tester (a model) checked that argument. It holds, but it guards against written-off brokers that run again, which the guarantees forbid. So the wait is a choice: a batch that such brokers accept is lost, and a wait loses nothing.
