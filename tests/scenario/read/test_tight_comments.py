@@ -40,3 +40,9 @@ def test_a_mark_may_belong_to_a_name_or_to_every_label(tmp_path, csv):  # bug 27
 
 def test_one_marked_label_may_switch_its_case_off(tmp_path):
     assert "may be a case or a comment" in refusal(tmp_path, swept(tmp_path, "rig,name,stop\nA,x,1\n#A,y,2"))
+
+
+@pytest.mark.parametrize("text", ["#cold cases, from the old rig", "#TODO, Monday", "#off #3,z,9"])
+def test_a_comment_among_marked_labels_is_no_label(tmp_path, text):  # bug 3024
+    said = refusal(tmp_path, swept(tmp_path, f"ticket,name,stop\n#1,x,2\n{text}\n#2,y,3"))
+    assert "line 3" in said and "may be a case or a comment" in said

@@ -17,6 +17,7 @@ QUANTITY = re.compile(r"(?s)(.*?\d)\s([^\s\d].*|1/.+)")  # as a spreadsheet's nu
 _NUMBERED = re.compile(r"# \d\S*")
 _TIGHT = re.compile(r"#+(?![#\d ]|$|N/A|[A-Z/0]+[!?])")  # "#2" is a name, and "#REF!" an error
 _MARKED = re.compile(r"#+(?![# ]|$|\d+[a-z]?$)|//|%")  # as comments are elsewhere
+_LABEL = re.compile(r"#[A-Za-z]*[-_]?\d+[a-z]?")  # as tickets have
 _LONE_NUMBER = re.compile(r"(?:^|[,;|:\s])[-+\u2212]?\.?\d")
 
 
@@ -107,12 +108,13 @@ def refuse_unsplit(heading: str, cells: list[str], is_key: Callable[[str], objec
 
 
 def _refuse_marked(sheet: Sheet, name_place: int, places: Collection[int]) -> None:
-    """Such a row may be a comment, or a case that is switched off. A mark on every label is neither."""
+    """Such a row may be a comment, or a case that is switched off. Labels such as #A12 are neither."""
     rows = [row for row in sheet.rows if not spreadsheet.COMMENT.match(row.cells[0])]
     are_labels = name_place and all(cells[0].startswith("#") for _, cells in rows)
     for line, cells in sheet.rows:
         pattern = _TIGHT if any(cells[place] for place in places) else _MARKED
-        for place in {name_place} if are_labels and cells[name_place] else {0, name_place}:
+        is_label = are_labels and cells[name_place] and _LABEL.fullmatch(cells[0])
+        for place in {name_place} if is_label else {0, name_place}:
             if pattern.match(cells[place]) and (place not in places or " " in cells[place]):
                 raise Refused(
                     f"line {line}: {quoted(cells[place])} may be a case or a comment; "

@@ -20,9 +20,9 @@ LONG = ["%.15g", "%.17g"]
 ANY = ["%f", "%s", "%.7g", "%.9g", *LONG]
 
 
-def fed(folder, texts, step_s, steps, values=None, kind="Float64", interpolation="hold", **options):
+def fed(folder, texts, step_s, steps, values=None, kind="Float64", interpolation="hold", unit="s", **options):
     rows = zip(texts, values or range(len(texts)), strict=True)
-    (folder / "c.csv").write_text("time [s],v\n" + "".join(f"{time},{value}\n" for time, value in rows))
+    (folder / "c.csv").write_text(f"time [{unit}],v\n" + "".join(f"{time},{value}\n" for time, value in rows))
     series = table_file.read(
         TableEntry(folder / "c.csv", interpolation, True, decimal=".", **options), ("v",)
     )
@@ -69,6 +69,11 @@ STAMPS = {  # each means what it says
     "an uneven binary clock": lambda r, k, hz: (k * 103 + k * k % 7) / 1024,
     "jitter": lambda r, k, hz: late(r, k, hz, r.choice([0.02, 0.1, 1]), r.choice([1, 5, 50, 500])),
 }
+MOST_REFUSED = {  # of a hundred tables
+    "singles": 3, "products": 11, "shifted singles": 55, "a single period": 20, "a single period, summed": 20,
+    "summed singles": 23, "summed doubles": 1, "from a date": 3, "doubles": 1, "a binary clock": 43,
+    "a binary clock, shifted": 64, "an uneven binary clock": 0, "jitter": 20,
+}  # fmt: skip
 
 
 def drawn(random, how):
@@ -86,14 +91,17 @@ def drawn(random, how):
 
 @pytest.mark.parametrize("how", TICKS | STAMPS)
 def test_a_table_feeds_the_meant_rows_or_is_refused_with_a_line_that_does(tmp_path, how):  # bugs 2491, 2741
+    refused = 0
     for seed in range(100):
         texts, meant_s, *run = drawn(np.random.default_rng(seed), how)
         try:
             rows = fed(tmp_path, texts, *run)
         except Refused as error:
+            refused += 1
             rounded, as_written = map(float, re.findall(r"round_times = (\S+)", str(error)))
             rows = fed(tmp_path, texts, *run, round_times=rounded if how in TICKS else as_written)
         assert np.array_equal(rows, due(meant_s, *run)), seed
+    assert refused <= MOST_REFUSED[how]
 
 
 @pytest.mark.parametrize(("hz", "steps"), [(10, 1000), (20, 600), (20, 2000), (5, 2000), (10, 20_000)])
@@ -115,12 +123,15 @@ def test_nor_does_a_log_with_jitter(tmp_path, hz, share, most_us):  # bug 2747
 
 def test_a_log_of_changes_is_no_exception():
     random, all_s = np.random.default_rng(1), TICKS["products"](None, np.arange(360_000), 100).astype(float)
+    doubted = 0
     for _ in range(100):
         steps = np.unique([0, *random.integers(360_000, size=random.integers(4, 60))])
         times_s, doubt = doubtful_times.read(all_s[steps], None)
         if doubt:
+            doubted += 1
             times_s, _ = doubtful_times.read(all_s[steps], doubt.period_s)
         assert np.abs(times_s * 100 - steps).max() < 1e-7
+    assert doubted <= 1
 
 
 def test_a_sum_that_has_drifted_by_whole_rows_is_not_rounded(tmp_path):
@@ -167,3 +178,95 @@ def test_an_even_log_needs_no_line_at_any_rate(tmp_path, hz):  # bug 2860
         for form in "%.17g", "%f":
             texts = [form % each for each in k / hz]
             assert fed(tmp_path, texts, 0.01, 100) == due(k / hz, 0.01, 100)
+
+
+def assert_right_or_refused(folder, texts, meant_s, step_s, **options):
+    steps = int(meant_s[-1] / step_s)
+    try:
+        rows = fed(folder, texts, step_s, steps, **options)
+    except Refused as error:
+        assert f"round_times = {np.diff(meant_s).min().round(9)} " in str(error)
+    else:
+        assert np.array_equal(rows, due(meant_s, step_s, steps))
+
+
+@pytest.mark.parametrize("hz", [10, 20, 100])
+def test_seconds_from_a_workbooks_dates_need_no_line(tmp_path, hz):  # bug 3020
+    times_s = shifted(45_000 + (10_000 + np.arange(2001) / hz) / 86_400) * 86_400
+    assert np.array_equal(fed(tmp_path, [f"{each:.15g}" for each in times_s], 1 / hz, 2000), range(2001))
+
+
+@pytest.mark.parametrize(
+    ("hz", "cut_s", "form", "count"),
+    [(100, 600, "%.5f", 2001), (100, 600, "%g", 2001), (50, 3600, "%.4f", 2001), (200, 1800, "%g", 12_001)],
+)
+def test_shifted_singles_may_have_few_digits(tmp_path, hz, cut_s, form, count):  # bug 3021
+    meant_s = np.arange(count) / hz
+    assert_right_or_refused(tmp_path, [form % t for t in shifted(SINGLE(cut_s + meant_s))], meant_s, 1 / hz)
+
+
+@pytest.mark.parametrize(
+    ("hz", "cut_s", "longest"),
+    [(100, 18_000, 11), (100, 43_200, 11), (100, 70_000, 1), (200, 43_200, 1), (1000, 10_000, 1)],
+)
+def test_or_a_grid_nearly_as_coarse_as_their_period(tmp_path, hz, cut_s, longest):  # bug 3022
+    meant_s = np.r_[0, np.random.default_rng(1).integers(1, longest + 1, 2000).cumsum()] / hz
+    assert_right_or_refused(tmp_path, shifted(SINGLE(cut_s + meant_s)).tolist(), meant_s, 0.01)
+
+
+@pytest.mark.parametrize(("cut_s", "count"), [(600, 2001), (100, 2001), (600, 200), (300, 300), (500, 2001)])
+def test_a_sum_of_singles_may_be_cut_and_shifted(tmp_path, cut_s, count):  # bug 3026
+    times_s = shifted(summed(0, 0.01, cut_s * 100 + np.arange(count), "f4"))
+    assert_right_or_refused(tmp_path, times_s.tolist(), np.arange(count) / 100, 0.01)
+
+
+@pytest.mark.parametrize(("unit", "unit_s"), [("min", 60), ("h", 3600)])
+def test_six_decimals_are_those_of_the_files_unit(tmp_path, unit, unit_s):  # bug 3027
+    assert_right_or_refused(tmp_path, [f"{k / unit_s:f}" for k in range(601)], np.arange(601.0), 1, unit=unit)
+
+
+@pytest.mark.parametrize(
+    ("hz", "k", "form"),
+    [(128, np.r_[:30_000], "%.7g"), (512, np.r_[:12_001], "%.7g"), (256, np.r_[:30_000], "%.8g"),
+     (256, np.r_[:2001, 17_361:19_362], "%f"), (128, np.r_[:3000], "%.5f"), (128, np.r_[:3000], "%g")],
+)  # fmt: skip
+def test_an_even_binary_log_may_have_few_digits_or_a_pause(tmp_path, hz, k, form):  # bug 3023
+    assert fed(tmp_path, [form % each for each in k / hz], 0.01, 390) == due(k / hz, 0.01, 390)
+
+
+def test_a_log_with_jitter_may_start_before_the_run(tmp_path):  # bug 3028
+    times_s = late(np.random.default_rng(0), np.arange(-6000, 2001), 10, 1, 500)
+    assert fed(tmp_path, [f"{each:f}" for each in times_s], 0.1, 2000) == due(times_s, 0.1, 2000)
+
+
+@pytest.mark.parametrize("form", ["%f", "%s", "%.7g", "%.17g"])
+@pytest.mark.parametrize(("hz", "count"), [(10, 2001), (50, 2001), (100, 2001), (100, 20)])
+def test_a_doubt_about_shifted_singles_is_wide_enough_to_refuse(tmp_path, form, hz, count):  # bug 3029
+    meant_s = np.arange(count) / hz
+    for cut_s in 3, 10, 20, 40, 100, 250, 500, 600, 1000, 3600:
+        texts = [form % each for each in shifted(SINGLE(cut_s + meant_s))]
+        assert_right_or_refused(tmp_path, texts, meant_s, 1 / hz)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3021: so few times may have been typed")
+def test_a_few_shifted_singles_may_have_few_digits(tmp_path):
+    meant_s = np.arange(6) / 100
+    assert_right_or_refused(tmp_path, [f"{t:.5f}" for t in shifted(SINGLE(600 + meant_s))], meant_s, 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3022: so few times fit a grid by chance")
+def test_a_few_shifted_singles_may_have_a_coarse_grid(tmp_path):
+    meant_s = np.arange(40) / 1000
+    assert_right_or_refused(tmp_path, shifted(SINGLE(10_000 + meant_s)).tolist(), meant_s, 0.001)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3026: so few digits hide the sum's grid")
+def test_a_shifted_sum_of_singles_may_have_few_digits(tmp_path):
+    times_s = shifted(summed(0, 0.01, 1000 + np.arange(300), "f4"))
+    assert_right_or_refused(tmp_path, [f"{each:.5f}" for each in times_s], np.arange(300) / 100, 0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3029: the refusal names only the time")
+def test_a_doubtful_time_is_refused_with_its_line(tmp_path):
+    with pytest.raises(Refused, match="line 5"):
+        fed(tmp_path, [0, 1, 2, 3.000001, 4], 1, 4)

@@ -38,3 +38,13 @@ def test_a_unit_in_the_prompt_of_the_times_heading_is_not_ignored(tmp_path):
 def test_a_validation_counts_if_it_is_on_the_times_or_speaks_of_them(tmp_path, rule, counts):  # bug 2747
     with pytest.raises(Refused, match="minutes") if counts else nullcontext():
         assert floats(validated(tmp_path, **rule).times_s) == [0, 2]
+
+
+@pytest.mark.parametrize("text", ["t in minutes", "Column A is in minutes", "time in min: 0, max 30"])
+def test_a_prompt_may_name_the_times_in_other_ways(tmp_path, text):  # bug 3025
+    with pytest.raises(Refused, match="in the prompt of D1"):
+        validated(tmp_path, prompt=text, sqref="D1")
+
+
+def test_a_minimum_beside_a_maximum_is_no_minute(tmp_path):  # bug 3025
+    assert floats(validated(tmp_path, error="Min 0, max 1800", sqref="A2:A9").times_s) == [0, 2]

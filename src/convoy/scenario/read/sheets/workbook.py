@@ -2,6 +2,7 @@
 
 import datetime
 import io
+import re
 import sys
 import warnings
 import zipfile
@@ -227,7 +228,8 @@ def _prompt(rule: Mapping[str, str]) -> Prompt:
     from openpyxl.utils import range_boundaries
 
     keys = ("promptTitle", "prompt", "errorTitle", "error")
-    prompt = Prompt(" , ".join(rule[key] for key in keys if key in rule))
+    minimum = r"(?i)(?<!\bin )(?<!\d )\bmin(?=[.:= ]{1,4}-?\d.{0,20}\bmax)"  # which is no minute
+    prompt = Prompt(" , ".join(re.sub(minimum, "", rule[key]) for key in keys if key in rule))
     bounds = map(range_boundaries, rule.get("sqref", "").split() if prompt else ())
     prompt.columns = [range((left or 1) - 1, right or sys.maxsize) for left, _, right, _ in bounds]
     return prompt

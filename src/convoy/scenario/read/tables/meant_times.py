@@ -13,6 +13,7 @@ _SINGLE = 2.0**-22  # relative: a few roundings
 SEVEN_DIGITS = 6e-7  # relative
 _FIFTEEN_DIGITS = 1e-14  # relative: a workbook keeps no more
 PRINTED_S = 6e-7  # six decimals are off by less, and so are doubles that were counted from a Unix time
+_DATED_S = 6.4e-7  # a little over the spacing of a workbook's dates, and so over `PRINTED_S` too
 _SUMMED = 1e-9  # relative: ten million additions of doubles
 _HARMLESS_S = 1e-12
 _UNITS_S = (1.0, 1e-3, 1e-6, 60.0, 3600.0)  # in which a file may hold its singles
@@ -38,7 +39,7 @@ def meant(times_s: _Floats) -> _Floats:
         is_fine = rate_hz >= _FINE_HZ
         is_computed = bool((np.abs(found - found.round(9)) > harmless_s(found)).any())
         found = _on_ticks(found, rate_hz, _SUMMED * np.abs(found), is_fine and is_computed)
-        reach_s = np.full_like(found, PRINTED_S)
+        reach_s = np.full_like(found, _DATED_S)
         if decimals is not None or _are_printed_ticks(distinct, rate_hz):
             reach_s += _SINGLE * (np.abs(found) + abs(found[0]))
         found = _on_ticks(found, rate_hz, reach_s, is_fine and decimals is not None)

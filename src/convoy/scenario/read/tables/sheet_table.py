@@ -51,7 +51,8 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     for name, place in zip(names, block.used, strict=True):
         if entry.units == "inputs" and not units[place]:
             stated_units.refuse_inputs(sheet.header.cells[place], name, block.unread[place])
-    meant_s, rounding = doubtful_times.read(np.array(times_s), entry.round_times)
+    unit_s = measures.COMMON[time_unit].factor
+    meant_s, rounding = doubtful_times.read(np.array(times_s), entry.round_times, unit_s)
     columns = {
         name: _column(sheet, place, meant_s.tolist(), units[place], mark, entry.max_gap)._replace(
             rounding=rounding

@@ -22,6 +22,7 @@ _CLOCK_FIELDS = re.compile(r"(?i)(?<![a-z])(d+|h+|m+|min|s+)(?::[a-z]{1,3})+(?![
 _PLAIN = re.compile(r"(?i)t|(.*[ _])?(time|zeit)")
 _LIKE_TIME = re.compile(r"((?i:time|zeit)|t)(?![a-z])")
 _HAS_TIME = re.compile(r"(?i)time|zeit|elapsed")
+_NAMES_TIMES = re.compile(rf"{_HAS_TIME.pattern}|(?<!\S)t\b|column|spalte")
 _UNITS = "|".join(name for name in measures.COMMON if len(name) > 2 and measures.of_time(name))
 _SCALES = {unit.factor for name, unit in measures.COMMON.items() if measures.of_time(name)}
 _UNIT_WORD = re.compile(
@@ -90,7 +91,7 @@ def other_unit_named(sheet: Sheet, used: Collection[int], time: int | None = Non
 
 def _may_concern(note: str, places: Collection[int]) -> bool:
     """Whether it may speak of these columns of times. A prompt speaks of its own cells, unless it says so."""
-    if not isinstance(note, Prompt) or _HAS_TIME.search(note):
+    if not isinstance(note, Prompt) or _NAMES_TIMES.search(note):
         return True
     return any(place in columns for columns in note.columns for place in places)
 

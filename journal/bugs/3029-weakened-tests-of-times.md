@@ -1,0 +1,13 @@
+# 3029: The fix of 2741 weakened tests, and its refusal names no line
+
+**How it showed.** The tests would have passed if every table were refused, or if a doubt were too narrow to refuse any. Found by a tester (a model) of the table readers' fixes.
+
+**Cause.** Tests of mending became tests of mending or doubt, with no bound.
+
+**Fix.** The property test bounds the refusals of each kind by those that 2741 gave, and the logs of changes allow one doubt. Shifted singles go through the whole reader and its refusal.
+
+**Cost.** None.
+
+**What remains.** The refusal gives the time, but not its line, as the resolver has no lines. The property test draws no missing rows, late cuts or short formats, which have only the directed tests of 3021 and 3022.
+
+**Test.** In `tests/scenario/read/tables/test_doubtful_times.py`, by this bug's number.
