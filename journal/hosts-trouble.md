@@ -35,7 +35,7 @@ Probes are watched as well, and are tried again.
 | An error in reading or writing a device, `/proc` or `/sys` | An answer: `/dev/full` and terminals give these on any host. |
 | `EROFS` | The host's in a runner, or on an open file. A confined instance gets it for the host's files, so there the second line looks at the disk. |
 | `EINTR` | The call is made again, with the time that is left. signal(7) lists the calls that a mere pause interrupts. An open model gets it if one of its handlers has run (bug 2453). |
-| A short transfer on a blocking pipe or stream socket | The rest is moved too, if only a pause can have cut it (bug 2809). |
+| A short transfer on a blocking pipe or stream socket | An answer, though a pause can cause it. Moving the rest gave wrong rows (bug 2809). |
 | SIGBUS, with the disk full | The host's: a mapped file found no room. |
 
 ## Cost

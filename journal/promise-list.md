@@ -52,7 +52,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | --- | --- | --- | --- | --- |
 | G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | AB, AC: held |  | Held. 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H). No record broke it at R or S |
 | G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | AB, AC: held |  | Held. Records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469). No record broke it at R or S. In a halt, runs without a log named nobody (V), which is fixed (1200) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | AB, AC: held. **Reported broken:** 2453, 2456 | 20, 2141, 2456 | Broken: 20. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
+| G3 | Every row of a partial result has the bits of a run with no fault. | AB, AC: held. **Reported broken:** 2453, 2456 | 20, 2141, 2456, 2809 | Broken: 20. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | AB, AC: held. At AA, 2024 broke it | 20 | Held. As G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | AB, AC: held |  | Held. As G1 |
 | G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | AB, AC: held |  | Held. Records (A to N); chaos (C, D, E). No record broke it at R or S |
@@ -60,7 +60,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | AB, AC: held | 2348, 2780 | Held. As G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | AB, AC: held | 2036 (limit) | Held. Records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | AB, AC: held |  | Held. Records (A to N); script 7 (A). No record broke it at R or S |
-| G11 | No fault of a node, link, disk or vault fails a run. | AB, AC: held. **Reported broken:** 2453, 2456 | 158, 2141, 2283, 2456 | Broken: 158. Test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
+| G11 | No fault of a node, link, disk or vault fails a run. | AB, AC: held. **Reported broken:** 2453, 2456 | 158, 2141, 2283, 2456, 2809 | Broken: 158. Test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
 | G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | AB, AC: held. At AA it broke, with the marks of 712 |  | Broken: 712. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed. Three write-offs (Y) rebuilt no sound unit. A pause now rebuilds its batch's units, as the manual says. Twice (Y, Z), a takeover listed as rebuilt a unit whose own step had already failed |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | AB, AC: held. At AA, 2028 broke it |  | Held. Records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | AB, AC: held |  | Held. Records (A to N); scripts 6 and 58 (B). No record broke it at R or S |

@@ -46,3 +46,7 @@ This cannot change what a program sees. A worker already looks after each block,
 | 100 ms | 6 | 0.1 % |
 
 So it would narrow the bug, and is what is left to build. It cannot close it: it misses a shorter spell, a request for more than is free, quotas, and every error but a full disk.
+
+## Pauses
+
+A pause of the host also reaches what is not watched: a program's `epoll_wait` gives `EINTR`. `test_a_paused_wait_of_a_program_goes_on` is expected to fail.

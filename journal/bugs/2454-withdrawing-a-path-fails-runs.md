@@ -5,7 +5,7 @@
 **Cause.** Since [2042](2042-running-units-kept-an-old-policy.md) the copy is rebuilt under the narrower policy. Nothing remembers what its run began with, so the model's error counts as its own.
 
 **Fix.** One rule: a copy takes no step unless it can reach all that its unit's first copy could. Otherwise its host is passed over, and the run stalls with the reason.
-A folder covers what lies in it, a link counts as its target, and the host's network covers every server. The master sees only digests: for each entry of the first copy's, those of all entries that would do.
+A folder covers what lies in it, a link and its target must both be covered, and the host's network covers every server. The master sees only digests: for each entry of the first copy's, those of all entries that would do.
 
 Our first rule compared the lists' text with the last copy's, and let any addition pass for a replacement. That was wrong both ways ([2802](2802-an-addition-passed-for-a-replacement.md), [2804](2804-harmless-edits-stalled-runs.md)).
 
@@ -19,7 +19,9 @@ Our first rule compared the lists' text with the last copy's, and let any additi
 **Cost.** Taking away a path that no model uses stalls open units' runs too. A path or a server that moves must stay listed beside the new one until the runs have ended. A host cannot take over or repeat another's units unless it lists all that the other does.
 `Reading` and `Attached` have new fields. A broker that guesses a path can check its guess.
 
-**What remains.** The master holds this in memory. If it too is replaced while the path is withdrawn, the run goes on with less, and can fail as before.
+At first the master held the digests only in memory, so its successor went on with less. They are now saved with the run's places ([3065](3065-a-new-master-made-an-addition-binding.md)).
+
+**What remains.** A run that began under an older release is held to what its first copy after the upgrade can reach.
 `network = "own"` grants no reach, so deleting it still fails the run of a model that starts its own server, with that reason.
 
 **Test.** `test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn`.

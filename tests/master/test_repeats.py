@@ -8,6 +8,7 @@ from support import toys
 from support.stepping import Worker, World
 
 from convoy.host.base.worker_messages import Create
+from convoy.host.copy import HostedCopy
 from convoy.host.owner.config import Policy
 from convoy.master.copies import repeats
 from convoy.scenario.model.definition import Unit, Wire
@@ -395,3 +396,19 @@ def test_an_audit_is_no_second_computation_of_a_copy_that_was_restored_beside_it
     world.finish()
     assert log.status().state == "finished" and len(log.status().recoveries) == 2
     assert world.steps.count(1) == 4, "the audit, and a second computation of each group"
+
+
+def test_hosts_that_lack_a_path_are_not_tried_one_by_one(monkeypatch):  # bug 3063
+    begin, tried = HostedCopy.__init__, set()
+
+    def with_a_path_of_its_host(copy, *arguments, **keywords):
+        begin(copy, *arguments, **keywords)
+        tried.add(path := id(copy._agent))
+        copy._grants, copy._needs = (path,), ((path,),)
+
+    monkeypatch.setattr(HostedCopy, "__init__", with_a_path_of_its_host)
+    world = world_of(hosts=10)
+    world.submit(SHORT, scouts=False)
+    world.finish()
+    assert world.steps.count(100) == 2 * len(SUPPLIERS)
+    assert len(tried) == 2 * len(SUPPLIERS)

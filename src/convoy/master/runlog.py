@@ -123,6 +123,7 @@ class PlacesRecord(Struct):
     repeated_groups: list[int] = []  # that have given all the run's rows twice
     second_lines: dict[int, int] = {}  # by group: see `Repeating.line`
     pure: dict[int, tuple[int, str, int]] = {}  # by group that lacks only its sample: see `samples.Purity`
+    needs: dict[int, tuple[tuple[int, ...], ...]] = {}  # by group: see `Slot.needs`
     # By group: the step after which its saved rows rest on a snapshot. Only releases up to 0.4.0 saved such.
     unconfirmed: dict[int, int] = {}
     # Unix time since which all those copies are given up: it is paused, or has made way for other runs.

@@ -129,7 +129,8 @@ def awaits_a_new_copy(lab):
 
 @needs_namespaces
 @pytest.mark.parametrize("key", ["shared_paths", "forward", "network"])
-def test_a_running_unit_loses_what_it_could_reach(lab, key):
+@pytest.mark.parametrize("began_with_it", [True, False])
+def test_a_running_unit_loses_what_it_could_reach(lab, key, began_with_it):
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind(("127.0.0.1", 0))
         port, mark = server.getsockname()[1], lab.folder / "mark"
@@ -148,7 +149,21 @@ def test_a_running_unit_loses_what_it_could_reach(lab, key):
                 found = server.recv(1)
             return found
 
+        deed = deed if began_with_it else f"if (R[3] > 1) {{ {deed} }}"  # not in a late probe
         lab.fmu("m", [Y, GAIN], top="#include <arpa/inet.h>", step=f"if (R[3] > 1) usleep(9999); {deed}")
+        if not began_with_it:  # so the rebuilt copy takes steps: bug 3066
+            run = endless_run(lab, 'defaults.network = "own"\ndefaults.shared_paths = []')
+            undo = change(lab, **{key: value})
+            until(was_reached)
+            is_rebuilt(lab, run)
+            count = len(lab.status(run)["recoveries"])
+            change(lab, **undo)
+            lab.wait(run, lambda now: len(now["recoveries"]) > count)
+            goes_on(lab, run)
+            was_reached()
+            goes_on(lab, run)
+            assert not was_reached()
+            return
         run = endless_run(lab, f"defaults.{key} = {value!r}")
         was_reached()  # by its probe
         until(was_reached)
@@ -164,7 +179,8 @@ def test_a_running_unit_loses_what_it_could_reach(lab, key):
 
 
 @needs_namespaces
-def test_a_run_goes_on_while_it_has_all_that_it_began_with(lab):  # bug 2804
+@pytest.mark.parametrize("has_new_master", [False, True])  # bug 3065
+def test_a_run_goes_on_while_it_has_all_that_it_began_with(lab, has_new_master):  # bug 2804
     logs, other = (str(lab.write(f"{name}/sub/x", "").parents[1]) for name in ("logs", "other"))
     marks = f'close(creat("{other}/x", 0600)) ? unlink("{logs}/wide") : close(creat("{logs}/wide", 0600));'
     lab.fmu("m", [Y, GAIN], step=f"if (R[3] > 1) {{ usleep(9999); {marks} }}")
@@ -172,6 +188,10 @@ def test_a_run_goes_on_while_it_has_all_that_it_began_with(lab):  # bug 2804
     wide = lab.folder / "logs/wide"
     change(lab, shared_paths=[logs, other])
     until(wide.exists)
+    if has_new_master:
+        lab.fleet("kill", "broker-1")
+        lab.fleet("start", "broker-1", "--wait")
+        goes_on(lab, run)
     change(lab, shared_paths=[logs], network=None)
     until(lambda: not wide.exists())
     goes_on(lab, run)
@@ -188,11 +208,8 @@ def test_a_run_finishes_among_hosts_that_share_different_paths(lab):
     assert lab.run({"a": "m"}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
 
 
-FORGETS = pytest.mark.xfail(strict=True, reason="bug 2454: a new master does not know what was withdrawn")
-
-
 @needs_namespaces
-@pytest.mark.parametrize("has_new_master", [False, pytest.param(True, marks=FORGETS)])
+@pytest.mark.parametrize("has_new_master", [False, True])  # bug 2454
 def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_new_master):
     table, go = lab.write("table", ""), lab.folder / "go"
     needs = f'while (t == 200 && access("{go}", F_OK)) if (usleep(9999), access("{table}", W_OK)) return 3;'

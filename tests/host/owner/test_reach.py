@@ -45,3 +45,9 @@ def test_a_link_counts_as_its_target_and_as_itself(tmp_path):
     first = paths(tmp_path, link)
     assert not suffices(first, paths(tmp_path))
     assert suffices(first, paths(tmp_path, "/a")) and suffices(paths("/a"), first)
+
+
+def test_a_target_does_not_cover_a_link_that_is_out_of_sight(tmp_path):  # bug 3064
+    (link := tmp_path / "link").symlink_to("/a/b")
+    assert suffices(paths(link), paths(link))
+    assert not suffices(paths(link), paths("/a/b")) and not suffices(paths(link), paths("/a"))

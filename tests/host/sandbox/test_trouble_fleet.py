@@ -196,6 +196,26 @@ def test_a_program_does_as_it_would_elsewhere(lab, filler, code, flags):
     assert rows_with_trouble(lab, "m")[0] == list(range(10))
 
 
+# Pauses keep coming until the wait has ended.
+WAITS = """#include <signal.h>
+#include <unistd.h>
+int main() {
+    int me = getpid(), other; char event[16];
+    if (!(other = fork())) {
+        while (access("done", 0)) kill(me, SIGSTOP), usleep(2000), kill(me, SIGCONT), usleep(2000);
+        _exit(0);
+    }
+    int result = epoll_wait(epoll_create(1), event, 1, 500);
+    return close(creat("done", 0600)), waitpid(other, 0L, 0), unlink("done"), result;
+}"""
+
+
+@MISSED
+def test_a_paused_wait_of_a_program_goes_on(lab, filler):
+    build(lab, filler, "m", f'R[2] += !system("{program(lab, WAITS, [])}");', ".")
+    assert rows_with_trouble(lab, "m")[0] == list(range(10))
+
+
 @pytest.mark.parametrize("name", ["SIGALRM", "SIGCONT"])  # bug 2808
 def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler, name):
     step = f"""void *before = signal({name}, (void *)getpid);
@@ -239,6 +259,7 @@ static void other_end(int sends) {
     _exit(0);
 }
 static int gave(long count, long due) { close(s[0]), close(s[1]), wait(0L); return count == due; }
+static void *reader(void *fd) { char b[8]; return (void *)recv((long)fd, b, 8, MSG_WAITALL); }
 #define PAIR socketpair(AF_UNIX, SOCK_STREAM, 0, s)
 #define WHOLE(opens, sends, call) (opens, other_end(sends), gave(call, sizeof big))
 #define TIMEOUT(...) PAIR, setsockopt(s[1], SOL_SOCKET, SO_RCVTIMEO, (long[]){__VA_ARGS__}, 16)
@@ -247,7 +268,15 @@ static int gave(long count, long due) { close(s[0]), close(s[1]), wait(0L); retu
 """
 
 
-def test_a_pause_cuts_no_transfer_short(lab):  # bug 2809
+def all_hold(lab, cases):
+    step = "".join(f"if (R[3] > 1 && t == {i}) R[2] = ({case});" for i, case in enumerate(cases))
+    lab.fmu("m", [Y, GAIN], top=TOP + TRANSFERS, step=step)
+    rows = lab.run({"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=len(cases))
+    assert rows["a.y"] == [0] + [1] * len(cases)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2809: a paused transfer gives the count so far")
+def test_a_pause_cuts_no_transfer_short(lab):
     cases = [
         "WHOLE(PAIR, 1, RECEIVE)",
         "WHOLE((TIMEOUT(999, 0)), 1, RECEIVE)",
@@ -256,14 +285,28 @@ def test_a_pause_cuts_no_transfer_short(lab):  # bug 2809
         "WHOLE(PAIR, 0, sendmsg(s[1], PARTS, 0))",
         "WHOLE(pipe(s), 0, write(s[1], big, sizeof big))",
         "WHOLE(pipe(s), 0, writev(s[1], parts, 4))",
+    ]
+    all_hold(lab, cases)
+
+
+def test_a_short_receive_takes_nothing_from_the_next_socket_of_its_number(lab):  # bug 3060
+    case = """{
+        int n[2]; pthread_t thread; PAIR, write(s[1], big, 4);
+        pthread_create(&thread, 0, reader, (void *)(long)s[0]);
+        do usleep(9999); while (recv(s[0], big, 1, MSG_PEEK | MSG_DONTWAIT) > 0);
+        socketpair(AF_UNIX, SOCK_STREAM, 0, n), write(n[1], big, 8), dup2(n[0], s[0]);
+        shutdown(s[1], SHUT_WR), pthread_join(thread, 0), close(n[0]), close(n[1]);
+        gave(read(s[0], big, 8), 8); }"""
+    all_hold(lab, [case])
+
+
+def test_a_transfer_that_is_short_on_any_host_stays_short(lab):
+    cases = [
         "PAIR, write(s[0], big, 4), shutdown(s[0], SHUT_WR), gave(RECEIVE, 4)",
         "TIMEOUT(0, 50000), write(s[0], big, 4), gave(RECEIVE, 4)",
         "pipe2(s, O_NONBLOCK), gave(write(s[1], big, sizeof big) < sizeof big, 1)",
     ]
-    step = "".join(f"if (R[3] > 1 && t == {i}) R[2] = ({case});" for i, case in enumerate(cases))
-    lab.fmu("m", [Y, GAIN], top=TOP + TRANSFERS, step=step)
-    rows = lab.run({"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=len(cases))
-    assert rows["a.y"] == [0] + [1] * len(cases)
+    all_hold(lab, cases)
 
 
 @pytest.mark.parametrize(

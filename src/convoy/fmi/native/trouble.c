@@ -9,8 +9,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <netinet/in.h>
-#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -19,7 +17,6 @@
 #include <sys/param.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysinfo.h>
@@ -178,66 +175,13 @@ static long call_to_its_end(long number, long argument[]) {
     }
 }
 
-/* A call that moves all its bytes before it returns, if its descriptor blocks. */
-typedef struct {
-    int fd, flags;
-    bool receives;
-    unsigned handled_before;
-    long began_ns;
-} Transfer;
-
-static bool socket_option(int fd, int name, void *value, socklen_t size) {
-    return !kernel_call(SYS_getsockopt, fd, SOL_SOCKET, name, (long)value, (long)&size, OWN_CALL_MARK);
-}
-
-/* Moves nothing if anything but a pause can have cut the transfer short. An error is left for the model's next call. */
-static long move_more(const Transfer *transfer, char *bytes, size_t size) {
-    enum { LONGEST_TICK_NS = 10000000 }; /* of the kernel, by which a timeout can be early */
-    int fd = transfer->fd, flags = transfer->flags & (MSG_WAITALL | MSG_MORE | MSG_TRUNC), type, protocol;
-    struct stat file;
-    struct timeval timeout;
-    struct pollfd state = {fd, transfer->receives ? POLLPRI : 0};
-    if (OURS(SYS_fcntl, fd, F_GETFL) & O_NONBLOCK || *handled() != transfer->handled_before || may_have_handled_unseen()) return 0;
-    if (OURS(SYS_poll, &state, 1, 0) < 0 || state.revents & ~POLLHUP || OURS(SYS_fstat, fd, &file)) return 0;
-    if (S_ISFIFO(file.st_mode)) return call_to_its_end(SYS_write, (long[6]){fd, (long)bytes, size});
-    if (!socket_option(fd, SO_TYPE, &type, sizeof type) || type != SOCK_STREAM) return 0;
-    if (!socket_option(fd, SO_PROTOCOL, &protocol, sizeof protocol) || protocol == IPPROTO_SCTP) return 0;
-    if (!socket_option(fd, transfer->receives ? SO_RCVTIMEO : SO_SNDTIMEO, &timeout, sizeof timeout)) return 0;
-    long timeout_ns = MIN(timeout.tv_sec, INT_MAX) * NS_PER_S + timeout.tv_usec * 1000;
-    if (timeout_ns && now_ns() - transfer->began_ns >= timeout_ns - 2 * LONGEST_TICK_NS) flags |= MSG_DONTWAIT;
-    return call_to_its_end(transfer->receives ? SYS_recvfrom : SYS_sendto, (long[6]){fd, (long)bytes, size, flags | MSG_NOSIGNAL});
-}
-
-/* A transfer that has moved some bytes gives their count when it is paused, and not EINTR. */
-static long call_for_all_bytes(long number, long argument[]) {
-    bool has_message = number == SYS_sendmsg || number == SYS_recvmsg, receives = number == SYS_recvfrom || number == SYS_recvmsg;
-    int flags = has_message ? argument[2] : receives || number == SYS_sendto ? argument[3] : 0;
-    bool moves_all = receives ? flags & MSG_WAITALL : has_message || number == SYS_sendto || number == SYS_write || number == SYS_writev;
-    if (!instance || !moves_all || flags & (MSG_DONTWAIT | MSG_PEEK | MSG_OOB | MSG_ERRQUEUE)) return call_to_its_end(number, argument);
-    Transfer transfer = {argument[0], flags, receives, *handled(), now_ns()};
-    long result = call_to_its_end(number, argument);
-    if (result <= 0) return result;
-    struct iovec only = {(void *)argument[1], argument[2]};
-    struct msghdr message = has_message ? *(struct msghdr *)argument[1] : (struct msghdr){.msg_iov = &only, 1};
-    if (number == SYS_writev) message = (struct msghdr){.msg_iov = (void *)argument[1], (int)argument[2]};
-    if (receives && (message.msg_controllen || message.msg_flags & MSG_CTRUNC)) return result; /* see unix(7) */
-    for (size_t i = 0, start = 0; i < message.msg_iovlen; start += message.msg_iov[i++].iov_len)
-        for (size_t done; (done = result - start) < message.msg_iov[i].iov_len;) {
-            const struct iovec *part = message.msg_iov + i;
-            long more = result < MOST_BYTES_AT_ONCE ? move_more(&transfer, (char *)part->iov_base + done, part->iov_len - done) : 0;
-            if (more <= 0) return result;
-            result += more;
-        }
-    return result;
-}
-
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
         return result;
     }
-    long argument[] = {a, b, c, d, e, f}, result = call_for_all_bytes(number, argument);
+    long argument[] = {a, b, c, d, e, f}, result = call_to_its_end(number, argument);
     switch (number) {
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2:
         result = finish_write(result, number, argument);

@@ -37,7 +37,7 @@ def _ways(run: str, model: Model) -> Iterator[tuple[int, ...]]:
         entries.append(["host"])
     for path in model.access.shared_paths:
         listed, real = PurePath(path), PurePath(_real_paths.get(path, path))
-        entries += [[listed, real, *real.parents], [real, listed, *real.parents]]
+        entries += [[listed, *listed.parents], [real, listed, *real.parents]]  # a link, and its target
     for ways in entries:
         yield tuple(xxh32_intdigest(f"{run} {model.name} {each}".encode()) for each in ways)
 

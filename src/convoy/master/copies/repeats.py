@@ -278,6 +278,10 @@ class Repeats:
         moved: dict[Host, Group] | None = None,
         is_awaited: bool = False,
     ) -> None:
+        if self._exact.is_complete and slot.history.last_kind == "withdrawn":
+            # One host has lacked a path or a server, and all but the working copy's may.
+            own = [h for h in candidates if h.name == slot.last_host and not slot.repeating.lost_on[h]]
+            candidates = own or candidates
         if candidates:
             # The working copy's host comes after the others, since it may be what is wrong.
             is_last_try = self._exact.is_complete or slot.repeating.losses >= _EARLY_TRIES - 1

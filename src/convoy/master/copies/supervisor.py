@@ -105,6 +105,7 @@ class CopySupervisor:
             if place and (copy := roster.adopt_place(slot, place, Role.WORKING)):
                 copy.may_restore, slot.history.lost_at = slot.marks.group.exact_state, place.lost_at
             slot.repeating.line = record.second_lines.get(slot.marks.index, 0)
+            slot.needs = record.needs.get(slot.marks.index, slot.needs)
             if audit := record.audits.get(slot.marks.index):
                 roster.adopt_place(slot, audit, Role.AUDIT)
             if second := record.seconds.get(slot.marks.index):
@@ -132,12 +133,13 @@ class CopySupervisor:
             and each.host
             and each.is_known(self._exact.end_step)
         }
-        now = seconds, repeated, lines
-        same = now == (record.seconds, record.repeated_groups, record.second_lines)
+        needs = {slot.marks.index: slot.needs for slot in slots if slot.needs is not None}
+        now = seconds, repeated, lines, needs
+        same = now == (record.seconds, record.repeated_groups, record.second_lines, record.needs)
         same = same and pure == record.pure and unconfirmed.keys() == record.unconfirmed.keys()
         if same and not (self._changed or self._differences.changed):
             return None
-        record.seconds, record.repeated_groups, record.second_lines = now
+        record.seconds, record.repeated_groups, record.second_lines, record.needs = now
         self._changed = self._differences.changed = False
         record.unconfirmed, record.pure = unconfirmed, pure
         record.places = [_place(slot.working) if slot.working else None for slot in slots]
