@@ -6,12 +6,12 @@ The checks were made by testers (models) who wrote none of the code, unless a ro
 
 There are 191 promises: the 186 that a review found in the design and the manual of 7361b0ec, and G24, F43, S21, T20 and U5, which came later. That review's G24, S21 and T20 are G28, S25 and T27 here.
 Where the manual has since added an exception, an older row keeps its stronger words.
-The three latest checks reached 141 of them at AC, many only in part, 6 more at AB, and 4 more at AA. Open bugs and limits touch 54.
+The three latest checks reached 141 of them at AC, many only in part, 6 more at AB, and 4 more at AA. Open bugs and limits touch 55.
 They left 40 unchecked: B13, B14, G24, F9, F24, F25, F27, F43, F62, F63, F65, R8, R21, R23, R27, R28, R29, S13, S15, S16, S17, S19, S21, S25, T9, T10, T15, T20, T21, T27, U1, U2, U4, U5, U25, D2, D3, D5, P2 and P3.
 
 - **Latest result** is that of those three checks. "Held" alone means that no rule for it broke in their records. Most rules test only a part of a promise, and at AC nobody counted whether each was exercised. So a row can have held, and still be broken by an open bug.
   "Reported broken" gives the finds of testers who tried the fixes at about AB. Those were not tried again here, and may have been fixed since.
-- **Open bugs** are those of [the known issues](../README.md#known-issues). "Limit" marks one that the manual calls [a limit by design](../docs/known-issues.md), which still counts against the row. No row is counted as broken by 370, 2161 and 2344.
+- **Open bugs** are those of [the known issues](../README.md#known-issues). "Limit" marks one that the manual calls [a limit by design](../docs/known-issues.md), which still counts against the row. No row is counted as broken by 370, 2161, 2344 and 2943.
 - **Up to Z** is the result and evidence from before 7361b0ec's review was known. Bugs that it calls open may be fixed.
 
 | Evidence | Meaning |
@@ -96,7 +96,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | not checked |  | Held. Records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | AB: held, by "others go on" only. `waiting_for` [names the master](strict-checks.md#promises) |  | Held in part. Directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
 | F11 | One-way and partial cuts cost time only. | AB, AC: held |  | Held. Records `links` and `seats-links` (G, J, M, N) |
-| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | AB, AC: held |  | Held. 567 and 651 are fixed by [the record of seats](seats.md#one-record), by the project's own tests only. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). That was 567 |
+| F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | AB, AC: held | 2454 | Held. 567 and 651 are fixed by [the record of seats](seats.md#one-record), by the project's own tests only. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). That was 567 |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | AC: held. Directed: a stopped worker was rebuilt with the right rows; a second hang failed the run |  | Held. Directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
 | F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | AC: **broken** by 2345, in record `site-night`. In `slow`, a run stood while its own slow model started. AB: held in records. At AA, scripts **broke** it by 2202 and 2203; 2203 has a fix | 118, 901, 2345, 2530, 2782 | Broken: 118. Their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only. One start stalled for a moment at S: 901 |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | AB, AC: held | 158, 2427 | Broken: 158. Test 158. Held in records `seats` and `slow`, and script 107 (H) |
@@ -132,7 +132,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | AB, AC: held. **Reported broken:** 2450 (fixed) | 1644, 2221 | Held. 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | AB, AC: held |  | Held. Records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | AB, AC: held |  | Held. Directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | AB, AC: held | 1662 | Broken: the rest of 1662 and of 1930. 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | AB, AC: held | 1662, 3021, 3022, 3026 | Broken: the rest of 1662 and of 1930. 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | AB, AC: held |  | Held. Records (B, M, N); scripts 27 and 35 (A). No record broke it at R or S |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | AB, AC: held |  | Held. Records (B, M, N). No record broke it at R or S |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | AC: **broken** by 2060, since fixed: an unlisted call in step 500 failed 6 of 6 runs at step 2. Held in records. AB: held | 201, 438 | Broken: 201, 438. Their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H). No record broke it at R or S |
@@ -155,7 +155,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R24 | Two units of measure that differ need `convert` or a `factor`, or are refused. Except if one end declares none. | AC: held in part. Directed: mV to V is refused |  |  |
 | R25 | A parameter outside its range is refused, and a connected one fails the run. Code wins over a sweep, a sweep over its vehicle, an element over its array. | AC: held in part. Directed: a parameter refused; a connected one failed at the right step |  |  |
 | R26 | A sweep runs every case at every grid point. An empty cell keeps the vehicle's value, and names stay when cases are added. | AC: held in part. Directed: a grid of three |  |  |
-| R27 | A sheet that could be read in two ways is refused, with the line and the remedy. | not checked | 1662 |  |
+| R27 | A sheet that could be read in two ways is refused, with the line and the remedy. | not checked | 1662, 3021, 3022, 3026, 3029 |  |
 | R28 | An MDF channel has its own unit, conversion and times. Gaps are bridged up to `max_gap`. Without `extend`, a column must start by 0, and a linear one must last. | not checked | 499 |  |
 | R29 | SSP import keeps wiring, units, bindings' order and steps, lists what it leaves out, and refuses what is ambiguous or leads out of the package. Its FMUs are never run or uploaded. | not checked | 2071 |  |
 | R30 | `--from` and `--to` include both ends, and `--every N` takes the steps that N divides. CSV keeps every bit, and holds no text that a spreadsheet would run. | AB, AC: held |  |  |
@@ -834,3 +834,5 @@ At AD, all 64 scripts of the review of 7361b0ec were run, four at a time on eigh
 | 2070 | A Windows FMU with incomplete sources fails. | Convoy: open |
 | 2003 | It waits for the trial's retention to delete the batch, which the fix forbids. Without that demand it passes, and the kept batch has all its files. | The script |
 | 2056 | The run stalls as before, on [an imitation that no real kernel matches](bugs/2056-a-stall-on-an-imitated-old-kernel.md). No real one of that age was tried. | The script |
+
+All but those of 2003 and 2056 were run again at `9f0296fa`, with the same results. So were 22 at `26130142`, and they passed.
