@@ -3,6 +3,7 @@
 import pytest
 from msgspec import structs
 from sim.archive.world import ArchivingCluster
+from sim.disk import Image
 from support.front import ring
 from support.restores import back_up, cut, reboot, with_known_hosts
 
@@ -91,6 +92,17 @@ def test_a_broker_that_was_removed_before_this_one_met_it_is_no_twin():  # bug 2
     signer = structs.replace(broker.twins.signer(), broker="b0")
     broker.cluster.directory.removed.add("b0")
     assert not broker.twins.is_twin(signer)
+
+
+def test_brokers_with_no_data_put_off_no_caller():  # bugs 3120 to 3122
+    real, _ = with_trial()
+    rebuilt = ArchivingCluster(archives=0)
+    for name in rebuilt.live():
+        rebuilt[name].kill()
+    rebuilt["b1"].disk.swap(Image())
+    rebuilt["b1"].boot()
+    rebuilt["b1"].broker.twins.screen("b4", elsewhere(real, "b1"))
+    assert rebuilt["b1"].logs.saved_index("directory") == 0
 
 
 def test_a_copy_gets_no_link_whichever_broker_restarts():  # bug 2580

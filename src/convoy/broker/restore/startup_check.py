@@ -143,6 +143,8 @@ class StartupCheck:
 
     def puts_off_caller(self) -> bool:
         """Whether a broker from an unknown home must dial again. It may know of a loss, so it is awaited."""
+        if not self._logs.saved_index(DIRECTORY):
+            return False  # it may be all that keeps this broker from founding a second cluster
         if is_early := self._is_in_doubt() and self._tasks.now_s < self._sure_s + _MEETING_S:
             self._put_off_s = self._tasks.now_s
             self._logs.await_caller()
