@@ -132,7 +132,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | AB, AC: held. **Reported broken:** 2450 (fixed) | 1644, 2221 | Held. 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | AB, AC: held |  | Held. Records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | AB, AC: held |  | Held. Directed (G), through a replay; scripts 47 to 49 (A, B) |
-| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | AB, AC: held | 1662, 3021, 3022, 3026 | Broken: the rest of 1662 and of 1930. 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
+| R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | AB, AC: held | 1662, 3022, 3026 | Broken: the rest of 1662 and of 1930. 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
 | R5 | A stop ends the run at the first row that breaks it, whatever fails on the way; the run is `finished`, with `stopped_by`. | AB, AC: held |  | Held. Records (B, M, N); scripts 27 and 35 (A). No record broke it at R or S |
 | R6 | With `may_end`, the step in which the model asks to end is the last, whatever fails; nothing after it counts. | AB, AC: held |  | Held. Records (B, M, N). No record broke it at R or S |
 | R7 | A model's error, NaN, or repeated crash fails that run alone, at the same step every time, naming unit and step. | AC: **broken** by 2060, since fixed: an unlisted call in step 500 failed 6 of 6 runs at step 2. Held in records. AB: held | 201, 438 | Broken: 201, 438. Their tests: a run that can never pass stalls, and does not fail. 276 and 532 are fixed. Held in records (B, G, H, J, M, N), and script 28 (H). No record broke it at R or S |
@@ -155,7 +155,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R24 | Two units of measure that differ need `convert` or a `factor`, or are refused. Except if one end declares none. | AC: held in part. Directed: mV to V is refused |  |  |
 | R25 | A parameter outside its range is refused, and a connected one fails the run. Code wins over a sweep, a sweep over its vehicle, an element over its array. | AC: held in part. Directed: a parameter refused; a connected one failed at the right step |  |  |
 | R26 | A sweep runs every case at every grid point. An empty cell keeps the vehicle's value, and names stay when cases are added. | AC: held in part. Directed: a grid of three |  |  |
-| R27 | A sheet that could be read in two ways is refused, with the line and the remedy. | not checked | 1662, 3021, 3022, 3026, 3029 |  |
+| R27 | A sheet that could be read in two ways is refused, with the line and the remedy. | not checked | 1662, 3022, 3026, 3029 |  |
 | R28 | An MDF channel has its own unit, conversion and times. Gaps are bridged up to `max_gap`. Without `extend`, a column must start by 0, and a linear one must last. | not checked | 499 |  |
 | R29 | SSP import keeps wiring, units, bindings' order and steps, lists what it leaves out, and refuses what is ambiguous or leads out of the package. Its FMUs are never run or uploaded. | not checked | 2071 |  |
 | R30 | `--from` and `--to` include both ends, and `--every N` takes the steps that N divides. CSV keeps every bit, and holds no text that a spreadsheet would run. | AB, AC: held |  |  |

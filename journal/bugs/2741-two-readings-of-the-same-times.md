@@ -38,6 +38,6 @@ These are the refusals among 1,000 tables of each kind from the property test, o
 With jitter of up to 50 or 500 µs in every row, none of 400 logs of 40 to 20,001 rows was doubted. With up to 5 µs, nearly all were.
 
 **What remains.** Interpolated values follow doubtful times as written, so they lag or lead by the rounding error. Times that are all whole milliseconds are believed.
-So are singles that were shifted from beyond 131,072 s, and sums of singles with many rows left out.
+So are singles that were shifted from beyond 131,072 s.
 
 **Test.** `tests/scenario/read/tables/test_doubtful_times.py`, whose first test draws tables in every way that has shown a bug.

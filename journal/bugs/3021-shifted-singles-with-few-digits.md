@@ -8,6 +8,7 @@
 
 **Cost.** Of 800 drawn logs with jitter, 11 more need `round_times`. So do 12 of 800 at binary rates, nearly all of 12 rows, and 13 of 400 with a drifting clock. All have that few digits.
 
-**What remains.** With under eight times that are not whole milliseconds, the digits are believed: a typed 1.0005 is a shifted single with four decimals too. Such tables can still feed the row before.
+**A second fix.** At first the digits were believed with under eight times that are not whole milliseconds, as a typed 1.0005 is a shifted single with four decimals too. But that is just what ambiguous means, so the exception is gone.
+Logs of changes at 24, 30, 60, 120 and 400 Hz were missed too, as only powers of ten and the rows' own rate were tried. [The figures](../rounded-times.md) say what both cost.
 
 **Test.** In `tests/scenario/read/tables/test_doubtful_times.py`, by this bug's number.

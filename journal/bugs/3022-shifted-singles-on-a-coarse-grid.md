@@ -4,13 +4,16 @@
 
 **Cause.** With a reach of two places of the grid, every time is near some tick, so none was doubted.
 
-**Fix.** `_coarse_doubt` asks whether all errors against a round rate lie within one place, in too many rows for chance.
+**Fix.** The reader asks whether all errors against a round rate lie within one place, in too many rows for chance.
 
 **Cost.** A task's stamps from a coarse binary clock need `round_times`, even with rows missing.
 
 **What failed.** One slack for all rows, and rates over 1 kHz, found periods that the log did not have.
 
-**What remains.** Tables that are too short to rule chance out, grids coarser than the period, and some logs of changes, as at 400 Hz.
-Of 800 drawn tables (1 Hz to 1 kHz, 12 to 2,001 rows, cut at 100 to 43,200 s, five formats, half with rows missing), 352 were fed wrongly before this fix and that of 3021, and 96 are now. One of the 96 was refused before.
+**A second fix.** The demand that a fit be no chance is gone (`_snug_fits`), as a short table that fits is ambiguous. A grid coarser than the period shows in merged times, or in a place skipped every few rows, and no longer passes for an even binary log.
+Three bounds on refusals in the property test rose for this: 43 to 45, 64 to 67 and 0 to 7. The seven tables have three rows, and for each a search found a cut that gives the same numbers. The others are 1 kHz tasks on a clock of 1,024 Hz.
+
+**What remains, and why.** A log of changes whose grid is half its period or more. Every multiple of that grid is then the rounding of some tick, so the file is any binary clock's log of events, and the ticks cannot be had back.
+A refusal was tried: it also refused 90 of 100 sound logs of such a clock, and `round_times` could offer the spoilt ones nothing but 0. See [the figures](../rounded-times.md).
 
 **Test.** In `tests/scenario/read/tables/test_doubtful_times.py`, by this bug's number.

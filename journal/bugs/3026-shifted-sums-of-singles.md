@@ -8,6 +8,9 @@
 
 **Cost.** A true clock of 41/4096 s has the same numbers, and needs `round_times = 0`.
 
-**What remains.** The grid does not show if the times have few digits, or were cut early, as at 10 s. They then look like any drifting clock, and refusing all of those would refuse most loggers. Of 400 drawn sums in five formats, 178 were fed wrongly, and 84 still are.
+**A second fix.** The grid does not show if the times have few digits, or were cut early. We thought that they then look like most loggers' drifting clocks. They do not: those have jitter, and a sum has none.
+`_drifts` now doubts every steady period that misses a round one by no more than ten roundings could, with rows missing too. See [the figures](../rounded-times.md).
+
+**What remains, and why.** `t += 0.001f` advances by exactly 1/1024 s from 512 s on. Shifted, it has the bytes of a sound log of 1,024 Hz, whose refusal was bug 2860.
 
 **Test.** In `tests/scenario/read/tables/test_doubtful_times.py`, by this bug's number.

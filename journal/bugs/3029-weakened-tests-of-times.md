@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**What remains.** The refusal gives the time, but not its line, as the resolver has no lines. The property test draws no missing rows, late cuts or short formats, which have only the directed tests of 3021 and 3022.
+**What remains.** The refusal gives the time, but not its line, as the resolver has no lines. The remedy is a line for the whole table, so nobody needs to find that row. A second property test now draws missing rows, late cuts and short formats.
 
 **Test.** In `tests/scenario/read/tables/test_doubtful_times.py`, by this bug's number.

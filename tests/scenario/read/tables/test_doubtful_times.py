@@ -1,6 +1,7 @@
 """However its times were made, a table feeds the meant rows, or is refused with a line that settles it."""
 
 import re
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -71,8 +72,8 @@ STAMPS = {  # each means what it says
 }
 MOST_REFUSED = {  # of a hundred tables
     "singles": 3, "products": 11, "shifted singles": 55, "a single period": 20, "a single period, summed": 20,
-    "summed singles": 23, "summed doubles": 1, "from a date": 3, "doubles": 1, "a binary clock": 43,
-    "a binary clock, shifted": 64, "an uneven binary clock": 0, "jitter": 20,
+    "summed singles": 23, "summed doubles": 1, "from a date": 3, "doubles": 1, "a binary clock": 45,
+    "a binary clock, shifted": 67, "an uneven binary clock": 7, "jitter": 20,
 }  # fmt: skip
 
 
@@ -248,22 +249,61 @@ def test_a_doubt_about_shifted_singles_is_wide_enough_to_refuse(tmp_path, form, 
         assert_right_or_refused(tmp_path, texts, meant_s, 1 / hz)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3021: so few times may have been typed")
-def test_a_few_shifted_singles_may_have_few_digits(tmp_path):
+def test_a_few_shifted_singles_may_have_few_digits(tmp_path):  # bug 3021
     meant_s = np.arange(6) / 100
     assert_right_or_refused(tmp_path, [f"{t:.5f}" for t in shifted(SINGLE(600 + meant_s))], meant_s, 0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3022: so few times fit a grid by chance")
-def test_a_few_shifted_singles_may_have_a_coarse_grid(tmp_path):
+def test_a_few_shifted_singles_may_have_a_coarse_grid(tmp_path):  # bug 3022
     meant_s = np.arange(40) / 1000
     assert_right_or_refused(tmp_path, shifted(SINGLE(10_000 + meant_s)).tolist(), meant_s, 0.001)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3026: so few digits hide the sum's grid")
-def test_a_shifted_sum_of_singles_may_have_few_digits(tmp_path):
+def test_a_shifted_sum_of_singles_may_have_few_digits(tmp_path):  # bug 3026
     times_s = shifted(summed(0, 0.01, 1000 + np.arange(300), "f4"))
     assert_right_or_refused(tmp_path, [f"{each:.5f}" for each in times_s], np.arange(300) / 100, 0.01)
+
+
+CUT = {  # each means k / hz
+    "singles": lambda cut_s, k, hz: SINGLE(cut_s + k / hz),
+    "summed singles": lambda cut_s, k, hz: summed(0, 1 / hz, min(cut_s, 50) * hz + k, "f4"),
+    "every tenth of a sum": lambda cut_s, k, hz: summed(0, 0.1 / hz, (min(cut_s, 10) * hz + k) * 10, "f4"),
+}
+
+
+@pytest.mark.parametrize("how", CUT)
+def test_a_cut_log_feeds_no_wrong_row_however_short_sparse_or_printed(tmp_path, how):  # bugs 3021 to 3029
+    read = 0
+    for seed in range(200):
+        random = np.random.default_rng(seed)
+        hz = int(random.choice([5, 10, 20, 25, 30, 50, 60, 100, 200, 250, 400, 500, 1000]))
+        longest = 1 if how == "every tenth of a sum" else random.choice([1, 1, 3, 20])
+        k = np.r_[0, random.integers(1, longest + 1, random.choice([4, 12, 40, 300])).cumsum()]
+        cut_s = random.choice([each for each in (3, 10, 100, 600, 3600, 10_000, 43_200) if each * hz < 5e6])
+        form = random.choice(["%.4f", "%.5f", "%g", *ANY])
+        with suppress(Refused):
+            rows = fed(tmp_path, [form % each for each in shifted(CUT[how](cut_s, k, hz))], 1 / hz, k[-1])
+            assert np.array_equal(rows, due(k / hz, 1 / hz, k[-1])), seed
+            read += 1
+    assert read >= 30
+
+
+@pytest.mark.parametrize(("hz", "cut_s"), [(1000, 43_200), (500, 43_200), (250, 43_200), (1000, 10_000)])
+def test_singles_too_coarse_for_their_period_are_no_binary_clock(tmp_path, hz, cut_s):  # bug 3022
+    with pytest.raises(Refused, match="round_times"):
+        fed(tmp_path, shifted(SINGLE(cut_s + np.arange(2001) / hz)).tolist(), 1 / hz, 1000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3022: a binary clock's events look alike")
+def test_such_singles_may_have_most_rows_missing(tmp_path):
+    meant_s = np.r_[0, np.random.default_rng(1).integers(1, 50, 300).cumsum()] / 250
+    assert_right_or_refused(tmp_path, shifted(SINGLE(43_200 + meant_s)).tolist(), meant_s, 0.004)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3026: it is an exact log of 1,024 Hz")
+def test_a_sum_of_singles_may_fall_into_a_binary_rate(tmp_path):
+    times_s = shifted(summed(0, 0.001, 600_000 + np.arange(2001), "f4"))
+    assert_right_or_refused(tmp_path, times_s.tolist(), np.arange(2001) / 1000, 0.001)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3029: the refusal names only the time")
