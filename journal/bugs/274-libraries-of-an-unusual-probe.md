@@ -14,3 +14,7 @@ a refused licence stops a model half way through its libraries, and would set it
 **Test.** `tests/host/models/test_platform_changes_fleet.py` and `tests/broker/runs/test_reruns_fleet.py`.
 
 **Open.** So such a rerun fails, where it could have waited for a host with the old library. `test_an_update_of_a_library_that_no_probe_saw_changes_the_platform` is expected to fail.
+
+**Tried, and taken out.** Every library of the host whose name stands in the model's binary was counted. That passed the test. But a model that only names one, as for a solver that it is never asked to use, then got
+a new platform with each update of that (`test_a_library_that_a_model_only_names_is_no_part_of_its_platform`). Such an update would strand runs under way ([352](352-a-begun-run-outlived-its-platform.md)), and so would the upgrade
+that brought the rule. Names that a model puts together or reads from a file would still be missed. And the gain is small: with the old library gone from all hosts, the rerun is refused where it now fails.

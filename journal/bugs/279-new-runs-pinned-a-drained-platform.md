@@ -16,8 +16,16 @@ Units whose scenario names a platform keep it. A finished run's rerun may move, 
 
 **Test.** `tests/host/models/test_platform_changes_fleet.py`.
 
-**Open.** A platform that is missing for only a few seconds is given up too, and a rerun then fails if its bits differ. A longer wait would only move that limit.
-`test_a_run_that_has_not_begun_keeps_its_platform_through_a_short_absence` in `tests/master/test_needless_changes.py` is expected to fail.
+**Reruns wait for 5 minutes.** A platform that was missing for only a few seconds was given up too, and a rerun then failed if its bits differed. It now waits as it would for a closed model, and by the same kind of count
+(`Refusals`). A batch's runs share that on each broker, so its later waves do not wait afresh. That had been the objection to a longer wait.
+The cost: after an update for good, queued reruns stall for those 5 minutes, and a new master counts afresh.
 
-**Weighed, and not built.** A wait of minutes for reruns alone, as only they can fail of this. The time is counted for each run while its broker leads it. So each wave of a large batch would wait afresh,
-and a run that is set aside for memory meanwhile might never move. It would take a time for each platform, which brokers do not keep.
+**Open.** A plain run still moves after 5 s, and a rerun can still fail after a longer absence.
+
+| Not built | Why |
+| --- | --- |
+| The long wait for plain runs too | They owe nobody any bits, and cannot fail of a move. Each update of a library would stall every queued run. |
+| A wait of 20 s | It would pass the test below, and only move the limit. |
+| Reruns never move | Many updates change no bit, and the comparison shows that. Those reruns finish today, and would stall for good. |
+
+**Tests.** In `tests/master/test_needless_changes.py`. `test_reruns_wait_five_minutes_for_their_platform` failed without the wait. `test_a_run_that_has_not_begun_keeps_its_platform_through_a_short_absence` is expected to fail.

@@ -1,11 +1,15 @@
 """A passing fault changes no more of a run than it must."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 from support import toys
 from support.front import SUPPLIERS, Cluster, ring
 from support.stepping import World
 
+from convoy.master.placement.refusals import PATIENCE_S
+from convoy.scenario.model.definition import Original
 from convoy.wire.messages import requests as rq
 
 
@@ -25,6 +29,41 @@ def test_a_run_that_has_not_begun_keeps_its_platform_through_a_short_absence():
     cluster.finish(runs)
     groups = cluster.demand(rq.GetJob(runs[0])).job.plan.groups
     assert {unit.platform for group in groups for unit in group.spec.units} == {"first"}
+
+
+def come_back_with(host, platform):
+    host.kill()
+    host.interface = replace(host.interface, platform=platform)
+    host.start()
+
+
+@pytest.mark.parametrize(("absent_s", "platform"), [(PATIENCE_S - 20, "first"), (PATIENCE_S + 30, "another")])
+def test_reruns_wait_five_minutes_for_their_platform(absent_s, platform):  # bug 279
+    cluster = Cluster(hosts=0)
+    for supplier in SUPPLIERS:
+        cluster.start_host(f"{supplier}-1", replace(toys.interface(supplier), platform="first"))
+    cluster.run(6)
+    (first,) = cluster.finish(cluster.submit([ring(3)]))
+    (host := cluster.hosts["birch-1"]).kill()
+    rerun = replace(ring(3), original=Original(first.id, "finished", 3))
+    runs = cluster.submit([replace(rerun, name=f"r{number}") for number in range(4)])
+    come_back_with(host, "another")
+    cluster.run(absent_s)
+    come_back_with(host, "first")
+    assert {each.state for each in cluster.finish(runs)} == {"finished"}
+    groups = [group for run in runs for group in cluster.demand(rq.GetJob(run)).job.plan.groups]
+    assert {group.spec.units[0].platform for group in groups if group.supplier == "birch"} == {platform}
+
+
+def test_a_later_wave_of_reruns_does_not_wait_afresh():
+    world = World()
+    world.supplier("birch", hosts=1)
+    gone = [replace(toys.interface("birch"), platform="gone")]
+    for limit_s in PATIENCE_S + 10, 1:
+        log = world.submit(
+            toys.ring(["birch"], 3), gone, original=Original("r", "finished", 3), bound_units=()
+        )
+        world.until(partial(world.masters.repinned, log.job.id), limit_s)
 
 
 def test_a_takeover_rebuilds_no_unit_whose_own_step_has_failed(late_second_copies):

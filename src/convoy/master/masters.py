@@ -13,6 +13,7 @@ from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.needs import Wait
+from convoy.master.placement.refusals import Refusals
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
@@ -68,6 +69,7 @@ class Masters:
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
         self._standings = Standings()
+        self._absences = Refusals()  # of the platforms that reruns wait for
         self._admission = Admission(self.shares)
         self._numbers: dict[str, tuple[int, Iterator[int]]] = {}  # with their epoch, of runs set aside
         self._ticks = self._pulses = 0
@@ -305,7 +307,7 @@ class Masters:
         run = self._runs.get(run_id)
         if not (run and run.opening and self.is_idle(run_id)) or run.has_begun:
             return None
-        return repinning.repinned(run.job, self.hosts)
+        return repinning.repinned(run.job, self.hosts, self._absences, self._clock.now_s)
 
     def uncompared(self) -> list[tuple[Job, int]]:
         """The reruns that have all their rows and wait for `note_compared`, each with its last step."""

@@ -168,6 +168,17 @@ def test_a_rerun_never_gets_other_bits_from_a_library_that_its_model_opens(lab, 
     rerun_is_refused_or_alike(lab, run)
 
 
+def test_a_library_that_a_model_only_names_is_no_part_of_its_platform(lab, monkeypatch):
+    """Or its update would strand runs that never load it. See bug 274."""
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(lab.folder / "system"))
+    fmu = lab.fmu("m", [Y, GAIN], top=POINTER, step=f"if (R[3] == 2) {{ {OPEN} {STEP} }}")
+    model, found = unpack(fmu, lab.folder / "unpacked"), set()
+    for content in libraries(lab):
+        lab.write("system/libprops.so", content)
+        found.add(host_libraries.find(model, "machine", "", None).platform([]))
+    assert len(found) == 1
+
+
 def test_a_changed_output_makes_a_new_platform_once_it_is_published(lab, monkeypatch):
     monkeypatch.setenv("LICENCE_DAYS", "30")
     lab.fmu("m", [Y, var("days", 4, "output")], new='R[4] = atof(getenv("LICENCE_DAYS"));')
@@ -278,14 +289,13 @@ def test_only_a_run_that_has_not_begun_and_names_no_platform_gets_a_new_one(lab,
     lab.fleet("start", "s-1")
     assert lab.columns(free)["a.y"][-1] == 2
     assert "a got a new platform" in lab.status(free)["notes"][0]
-    assert "a.y differs at step 1" in lab.wait(rerun)["error"]
-    assert [lab.status(run)["state"] for run in (begun, bound)] == ["stalled", "stalled"]
+    assert [lab.status(run)["state"] for run in (begun, bound, rerun)] == ["stalled"] * 3
     lab.fleet("kill", lab.status(free)["master"])
     with Client(lab.dir / "profile.toml") as client:
         assert [client.result(free).manifest().scenario.units["a"].platform] == platforms(lab) != [first]
         stalled_at = client.run(begun).saved_step
         lab.write("new", old).replace(library)
-        assert lab.columns(bound)["a.y"][-1] == 1
+        assert lab.columns(bound)["a.y"][-1] == lab.columns(rerun)["a.y"][-1] == 1
         lab.wait(begun, lambda status: (status["saved_step"] or 0) > stalled_at)
         assert set(client.result(begun, partial=True).table()["a.y"].to_pylist()[1:]) == {1}
 

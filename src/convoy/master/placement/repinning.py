@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
+from convoy.master.placement.refusals import Refusals
 from convoy.scenario.model.plan import Group
 from convoy.wire.formats.records import Job
 
@@ -22,11 +23,16 @@ def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, G
             yield host, moved
 
 
-def repinned(job: Job, hosts: Hosts) -> Job | None:
-    """None if there is no need, or no host that would do. Its builds stay."""
+def repinned(job: Job, hosts: Hosts, absences: Refusals, now_s: float) -> Job | None:
+    """None if there is no need, or no host that would do. Its builds stay.
+
+    Other bits would fail a rerun, so that first waits for as long as it would for a closed model.
+    """
     groups, left = list(job.plan.groups), dict[str, str]()
     for at, group in enumerate(job.plan.groups):
         if found := next((moved for _, moved in alternatives(job, group, hosts)), None):
+            if job.original and not absences.is_final(job.batch, group, now_s):
+                continue
             groups[at] = found
             pairs = zip(group.spec.units, found.spec.units, strict=True)
             left |= {old.name: old.platform for old, new in pairs if old.platform != new.platform}
