@@ -12,6 +12,8 @@ from support.stepping import Worker, World
 
 from convoy.fmi.run.group import ModelError
 from convoy.host.base.worker_messages import Create
+from convoy.master.leadership import Comparison
+from convoy.scenario.model.definition import Original
 from convoy.scenario.resolve.resolver import resolve
 from convoy.scenario.semantics.init_search import Search, Symptom
 from convoy.wire.formats.records import Kind
@@ -231,6 +233,16 @@ def test_a_scenario_that_fails_in_a_different_way_each_time_fails_its_run():
     assert verdict == "fail"
 
 
+def world_without_a_control(on_message):
+    world = world_with(on_message, hosts=1)
+    host = world.hosts["birch-1"]
+    offers = [replace(o, start="", interface=replace(o.interface, own_process=True)) for o in host.offers()]
+    host.offers = lambda: offers
+    host.agent.offer()
+    world.run(1)
+    return world
+
+
 def refused_without_a_control(seconds):
     """The state of a run whose model no probe has started, and which is refused its licence for so long."""
 
@@ -238,12 +250,7 @@ def refused_without_a_control(seconds):
         if world.now_s < until_s and worker.supplier == "birch" and leaves(message):
             refuse(worker)
 
-    world = world_with(on_message, hosts=1)
-    host = world.hosts["birch-1"]
-    offers = [replace(o, start="", interface=replace(o.interface, own_process=True)) for o in host.offers()]
-    host.offers = lambda: offers
-    host.agent.offer()
-    world.run(1)
+    world = world_without_a_control(on_message)
     until_s, log = world.now_s + seconds, world.submit(toys.ring(SUPPLIERS, 20))
     world.run(700)
     return log.status().state
@@ -256,6 +263,33 @@ def test_a_model_that_has_no_control_is_waited_for_but_not_for_ever():
 @pytest.mark.xfail(strict=True, reason="bug 158: a long outage looks like a model that never starts")
 def test_it_outlasts_a_longer_outage():
     assert refused_without_a_control(660) == "finished"
+
+
+@pytest.mark.parametrize(
+    ("kind", "suppliers", "job", "state"),
+    [
+        ("load", SUPPLIERS, {}, "finished"),
+        ("load", SUPPLIERS[::-1], {}, "failed"),  # it may refuse its new name
+        ("error", SUPPLIERS, {}, "failed"),  # or a parameter
+        ("error", SUPPLIERS, {"original": Original("r", "finished", 20)}, "finished"),
+        ("error", SUPPLIERS, {"original": Original("r", "failed", -1)}, "failed"),
+    ],
+)
+def test_a_call_that_has_passed_before_is_waited_for_without_limit(kind, suppliers, job, state):  # bug 158
+    def on_message(worker, message):
+        if is_out and worker.supplier == "birch" and leaves(message):
+            refuse(worker, kind)
+
+    is_out = False
+    world = world_without_a_control(on_message)
+    world.submit(toys.ring(SUPPLIERS, 10))
+    world.finish()
+    is_out, log = True, world.submit(toys.ring(suppliers, 20), **job)
+    world.masters.note_compared(log.job.id, Comparison())
+    world.run(1000)
+    is_out = False
+    world.finish()
+    assert log.status().state == state
 
 
 @pytest.mark.parametrize(("own_process", "patience_s"), [(False, 0), (True, 600)])
@@ -274,15 +308,32 @@ def test_a_model_that_no_host_has_ever_loaded_fails_its_run_in_the_end(own_proce
     assert "could not be loaded" in log.status().error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 438: those count as the host's trouble")
-def test_a_model_that_crashes_between_calls_late_once_and_then_at_every_start_fails_its_run():
+def crashing_between_calls(seconds):
+    """Once a run has saved rows, all workers of one of its units do, for so long."""
+
     def on_message(worker, message):
-        if crashes and worker.supplier == "birch":
+        if world.now_s < until_s and worker.supplier == "birch":
+            progress = worker.progress()._replace(calls=1)  # or it would not count as a model's crash
+            worker.progress = lambda: progress
             worker.events.ended(-6)
 
-    crashes, world = False, world_with(on_message)
+    until_s, world = 0, world_with(on_message)
     log = world.submit(toys.ring(SUPPLIERS, 300), scouts=False)
     world.until(lambda: log.status().saved_step > 0)
-    crashes = True
+    until_s = world.now_s + seconds
+    return world, log
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 438: those count as the host's trouble")
+def test_a_model_that_crashes_between_calls_late_once_and_then_at_every_start_fails_its_run():
+    world, log = crashing_between_calls(float("inf"))
     world.run(120)
     assert log.status().state == "failed"
+
+
+def test_one_that_does_so_only_while_its_licence_is_away_for_an_hour_finishes():
+    world, log = crashing_between_calls(3600)
+    world.run(3590)
+    assert log.status().state == "stalled" and "crashed" in " ".join(log.status().notes)
+    world.finish()
+    assert log.status().state == "finished"

@@ -28,7 +28,7 @@ class Opening:
         self._roster = roster
         self._slots = roster.slots
         self._reserving = Reserving(job, roster, around, under_way)
-        self._starter = Starter(exact, roster, around)
+        self._starter = Starter(job, exact, roster, around)
         self._recorded: list[Place | None] = [None] * len(roster.slots)
         self._stalled = False  # as of the last tick
 

@@ -8,7 +8,10 @@ from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.refusals import Refusals
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.placement.seating import Seating
+from convoy.wire.formats.cache import Cache
 from convoy.wire.messages.hosting import Message
+
+_LINEUPS_BYTES = 4 << 20
 
 
 @dataclass(slots=True)
@@ -39,3 +42,4 @@ class Surroundings:
     seating: Seating = field(default_factory=Seating)
     clock: Clock = field(default_factory=Clock)
     refusals: Refusals = field(default_factory=Refusals)
+    started_lineups: Cache[int, bool] = field(default_factory=lambda: Cache(_LINEUPS_BYTES))  # see `Starter`

@@ -15,6 +15,7 @@ from convoy.master.starting.attempt import Attempt, Dialogue
 from convoy.master.starting.control import Control, as_probed
 from convoy.master.surroundings import Surroundings
 from convoy.scenario.semantics.init_search import Search, Verdict
+from convoy.wire.formats.records import Job
 from convoy.wire.messages.stepping import (
     Declined,
     Exchange,
@@ -30,19 +31,22 @@ from convoy.wire.messages.stepping import (
 _SLOW_START_S = 8.0
 _PATIENCE_S = 600.0
 _SCENARIOS_FAULT = ("range", "path", "nan", "too_long")
+_LOADING = ("load", "library")
 _SHORTEST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8.0
 
 
 class Starter:
     """Makes the attempts that the search calls for. Raises Deadlocked if the run must queue again."""
 
-    def __init__(self, exact: ExactRun, roster: Roster, around: Surroundings) -> None:
+    def __init__(self, job: Job, exact: ExactRun, roster: Roster, around: Surroundings) -> None:
         self.outcome: ExchangeRecord | Failure | None = None
         self.first_steps: list[tuple[Copy, Outputs]] = []  # for the run to take, once it has its row 0
+        self._job = job
         self._exact = exact
         self._roster = roster
         self._slots = roster.slots
         self._hosts, self._clock = around.hosts, around.clock
+        self._started_lineups = around.started_lineups
         self._started_s = 0.0
         self._search = Search()
         self._attempt = Attempt(exact, self._search.treatments)
@@ -237,7 +241,7 @@ class Starter:
             self._stuck_at[slot] = max(self._stuck_at.get(slot, 0), dialogue.heard)
         elif symptom.unit in slot.marks.units:  # a control may leave units out
             mishap = mishap._replace(unit=slot.marks.units.index(symptom.unit))
-        if mishap.kind in ("load", "library") and self._may_load_later(slot, host, mishap):
+        if mishap.kind in _LOADING and self._may_load_later(slot, host, mishap):
             self._search, verdict = Search(), "trouble"  # loading takes nothing from the scenario
         else:
             verdict = search.note_failure(self._exact.plan, symptom, self._hosts.random)
@@ -265,7 +269,23 @@ class Starter:
         ):
             return False
         self._patient_until_s = min(self._patient_until_s, self._clock.now_s + _PATIENCE_S)
-        return self._clock.now_s < self._patient_until_s
+        return self._clock.now_s < self._patient_until_s or self._has_passed_before(mishap)
+
+    def _has_passed_before(self, mishap: Mishap) -> bool:
+        """Whether another run is known to have got through the very call that failed."""
+        original = self._job.original
+        if original and original.last_step >= 0 and not self._job.first_platforms:
+            return True
+        return mishap.kind in _LOADING and bool(self._started_lineups.get(self._lineup()))
+
+    def _lineup(self) -> int:
+        """A hash of all that loading and instantiating take from a scenario: its units' names and builds."""
+        units = (
+            (at, group.supplier, unit.name, unit.model, unit.sha256, unit.platform)
+            for at, group in enumerate(self._job.plan.groups)
+            for unit in group.spec.units
+        )
+        return hash(tuple(units))
 
     def _follow(self, verdict: Verdict) -> None:
         if verdict == "go":
@@ -325,6 +345,7 @@ class Starter:
                 self.first_steps.append((copy, outputs))
             else:
                 self._roster.attach(copy)  # its worker then sends what rows it has
+        self._started_lineups.put(self._lineup(), True, 0)
         self.outcome = self._attempt.record()
 
 
