@@ -2,7 +2,6 @@
 
 from functools import partial
 
-import pytest
 from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
@@ -71,8 +70,7 @@ def test_groups_that_have_a_model_in_common_share_its_count():  # bug 2943
     assert not refusals.is_final("batch", group_of("other"), 300)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2943: a closing looks like one host's own refusal")
-def test_a_dead_host_does_not_keep_a_closed_models_runs_waiting():
+def test_a_dead_host_does_not_keep_a_closed_models_runs_waiting():  # bug 2943
     world = world_of(hosts=2)
     world.hosts["birch-2"].kill()
     host = world.hosts["birch-1"]
@@ -83,6 +81,17 @@ def test_a_dead_host_does_not_keep_a_closed_models_runs_waiting():
     world.run(PATIENCE_S - 10)
     assert log.status().state == "stalled" and REFUSED in " ".join(log.status().notes)
     world.until(lambda: log.status().error == REFUSED, limit_s=60)
+
+
+def test_one_hosts_own_refusal_fails_no_run_that_a_dead_host_would_take():
+    world = world_of(hosts=2)
+    world.hosts["birch-2"].kill()
+    refuse(world)
+    log = world.submit(using("birch"))
+    world.run(2 * PATIENCE_S)
+    world.hosts["birch-2"].start()
+    world.finish()
+    assert log.status().state == "finished"
 
 
 def test_a_second_closing_is_counted_afresh():  # bug 3040

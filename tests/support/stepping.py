@@ -286,6 +286,9 @@ class Host:
     def refusal(self, customer, spec, running, of_customer=None, has_started=False):
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
+    def closes(self, customer, spec):
+        return self.interface.customers == ()
+
     def model(self, name, sha256, customer=None):
         return toys.ToyModel(self.has_images, self.is_pure, Access(compute_once=self.computes_once))
 

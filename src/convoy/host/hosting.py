@@ -90,7 +90,7 @@ class Hosting:
     def _decline(self, place: Reserve, reason: str) -> Declined:
         """Notes the refusal in the audit log."""
         self.shell.record("refused", customer=place.customer, run=place.run, reason=reason)
-        return Declined(place.copy, reason)
+        return Declined(place.copy, reason, self.library.closes(place.customer, place.spec))
 
     def _turn_away(self, answer_to: Callable[[Reserve], Lost | Declined | None]) -> None:
         """Cancels each reservation for which there is an answer, and sends that to its master."""

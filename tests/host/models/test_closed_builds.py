@@ -332,7 +332,10 @@ def test_a_build_that_one_host_closed_opens_on_no_other_with_its_successor(lab, 
     if other_host == "is down":
         lab.fleet("kill", "s-2")
     else:
-        lab.wait(lab.submit(lab.scenario("long", {"a": "lag"}, stop=100_000)), lambda run: run["saved_step"])
+        lab.wait(
+            lab.submit(lab.scenario("long", {"a": "lag"}, stop=100_000)),
+            lambda run: (run["saved_step"] or 0) > 0,
+        )
     file = lab.dir / "nodes/s-1/host.toml"
     backup = {
         path: path.read_bytes()
@@ -434,3 +437,24 @@ def test_a_host_that_a_roll_out_has_not_reached_takes_over_a_run_of_the_new_buil
     file.write_bytes(old)
     lab.fleet("start", "s-2")
     assert lab.columns(run)["a.y"][1] == 0.1
+
+
+def test_only_its_own_terms_in_force_count_as_closing_all_hosts(tmp_path):  # bug 2943
+    config = host_config(tmp_path, defaults=OPEN, models_in_vault=False)
+    key = put(config, "old")
+    spec = GroupSpec(0.01, (UnitSpec("unit", *key, "", {"x0": 1.0}, (), ("x",)),), 0, 1)
+
+    async def main():
+        library = await opened(config)
+        for setting in "customers", "parameters", "outputs":
+            await change(library, config, structs.replace(OPEN, **{setting: ()}))
+            assert library.closes("korvath", spec)
+        library.overruled = {key[0]}
+        assert not library.closes("korvath", spec)
+        library.overruled = set()
+        await change(library, config, Policy(customers=("*",), host_seats=0))
+        hear(library, config, key, NARROW)
+        assert not library.closes("korvath", spec)
+        library.close()
+
+    asyncio.run(main())

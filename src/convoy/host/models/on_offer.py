@@ -16,10 +16,11 @@ from convoy.host.models.version import Version
 from convoy.host.owner import policy
 from convoy.host.owner.config import HostConfig, Rules
 from convoy.scenario.model import limits, platforms
+from convoy.scenario.model.patterns import matcher
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.model.sized_variables import inlets
 from convoy.text import printable, quoted
-from convoy.wire.messages.access_policy import Terms, unlimited
+from convoy.wire.messages.access_policy import EVERYONE, Terms, unlimited
 from convoy.wire.messages.hosting import Offered
 
 logger = logging.getLogger(__name__)
@@ -150,6 +151,24 @@ class OnOffer:
         except Refused as error:
             return str(error)
         return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
+
+    def closes(self, customer: str, spec: GroupSpec) -> bool:
+        """Whether this host's own file shuts the group out of all its supplier's hosts.
+
+        Another host's closing does not count: if that host is away, it may come back with it undone.
+        """
+        for unit in spec.units[: limits.UNITS]:
+            if (key := (unit.model, unit.sha256)) in self._offers and not self._is_withheld(key):
+                terms, parameters = self._config.terms_of(unit.model), self._known(*key).model.parameters
+                used = {*unit.parameters, *(feed.variable for feed in unit.feeds)}
+                wanted = [each for each in parameters if each.name in used]
+                if (
+                    {customer, EVERYONE}.isdisjoint(terms.customers)
+                    or terms.published(wanted) != wanted
+                    or not all(map(matcher(terms.outputs), unit.outputs))
+                ):
+                    return True
+        return False
 
     def _report(self, name: str, problem: str) -> None:
         if self.problems.get(name) != problem:

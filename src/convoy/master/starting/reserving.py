@@ -45,14 +45,14 @@ class Reserving:
         self._retry_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
-        self._declined: dict[Slot, dict[Host, tuple[Offer, str]]] = {slot: {} for slot in roster.slots}
+        self._declined: dict[Slot, dict[Host, tuple[Offer, Declined]]] = {slot: {} for slot in roster.slots}
 
     def homeless(self) -> list[Slot]:
         hosts = self._around.hosts
         return [slot for slot in self._slots if not hosts.would_take(slot.marks.group, self._refusals(slot))]
 
-    def _refusals(self, slot: Slot) -> dict[str, str]:
-        """Each host's reason. It lapses with the offer under which it was given."""
+    def _refusals(self, slot: Slot) -> dict[str, Declined]:
+        """Each host's answer. It lapses with the offer under which it was given."""
         return {host.name: why for host, (offer, why) in self._declined[slot].items() if offer is host.offer}
 
     def awaited(self) -> needs.Wait:
@@ -154,16 +154,22 @@ class Reserving:
             if slot.working:
                 self._roster.release(slot.working)
             self._roster.reserve(slot, host, Role.WORKING, urgent=False)
-        elif refusals and not self._under_way and not hosts.may_take_later(slot.marks.group, refusals):
-            self._note_refusal(slot, next(iter(refusals.values())))
+        elif not self._under_way and (refusal := self._suppliers_refusal(slot)):
+            self._note_refusal(slot, refusal.reason)
         else:
             if self._under_way:  # its hosts are asked until they relent
                 self._declined[slot].clear()
                 self.refused.add(slot)
             self.start_over()
 
+    def _suppliers_refusal(self, slot: Slot) -> Declined | None:
+        """None if a host that is away may yet take the group."""
+        refusals = self._refusals(slot)
+        has_others = self._around.hosts.may_take_later(slot.marks.group, refusals)
+        return next((each for each in refusals.values() if each.is_closed or not has_others), None)
+
     def _note_refusal(self, slot: Slot, reason: str) -> None:
-        """By all its hosts. A model may be closed only briefly, or their new offers may be on the way."""
+        """A model may be closed only briefly, or its hosts' new offers may be on the way."""
         group, now_s = slot.marks.group, self._around.clock.now_s
         sentence = f"{group.supplier} refused the run: {printable(reason[:500]).rstrip('.')}."
         if self._around.refusals.is_final(self._job.batch, group, now_s):
@@ -227,7 +233,7 @@ class Reserving:
                 self.pending.add(slot)
                 self._seatless.discard(slot)
             case Declined():
-                self._declined[slot][copy.host] = copy.host.offer, message.reason
+                self._declined[slot][copy.host] = copy.host.offer, message
                 self._place(slot)
             case Lost():
                 slot.history.lost_on[copy.host] += 1
