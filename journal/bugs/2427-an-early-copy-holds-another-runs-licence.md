@@ -4,6 +4,13 @@
 
 **Cause.** Only a run's own early copies end before its error is believed ([242](242-an-early-copy-took-a-licence.md)). A licence that is refused after `Instantiate` looks like any other error, whoever holds it.
 
-**No fix was tried.** Bug 242 rejects ending every run's early copies. Setting `seats` avoids it.
+**Tried.** Both were built on one broker, passed the test below, and were taken out. Each treats every real error so too, and a sweep has many.
 
-**Test, expected to fail.** `test_an_early_copy_gives_up_its_licence_for_another_run`, whose other case passes.
+| Before an error is believed | What a real error then did |
+| --- | --- |
+| All runs' early copies at that supplier end. | Another run lost its comparison before saving. Its host erred once, in step 900. That is otherwise mended, but now the wrong row and 600 after it were saved, and the run failed. Any customer could do that to all others. |
+| The run waits until those copies have ended. | The error was told only once the other run was done, and the run held its places meanwhile. In a busy night there always is such a copy. |
+
+Neither helps if another run's working copy holds the licence. No status of FMI says that a licence is what was lacking, so only the owner can, by setting `seats`.
+
+**Test, expected to fail.** `test_an_early_copy_gives_up_its_licence_for_another_run`, whose other case passes. Both attempts failed `test_a_real_error_is_told_at_once_and_costs_no_other_run_its_check`.

@@ -25,3 +25,18 @@ At first the master held the digests only in memory, so its successor went on wi
 `network = "own"` grants no reach, so deleting it still fails the run of a model that starts its own server, with that reason.
 
 **Test.** `test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn`.
+
+## Open: no recovery on a host that lists less
+
+A unit whose host dies waits for it, if no other lists all its paths and servers, though it may need none of them.
+
+**Tried.** The rule was waived once a host was dead, as the new copy must give every saved row again anyway. A model that never uses the path then finished. So did one that first looks for its table
+two steps after the death, and does without: with 7, where the run with no fault gives 10. Its second computation agreed, as that was on the same host.
+
+**Why only waiting is safe.** Up to the death those two models make the same calls and give the same rows, on either host. So neither a replay nor a record of what the first copy has touched can tell them apart.
+Only the new host could, by ending a copy as it asks for what is missing. But an open model has no guard that sees all its calls, and a host is told no other's paths or servers. The run names the cause, and goes on once the
+dead host is back or another lists the same.
+
+Before row 0 is saved nothing is binding. So where hosts list different paths, a run's rows can depend on where it begins, and only a second computation on another host shows that.
+
+**Test.** `test_a_unit_ends_with_the_same_rows_if_the_only_host_with_its_path_dies`. The case that never uses the path is expected to fail. The other failed under the waiver.

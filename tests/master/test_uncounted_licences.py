@@ -3,6 +3,7 @@
 from functools import partial
 
 import pytest
+from master.test_early_copies import err_once
 from master.test_repeats import LONG, seconds, using_the_system, world_of
 from msgspec.structs import replace
 from support import toys
@@ -34,3 +35,17 @@ def test_an_early_copy_gives_up_its_licence_for_another_run(exact_state):
     log = world.submit(other, scouts=False)
     world.finish()
     assert log.status().error is None
+
+
+def test_a_real_error_is_told_at_once_and_costs_no_other_run_its_check(monkeypatch):
+    """Its copies fail just as those of the last test do."""
+    world = using_the_system(world_of(exact_state=True))
+    takes = err_once(monkeypatch, 900, "u1")
+    first = world.submit(LONG, scouts=False)
+    world.until(lambda: first.status().saved_step > 700)
+    units = {"other": Unit("birch/toy", parameters={"error_at": 5})}
+    log = world.submit(replace(toys.ring(["birch"], 10), units=units, connections=()), scouts=False)
+    world.until(lambda: log.status().error)
+    assert not takes, "it waited for the other run"
+    world.finish()
+    assert first.status().error is None and len(takes) > 2

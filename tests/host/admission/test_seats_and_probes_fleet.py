@@ -42,7 +42,7 @@ def test_a_probe_that_waits_for_a_runs_seat_ends_no_run_and_refuses_none(lab, mo
     reinstall = with_library(lab, monkeypatch)
     lab.up(more="defaults.seats = 1\ndefaults.instances = 5")
     long = lab.submit(lab.scenario("long", {"a": SLOW}, stop=100_000))
-    lab.wait(long, lambda status: status["saved_step"])
+    lab.wait(long, lambda status: (status["saved_step"] or 0) > 0)
     reinstall()
     lab.submit(lab.scenario("short", {"a": "m"}))
     config, log = lab.dir / "nodes/s-1/host.toml", lab.dir / "nodes/s-1/log.txt"

@@ -9,7 +9,7 @@ import tomllib
 import pytest
 import tomli_w
 from fmi.runner.conftest import _where_runners_work  # noqa: F401
-from support.lab import GAIN, Y, var
+from support.lab import GAIN, U, Y, var
 from support.waiting import find, snapshots, until
 
 from convoy.fmi.sandbox import namespaces
@@ -208,6 +208,37 @@ def test_a_run_finishes_among_hosts_that_share_different_paths(lab):
     assert lab.run({"a": "m"}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
 
 
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2454: it might yet use that path")
+
+
+@needs_namespaces
+@pytest.mark.parametrize("reads_it", [True, pytest.param(False, marks=WAITS)])
+def test_a_unit_ends_with_the_same_rows_if_the_only_host_with_its_path_dies(lab, reads_it):
+    """Up to that death, the two models make the same calls and give the same rows on either host."""
+    table, go = lab.write("tables/table", ""), lab.write("both/x", "").with_name("go")
+    held = f'while (t == 5 && access("{go}", F_OK)) usleep(9999);'
+    adds = f'R[2] += t < 7 || R[3] == 2 || !access("{table}", F_OK);'
+    lab.fmu("m", [U, Y, GAIN], step=f"if (R[3] > 1) {{ {held} {adds} }}")
+    lab.fmu("far", [U, Y], supplier="t")
+    lab.up(hosts=2, more="defaults.hang_timeout_s = 600")
+    for host, folders in ("s-2", [go.parent]), ("s-1", [go.parent, table.parent]):
+        lab.fleet("kill", host)
+        change(lab, host, shared_paths=list(map(str, folders)))
+    lab.fleet("start", "s-1", "--wait")
+    units = {"a": ("m", f"parameters.gain = {2 + reads_it}"), "b": "t/far"}
+    run = lab.submit(lab.scenario("run", units, [("a.y", "b.u"), ("b.y", "a.u")], step=1, stop=10))
+    lab.wait(run, lambda now: now["saved_step"] == 5)
+    lab.fleet("kill", "s-1")
+    go.touch()
+    lab.fleet("start", "s-2", "--wait")
+    status = lab.wait(run, lambda now: "shared_paths" in str(now["notes"]))
+    if reads_it:
+        lab.fleet("start", "s-1")
+        status = lab.wait(run)
+    assert status["state"] == "finished"
+    assert lab.columns(run)["a.y"][-1] == 10
+
+
 @needs_namespaces
 @pytest.mark.parametrize("has_new_master", [False, True])  # bug 2454
 def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_new_master):
@@ -218,7 +249,7 @@ def test_a_run_stalls_while_a_shared_path_that_it_needs_is_withdrawn(lab, has_ne
     )  # in a step that has no row yet
     lab.up(more=f'defaults.hang_timeout_s = 600\ndefaults.shared_paths = ["{lab.folder}"]')
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=300))
-    lab.wait(run, lambda now: now["saved_step"])
+    lab.wait(run, lambda now: now["saved_step"] not in (None, -1))
     undo = change(lab, shared_paths=None)
     if has_new_master:
         lab.wait(run, lambda now: now["state"] == "stalled")
@@ -243,7 +274,7 @@ def test_a_run_under_way_is_computed_twice_once_compute_once_is_withdrawn(lab):
     lab.fmu("m", [Y], step=f"if (t > 1000) usleep(1000); {WORK}")
     lab.up(hosts=2, more="defaults.compute_once = true")
     run = lab.submit(lab.scenario("run", {"a": "m"}, step=1, stop=9000))
-    lab.wait(run, lambda now: now["saved_step"])
+    lab.wait(run, lambda now: (now["saved_step"] or 0) > 0)
     change(lab, compute_once=False)
     assert lab.wait(run)["state"] == "finished"
     entries = [json.loads(line) for file in find(lab.dir, "*-s-?.jsonl") for line in file.open()]

@@ -83,7 +83,7 @@ def test_a_rebuilt_unit_finds_neither_the_lock_nor_the_spool_of_the_killed_one(l
     )
     lab.up()
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))
-    lab.wait(run, lambda status: status["saved_step"])
+    lab.wait(run, lambda status: status["saved_step"] not in (None, -1))
     lab.fleet("kill", "s-1")
     gate.unlink()
     lab.fleet("start", "s-1")
