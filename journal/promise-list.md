@@ -11,7 +11,7 @@ They left 40 unchecked: B13, B14, G24, F9, F24, F25, F27, F43, F62, F63, F65, R8
 
 - **Latest result** is that of those three checks. "Held" alone means that no rule for it broke in their records. Most rules test only a part of a promise, and at AC nobody counted whether each was exercised. So a row can have held, and still be broken by an open bug.
   "Reported broken" gives the finds of testers who tried the fixes at about AB. Those were not tried again here, and may have been fixed since.
-- **Open bugs** are those of [the known issues](../README.md#known-issues). "Limit" marks one that the manual calls [a limit by design](../docs/known-issues.md), which still counts against the row. No row is counted as broken by 370, 2161, 2344 and 2943.
+- **Open bugs** are those of [the known issues](../README.md#known-issues). "Limit" marks one that the manual calls [a limit by design](../docs/known-issues.md), which still counts against the row. No row is counted as broken by 370, 2161 and 2344.
 - **Up to Z** is the result and evidence from before 7361b0ec's review was known. Bugs that it calls open may be fixed.
 
 | Evidence | Meaning |
