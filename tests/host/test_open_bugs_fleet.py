@@ -75,11 +75,11 @@ def test_an_update_of_a_library_that_no_probe_saw_changes_the_platform(lab, star
 
 
 @windows.needs_wine
-@still_open("bug 2070: sources that compile are taken for the whole model")
-def test_a_windows_model_whose_sources_lack_its_solver_runs_under_wine(lab):
+@pytest.mark.parametrize("lacks_fmi", [False, True])
+def test_a_windows_model_whose_sources_lack_its_solver_runs_under_wine(lab, lacks_fmi):  # bug 2070
     code = source([Y], top="double solve(double);", step="R[2] = solve(R[2]);")
     library = windows.dll(lab, code + "double solve(double x) { return x + 2; }")
-    files = {"binaries/win64/m.dll": library, "sources/m.c": code}
+    files = {"binaries/win64/m.dll": library, "sources/m.c": "double slope = 2;" if lacks_fmi else code}
     listed = {"inside": '<SourceFiles><File name="m.c"/></SourceFiles>'}
     lab.fmu("m", [Y], binary=False, files=files, xml=listed)
     lab.scenario("run", {"a": "m"}, step=1, stop=3)

@@ -1,6 +1,7 @@
 """Finds or builds a model's library, and inspects it without loading it. Problems raise ValueError."""
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
 from convoy.fmi.package import elf, library_copies, sources, symbols, windows
@@ -36,7 +37,12 @@ def _for_linux(folder: Path, description: Description) -> Path:
         if path.is_file() and _runs_here(path):
             return path
     if (configuration := sources.configuration(folder, description)) is not None:
-        sources.build(folder, configuration, paths[0])
+        # Exporters that keep their solver's code to themselves ship the rest beside a whole library.
+        has_other = bool(windows.library(folder, identifier))
+        sources.build(folder, configuration, paths[0], must_be_whole=has_other)
+        if has_other and not _do_steps(elf.symbols(paths[0].read_bytes())):
+            paths[0].unlink()
+            raise ValueError(f"its sources lack FMI's functions; export it with a binary for {_FOLDERS[0]}")
         return paths[0]
     for path in paths:
         if misnamed := sorted(other.name for other in path.parent.glob("*.so") if _runs_here(other)):
@@ -57,16 +63,19 @@ def _runs_here(path: Path) -> bool:
         return elf.machine(file.read(20)) == _ELF_MACHINES[_MACHINE]
 
 
+def _do_steps(entries: Iterable[elf.Symbol]) -> list[bytes]:
+    return [each.name for each in entries if each.is_defined and each.name.endswith(_DO_STEP)]
+
+
 def _inspect(folder: Path, path: Path) -> Binary:
     try:
         entries = list(elf.symbols(path.read_bytes()))
     except ValueError as error:
         raise ValueError(f"its library {path.name} is damaged; export or copy it again") from error
     symbols.check(folder, path)
-    do_steps = [each.name for each in entries if each.is_defined and each.name.endswith(_DO_STEP)]
     return Binary(
         path=str(path.relative_to(folder)),
-        prefix=min(do_steps, key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
+        prefix=min(_do_steps(entries), key=len, default=b"")[: -len(_DO_STEP[0])].decode(errors="replace"),
         has_unique_symbols=any(each.is_unique for each in entries),
         allocators=tuple(
             str(each.relative_to(folder)) for each in sorted(path.parent.rglob("*")) if _has_allocator(each)

@@ -23,6 +23,7 @@ _USUAL = ["-fPIC", "-O2", "-ffp-contract=off"]
 # ISO C leaves these names to programs, and gcc would put its own mathematics in place of a model's functions.
 _FREE_NAMES = "j0 j1 jn y0 y1 yn gamma drem exp10 pow10 finite scalb significand ffs index rindex"
 _USUAL += [f"-fno-builtin-{name}" for name in _FREE_NAMES.split()]
+_WHOLE = ["-Wl,--no-undefined", "-pthread", "-ldl", "-lrt"]  # those three are apart from libc before 2.34
 _UNPREFIXED = ["-DFMI2_OVERRIDE_FUNCTION_PREFIX", "-DFMI3_OVERRIDE_FUNCTION_PREFIX"]
 
 
@@ -46,8 +47,11 @@ def configuration(folder: Path, description: Description) -> Element | None:
     return None
 
 
-def build(folder: Path, chosen: Element, library: Path) -> None:
-    """Each set of files is compiled with its own definitions and options."""
+def build(folder: Path, chosen: Element, library: Path, must_be_whole: bool) -> None:
+    """Each set of files is compiled with its own definitions and options.
+
+    Unless it `must_be_whole`, it may leave names for the process that loads it to define.
+    """
     for part in _foreign_sets(chosen):
         if _options(part):
             raise ValueError(
@@ -67,6 +71,8 @@ def build(folder: Path, chosen: Element, library: Path) -> None:
                     _compile(sources, [*flags, "-c", name, "-o", objects[-1]], deadline_s)
                     linking += ["-lstdc++"] * ("c++" in flags or not name.endswith(".c"))
         linking = [*_libraries(folder, chosen), *linking, "-lm"]
+        if must_be_whole:
+            _compile(sources, ["-shared", *objects, "-o", f"{scratch}/all.so", *linking, *_WHOLE], deadline_s)
         _compile(sources, ["-shared", *objects, "-o", str(library), *linking], deadline_s)
 
 
