@@ -7,6 +7,10 @@
 **Fix.** Such pairs are dropped if the model is on offer, and a large integer goes into `parameters`. Neither costs anything.
 A component that is a table was asked for a model. It is still refused, with advice that works.
 
-**What remains.** Offline the output's items are unknown, so the first refusal stays.
+Offline the output's items are unknown. So such pairs go into `spare_map`, of which the submission keeps those that start from an item. A plan holds only the joined `map`.
+Dropping them by the SSD's own enumerations would feed a wrong item if that file were out of date. Letting any `map` name unknown items would hide misspellings.
 
-**Test.** In `tests/scenario/ssp/test_ssp.py`, by this bug's number.
+**What remains.** Offline, nothing says that two names are aliases, so different values for them are refused at submission, with a remedy ([2328](2328-an-import-with-aliases-is-refused.md)).
+The file would have to keep every binding's rank. Its order cannot serve, as two values in any other scenario must stay a mistake.
+
+**Test.** In `tests/scenario/ssp/test_ssp.py`, by this bug's number. The offline case of `test_an_aliass_element_wins_over_its_array` is expected to fail.

@@ -140,6 +140,10 @@ def test_an_arrays_value_for_a_model_of_scalars_is_not_left_out(plan, is_online)
         plan(is_online, own=bindings(WHOLE), model=SCALARS)
 
 
-def test_an_aliass_element_wins_over_its_array(plan):
+NO_ALIASES = pytest.mark.xfail(strict=True, raises=Refused, reason="bug 2071: offline, aliases are unknown")
+
+
+@pytest.mark.parametrize("is_online", [True, pytest.param(False, marks=NO_ALIASES)])
+def test_an_aliass_element_wins_over_its_array(plan, is_online):
     own = bindings(("a.limit", "1 2", "km/h"), ("a.cap[2]", 15, "km/h"))
-    assert [list(each) for each in unit(plan(True, own=own), "a").parameters.values()] == [[1, 15]]
+    assert [list(each) for each in unit(plan(is_online, own=own), "a").parameters.values()] == [[1, 15]]

@@ -769,11 +769,9 @@ def test_a_subsystems_step_that_cannot_be_kept_is_refused(tmp_path, steps_s, mes
         imported(tmp_path, system(system(pack(), own=stepped(*steps_s), name="a")))
 
 
-NO_ITEMS = pytest.mark.xfail(strict=True, raises=Refused, reason="bug 2071: offline, the items are unknown")
-
-
-@pytest.mark.parametrize("is_online", [True, pytest.param(False, marks=NO_ITEMS)])
-def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path, is_online):  # bug 2071
+@pytest.mark.parametrize("is_online", [True, False])
+@pytest.mark.parametrize("renamed", [{"sport": "S"}, {}])
+def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path, is_online, renamed):  # bug 2071
     def mapped(**pairs):
         entries = "".join(f'<MapEntry source="{old}" target="{new}"/>' for old, new in pairs.items())
         return f"<EnumerationMappingTransformation>{entries}</EnumerationMappingTransformation>"
@@ -782,13 +780,14 @@ def test_two_mappings_on_a_path_and_a_large_integer_input_resolve(tmp_path, is_o
     models = [interface("s/m", inputs=(mode, Variable("mask", "UInt64")), outputs=(replace(mode, name="y"),))]
     mask = bound({"mask": f'<UInt64 value="{2**53 + 1}"/>'})
     box = part("box", "m", connectors(g="input") + mask)
-    inner = system(box, connection("g", "box.g", mapped(E="sport", S="eco")), connectors(g="input"), "drive")
-    outer = connection("lever.y", "drive.g", mapped(eco="E", sport="S"))
+    second = mapped(E="sport", **{renamed.get("sport", "sport"): "eco"})
+    inner = system(box, connection("g", "box.g", second), connectors(g="input"), "drive")
+    outer = connection("lever.y", "drive.g", mapped(eco="E", **renamed))
     text = system(part("lever", "m", connectors(y="output")) + inner, outer)
     offline = {} if is_online else {"mapping": {"lever": "s/m", "drive.box": "s/m"}}
     (tmp_path / "car.toml").write_text(imported(tmp_path, text, models if is_online else (), **offline).toml)
     [plan] = resolve_all(load(tmp_path / "car.toml"), models)
-    assert feed(plan, "drive_box.g").map == ((10, 20), (20, 10))
+    assert sorted(feed(plan, "drive_box.g").map) == [(10, 20), (20, 10)]
     assert unit(plan, "drive_box").parameters == {"mask": 2**53 + 1}
 
 

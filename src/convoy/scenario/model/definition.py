@@ -73,6 +73,7 @@ class Wire(Struct, frozen=True, omit_defaults=True):
     delay_s: float | None = field(default=None, name="delay")  # in place of `delay_steps`
     period_s: float | None = field(default=None, name="period")  # in place of `sample_steps`
     average: bool = False
+    spare_map: tuple[tuple[Value, Value], ...] = ()  # an import's further pairs, for items that may not exist
 
     @property
     def connectors(self) -> tuple[ConnectorUnit | None, ConnectorUnit | None]:

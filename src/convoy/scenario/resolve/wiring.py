@@ -9,7 +9,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import elements, limits, measures, parameters, widening
 from convoy.scenario.model.definition import CONSTANTS, Scenario, Wire, at, placed
 from convoy.scenario.model.elements import Part
-from convoy.scenario.model.interface import FLOATS, Variable
+from convoy.scenario.model.interface import FLOATS, Value, Variable
 from convoy.scenario.model.plan import Heading
 from convoy.scenario.quantities import connectors, table_columns
 from convoy.scenario.resolve import enumerations
@@ -159,6 +159,10 @@ def _couple(
     if read.at or fed.at:  # one spelling of the brackets
         wire = replace(wire, source=f"{producer}.{source.name}", target=f"{consumer}.{target.name}")
     recorded = tables[producer][output_name].items if producer in tables else None
+    if wire.spare_map:
+        limits.require(len(wire.spare_map), limits.MAP_PAIRS, "pairs")
+        spare = [pair for pair in wire.spare_map if recorded is not None or can_give(source, pair[0])]
+        wire = replace(wire, map=(*wire.map, *spare), spare_map=())
     pairs = _pairs(wire, source, target, recorded)
     _check_types(wire, source, target, pairs)
     if wire.resolution is not None and target.type not in FLOATS:
@@ -182,6 +186,11 @@ def _couple(
     if conversion and wire.has_factor and any(wire.connectors):
         connectors.require_fit(conversion, source, target, wire.connectors)
     return Coupling(wire, producer, read, consumer, fed, conversion, (*pairs.items(),))
+
+
+def can_give(output: Variable, value: Value) -> bool:
+    """An enumeration gives only its items, each of which has a name and a number."""
+    return not output.items or any(value in item for item in output.items)
 
 
 def _pairs(

@@ -15,7 +15,7 @@ from convoy.scenario.model.elements import Index
 from convoy.scenario.model.interface import Interface, Value, Variable
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.connectors import IDENTITY, NO_UNITS
-from convoy.scenario.resolve.wiring import mixes_enumeration
+from convoy.scenario.resolve.wiring import can_give, mixes_enumeration
 from convoy.scenario.ssp import counting, matching, precedence, values
 from convoy.scenario.ssp.documents import Documents, XmlNode, on_disk
 from convoy.scenario.ssp.matching import Found, Match
@@ -315,8 +315,12 @@ class _Draft:
             connection["convert"] = True
         connection |= {key: msgspec.to_builtins(connectors.written(each)) for key, each in assumed.items()}
         if pairs := values.mapped(hops):
-            output = self._published(source, read)[1]
-            connection["map"] = [list(pair) for pair in values.reachable(pairs, hops, output).items()]
+            output, later = self._published(source, read)[1], values.later_sources(hops)
+            for old, new in pairs.items():
+                if old not in later or (output and can_give(output, old)):
+                    connection.setdefault("map", []).append([old, new])
+                elif not output:
+                    connection.setdefault("spare_map", []).append([old, new])
         self.connections.append(connection)
 
     def _unconvertible(

@@ -233,13 +233,10 @@ def mapped(hops: Sequence[Hop]) -> dict[Value, Value]:
     return whole
 
 
-def reachable(pairs: dict[Value, Value], hops: Sequence[Hop], output: Variable | None) -> dict[Value, Value]:
-    """Without those pairs of later mappings that start from no item of the output."""
-    if not (output and output.items):
-        return pairs
+def later_sources(hops: Sequence[Hop]) -> set[Value]:
+    """The values that only later mappings start from. An enumeration at the way's start may lack them."""
     first = next(filter(None, (mapped([hop]) for hop in hops)))
-    known = {*first, *(each for item in output.items for each in item)}
-    return {old: new for old, new in pairs.items() if old in known}
+    return {old for old in mapped(hops) if old not in first and not isinstance(old, bool)}
 
 
 def last_unit(bound: Bound, hops: Sequence[Hop]) -> tuple[Variable | None, Hop | None]:
