@@ -29,6 +29,6 @@ Given the CSV file, FMPy ended an OpenModelica integrator's 200 steps within 1e-
 ## What is left
 
 - A run that failed before row 0 has saved no inputs. Nor has a failed step whose inputs come from another group in the same step.
-- An archive lacks the exchange of initial values.
-- The units run outside a runner, so a fault that only a runner shows does not come again. A hang is left for the owner's debugger.
+- Archived runs, and faults that only a runner shows, came later ([2425](bugs/2425-no-replay-of-an-archived-run.md)).
+- A hang is left for the owner's debugger.
 - `usage` gives a group's units equal shares of its CPU, which is measured for the group as a whole.

@@ -438,6 +438,8 @@ class Broker:
                 return await self._inputs.read(question)
             case peer_wire.ReadJob():
                 return self.held.reader.read_job(question)
+            case peer_wire.ReadExchange():
+                return self.held.reader.read_exchange(question)
             case peer_wire.Judge():
                 return await self.verdicts.judge(question.case)
             case peer_wire.Recall():

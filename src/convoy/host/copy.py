@@ -205,6 +205,8 @@ class HostedCopy:
 
     def record(self, event: str, **fields: object) -> str:
         about = self.usage() if event in ("ended", "failed") else self._identity()
+        if event == "failed" and self.has_images:
+            about["in_runner"] = True
         return self._shell.record(event, **about, **fields)
 
     def _identity(self) -> dict[str, object]:

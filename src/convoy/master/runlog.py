@@ -12,7 +12,14 @@ from convoy.wire.messages.stepping import Beginning
 _PART_BYTES = 4 << 20
 
 
-class RunLog(Protocol):
+class SavedLog(Protocol):
+    """What can be read of a run's log, also once it is archived."""
+
+    def read(self, kind: int, from_mark: int, limit_bytes: int) -> list[tuple[int, bytes]]:
+        """Saved records from this mark on, or none while the first is being repaired."""
+
+
+class RunLog(SavedLog, Protocol):
     """A run's log, as its master sees it."""
 
     def append(self, kind: int, mark: int, data: bytes) -> int:
@@ -20,9 +27,6 @@ class RunLog(Protocol):
 
     def last(self, kind: int) -> tuple[int, bytes] | None:
         """The mark and data of the last saved record of this kind."""
-
-    def read(self, kind: int, from_mark: int, limit_bytes: int) -> list[tuple[int, bytes]]:
-        """Saved records from this mark on, or none while the first is being repaired."""
 
 
 class Unreadable(Exception):
@@ -51,7 +55,7 @@ def write_exchange(log: RunLog, exchange: ExchangeRecord) -> None:
     log.append(Kind.EXCHANGE, 0, data)
 
 
-def read_exchange(log: RunLog, data: bytes) -> ExchangeRecord:
+def read_exchange(log: SavedLog, data: bytes) -> ExchangeRecord:
     """From the data of the EXCHANGE record. Raises Unreadable."""
     exchange = msgpack.decode(data, type=ExchangeRecord)
     if exchange.parts is None:

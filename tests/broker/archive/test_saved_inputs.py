@@ -1,24 +1,62 @@
 """The inputs that `convoy host replay` asks for, before and after their batch is archived."""
 
+from itertools import product
+
 import pytest
 from sim.archive.world import ArchivingCluster
-from support.archives import await_archiving
+from support.archives import archived, await_archiving, damage
 from support.front import ring
 
+from convoy.broker.runs import archived_log
+from convoy.broker.runs.reading import Reader
+from convoy.broker.upkeep import sealing
+from convoy.master import runlog
 from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.trust.identity import Identity
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2425: only logs are read for them")
+
+def ask(cluster, run, first_step=1, unit="u1"):
+    broker, host = cluster["b1"].broker, Identity("host", "birch", "birch-1")
+    page = broker._tasks.spawn(broker._inputs.serve(host, AskInputs(run, unit, first_step)))
+    cluster.until(lambda: page.done)
+    return page.value
 
 
-@pytest.mark.parametrize("is_archived", [False, pytest.param(True, marks=OPEN)])
-def test_a_host_gets_the_inputs_of_an_ended_run(is_archived):
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_host_gets_the_inputs_of_an_ended_run(is_archived):  # bug 2425
     cluster = ArchivingCluster()
     cluster.stores[0].fault = None if is_archived else "down"
     cluster.finish(runs := cluster.submit([ring(50)]))
     if is_archived:
         await_archiving(cluster)
-    broker, host = cluster["b1"].broker, Identity("host", "birch", "birch-1")
-    page = broker._tasks.spawn(broker._inputs.serve(host, AskInputs(runs[0], "u1")))
-    cluster.until(lambda: page.done)
-    assert (page.value.problem, page.value.count) == ("", 50)
+    page = ask(cluster, runs[0])
+    assert (page.problem, page.count) == ("", 50)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_an_archive_gives_the_pages_that_the_log_gave(monkeypatch, is_large):
+    if is_large:
+        monkeypatch.setattr(runlog, "_PART_BYTES", 20)
+        monkeypatch.setattr(sealing, "PIECE_BYTES", 1)
+        monkeypatch.setattr(archived_log, "_PAGE_BYTES", 1)
+    cluster = ArchivingCluster()
+    cluster.stores[0].fault = "down"
+    cluster.finish(runs := cluster.submit([ring(20), ring(600)]))
+    questions = list(product(runs, (1, 2, 20, 333, 600, 601), ("u0", "u1")))
+    before = [ask(cluster, *each) for each in questions]
+    assert any(page.beginning and page.count == 600 for page in before) and before[0].problem
+    cluster.stores[0].fault = None
+    await_archiving(cluster)
+    assert [ask(cluster, *each) for each in questions] == before
+
+
+def test_a_run_that_was_archived_without_its_exchange_is_not_said_never_to_have_begun(monkeypatch):
+    monkeypatch.setattr(Reader, "read_exchange", lambda *_: b"")
+    [run] = archived(cluster := ArchivingCluster(), [ring(50)])
+    assert "earlier releases" in ask(cluster, run).problem
+
+
+def test_nor_is_one_whose_exchange_is_damaged():
+    [run] = archived(cluster := ArchivingCluster(), [ring(50)])
+    damage(cluster.stores[0], "exchange")
+    assert "damaged file" in ask(cluster, run).problem

@@ -17,7 +17,8 @@ from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
 STEP = """R[2] += h * (R[1] - R[2]);
     if (tell) tell(0, 0, "debug", m->s.k == 7 ? "the seventh step" : 0);
     if (m->s.k == R[3]) return 3;
-    if (m->s.k == -R[3]) abort();"""
+    if (m->s.k == -R[3]) abort();
+    if (m->s.k == 9 && R[3] > 1000 && getenv("HOME")[1] == 'p') return R[3] > 2000 ? abort(), 3 : 3;"""
 WIRES = [("other.y", "a.u", "factor = 3\ndelay_steps = 2"), ("a.y", "b.u"), ("b.y", "other.u")]
 
 
@@ -68,6 +69,13 @@ def test_a_failure_comes_again_with_the_models_log_and_its_inputs(lab, gain, end
     assert list(a["time"]) == [step * 0.1 for step in range(20)] and list(b["u"]) == saved["a.y"][:19]
     assert json.loads((lab.folder / "inputs/a.json").read_text()) == {"gain": gain}
     assert "seventh" not in host(lab, "audit", reference(run))[1]
+
+
+@pytest.mark.parametrize(("gain", "ending"), [(1500, "a failed at step 9"), (2500, "(Aborted) at step 9")])
+def test_so_does_one_that_only_a_runner_shows(lab, gain, ending):  # bug 2425
+    """Only there is HOME under /proc."""
+    status, said = host(lab, "replay", reference(ended(lab, gain)), "--csv", "inputs")
+    assert status == 1 and ending in said and "[debug] the seventh step" in said.partition("in runners")[2]
 
 
 def test_a_failure_before_row_0_comes_again_from_the_parameters(lab):

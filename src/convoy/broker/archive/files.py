@@ -14,8 +14,8 @@ from msgspec import Struct
 
 from convoy.errors import Unavailable
 
-Part = Literal["status", "job", "rows", "table", "figures"]
-Key = tuple[int, int]  # the number in a run's id, or a table's; and a block's last step, or else 0
+Part = Literal["status", "job", "rows", "table", "figures", "exchange"]
+Key = tuple[int, int]  # the number in a run's id, or a table's; and a block's last step, a place, or 0
 Members = dict[Key, bytes]  # in order
 
 _FORMAT = "convoy archive 1"

@@ -83,7 +83,7 @@ class Archive:
         at = bisect_left(pieces, (number, 0), key=lambda piece: piece.last)
         while at < len(pieces) and number in pieces[at].numbers:
             members: Members = await self.load(index.batch, pieces[at].file, names)
-            for key in members if part == "rows" else members.keys() & {(number, 0)}:
+            for key in members if part in ("rows", "exchange") else members.keys() & {(number, 0)}:
                 if key[0] == number:
                     yield key, members[key]
             at += 1
@@ -134,6 +134,11 @@ class Archive:
         if (number, 0) not in members:
             raise was_lost(name)
         return members[number, 0]
+
+    async def exchange(self, run: str, place: int) -> bytes | None:
+        """As for `ReadExchange`."""
+        batch, number = _split(run)
+        return (await self._piece(batch, "exchange", (number, place)))[0].get((number, place))
 
     async def rows(self, run: str, first_step: int, limit_bytes: int) -> Rows:
         (batch, number), page = _split(run), Rows([], first_step, ended=False)

@@ -15,6 +15,7 @@ from convoy.wire.messages.peers import (
     PeerMessage,
     Question,
     ReadArchived,
+    ReadExchange,
     ReadInputs,
     ReadJob,
     ReadRows,
@@ -27,7 +28,7 @@ from convoy.wire.messages.peers import (
 # The log judges who is alive. A broker whose disk has failed passes for dead there, but still beats.
 # These count this broker's own ticks, so that a pause here is not held against others.
 _SILENT_TICKS, _FAILED_SILENT_TICKS = 10, 30
-_BULKY = (Store, ReadArchived, ReadInputs, ReadJob, ReadRows, ReadTable, ReadUndone)
+_BULKY = (Store, ReadArchived, ReadExchange, ReadInputs, ReadJob, ReadRows, ReadTable, ReadUndone)
 
 
 class Peers:

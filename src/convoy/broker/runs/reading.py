@@ -21,7 +21,7 @@ from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.blocks import cut, unpack
 from convoy.wire.formats.records import Job, Kind
-from convoy.wire.messages.peers import ReadInputs, ReadJob, ReadRows
+from convoy.wire.messages.peers import ReadExchange, ReadInputs, ReadJob, ReadRows
 from convoy.wire.messages.requests import MAX_DIGEST_BYTES, Rows
 
 _DIGEST_BYTES_A_SLICE = 128 << 10  # packed
@@ -35,13 +35,14 @@ def members_of(cluster: Cluster, run: str) -> tuple[str, ...]:
 
 
 async def ask_replicas(
-    cluster: Cluster, question: ReadInputs | ReadJob | ReadRows, answer_type: Any, here_first: bool = True
+    cluster: Cluster,
+    question: ReadExchange | ReadInputs | ReadJob | ReadRows,
+    answer_type: Any,
+    here_first: bool = True,
 ) -> Any:
     """Asks each in turn about a committed run. None if none answers. For an archived one it may raise."""
     if cluster.directory.seal_of(question.run):
-        if isinstance(question, ReadInputs):
-            raise Refused("the run has been archived, and no archive has its initialisation")
-        return await _from_archive(cluster, question)
+        return await _from_archive(cluster, question) if isinstance(question, ReadJob | ReadRows) else None
     own = [cluster.name] if cluster.logs.holds(question.run) and here_first else []
     # Any other broker may hold it by now, if a replica has been replaced.
     for peer in dict.fromkeys([*own, *members_of(cluster, question.run), *cluster.peers.beats]):
@@ -141,6 +142,16 @@ class Reader:
         if not logs.holds(run) or (question.has_rows and logs.last_mark(run, Kind.ROWS) < 0):
             return None
         records = logs.read(run, Kind.JOB, max(logs.last_mark(run, Kind.JOB), 0), 1)
+        return records[0].data if records else None
+
+    def read_exchange(self, question: ReadExchange) -> bytes | None:
+        """It is saved before any row."""
+        logs, run, place = self._logs, question.run, question.place
+        if not logs.holds(run) or logs.last_mark(run, Kind.ROWS) < 0:
+            return None
+        if logs.last_mark(run, Kind.EXCHANGE) < 0:
+            return b""
+        records = logs.read(run, Kind.EXCHANGE_PART if place else Kind.EXCHANGE, max(place - 1, 0), 1)
         return records[0].data if records else None
 
     async def read_rows(self, question: ReadRows) -> Rows | None:

@@ -1,9 +1,13 @@
 """Gives a supplier again what one of its groups was given in a run, and nothing else of that run."""
 
+from collections.abc import Callable
+from typing import TypeVar
+
 import msgspec
 
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
+from convoy.broker.runs.archived_log import ArchivedLog
 from convoy.broker.runs.local_runs import LocalRuns
 from convoy.broker.runs.reading import ask_replicas
 from convoy.broker.runs.run_log import OneLog
@@ -15,15 +19,18 @@ from convoy.scenario.model.plan import Plan
 from convoy.wire.formats.records import Job, Kind
 from convoy.wire.messages.peers import ReadInputs, ReadJob
 from convoy.wire.messages.saved_inputs import AskInputs, SavedInputs
+from convoy.wire.messages.status import RunStatus
 from convoy.wire.trust.identity import Identity
 
 _PAGE_BYTES = 1 << 20
 _READ_BYTES = 16 << 20  # of whole rows, for one page
 _UNKNOWN = "the brokers have no such run with this unit of yours; it may have been deleted"
 
+T = TypeVar("T")
+
 
 class InputService:
-    """Any broker takes a host's question, and one that holds the run's log answers it."""
+    """Any broker takes a host's question, and asks one that holds the run's log, or reads the archive."""
 
     def __init__(self, cluster: Cluster, held: LocalRuns) -> None:
         self._cluster, self._held = cluster, held
@@ -40,6 +47,8 @@ class InputService:
                 return SavedInputs(question, _UNKNOWN)
             asked = ReadInputs(question.run, host.company, question)
             page: SavedInputs | None = await ask_replicas(self._cluster, asked, SavedInputs)
+            if page is None and directory.seal_of(question.run):
+                page = await self._read_archived(asked)
             return page or SavedInputs(question, "the run cannot be read just now")
         except ConvoyError as error:
             return SavedInputs(question, str(error))
@@ -48,26 +57,54 @@ class InputService:
 
     async def read(self, asked: ReadInputs) -> SavedInputs | None:
         """None if another replica must be asked."""
-        reader, question = self._held.reader, asked.question
+        reader = self._held.reader
         data, saved_step = reader.read_job(ReadJob(asked.run)), reader.last_served_step(asked.run)
         if data is None or saved_step is None:
             return None
         try:
-            plan = (await self._held.tables.complete(msgspec.msgpack.decode(data, type=Job))).plan
-            for index, group in enumerate(plan.groups):
-                if group.supplier == asked.supplier and question.unit in (u.name for u in group.spec.units):
-                    return await self._page(question, plan, index, saved_step)
-        except (Unreadable, ConvoyError):
+            return await self._answer(asked, OneLog(self._cluster.logs, asked.run), data, saved_step)
+        except ConvoyError:
             return None
+
+    async def _read_archived(self, asked: ReadInputs) -> SavedInputs | None:
+        archive, run = self._cluster.archive, asked.run
+        status = msgspec.msgpack.decode(await archive.member("status", run), type=RunStatus)
+        if (saved_step := status.served_step) is None:
+            return SavedInputs(asked.question, _UNKNOWN)
+        return await self._answer(
+            asked, ArchivedLog(archive, run), await archive.member("job", run), saved_step
+        )
+
+    async def _answer(
+        self, asked: ReadInputs, log: OneLog | ArchivedLog, job: bytes, saved_step: int
+    ) -> SavedInputs | None:
+        question = asked.question
+        plan = (await self._held.tables.complete(msgspec.msgpack.decode(job, type=Job))).plan
+        for index, group in enumerate(plan.groups):
+            if group.supplier == asked.supplier and question.unit in (u.name for u in group.spec.units):
+                try:
+                    return await self._page(question, log, plan, index, saved_step)
+                except Unreadable:
+                    return None
         return SavedInputs(question, _UNKNOWN)
 
-    async def _page(self, question: AskInputs, plan: Plan, index: int, saved_step: int) -> SavedInputs:
+    async def _reading(self, run: str, log: OneLog | ArchivedLog, work: Callable[[], T]) -> T:
+        if isinstance(log, ArchivedLog):
+            return await log.serve(work)
+        if not self._cluster.logs.holds(run):
+            raise Unreadable
+        return work()
+
+    async def _page(
+        self, question: AskInputs, log: OneLog | ArchivedLog, plan: Plan, index: int, saved_step: int
+    ) -> SavedInputs:
         page, group, first = SavedInputs(question), plan.groups[index], max(question.first_step, 1)
-        log, spec = OneLog(self._cluster.logs, question.run), group.spec
+        run, spec = question.run, group.spec
         if first == 1:
             page.spec = spec
-            if exchange := log.last(Kind.EXCHANGE):
-                page.beginning = msgspec.msgpack.encode(read_exchange(log, exchange[1]).beginnings[index])
+            if head := await self._reading(run, log, lambda: log.last(Kind.EXCHANGE)):
+                exchange = await self._reading(run, log, lambda: read_exchange(log, head[1]))
+                page.beginning = msgspec.msgpack.encode(exchange.beginnings[index])
         # A unit fails in the step after the saved ones, whose inputs are saved unless they come in that step.
         ahead = all(each.delay_steps or each.producer >= len(plan.groups) for each in group.sources)
         most_steps = min(
@@ -77,11 +114,9 @@ class InputService:
         last = min(saved_step + ahead, plan.steps, first + most_steps)
         if last >= first:
             past, last_saved = Past(plan, log, index), min(last, saved_step)
-            while not past.prefill(first - 1):
+            while not await self._reading(run, log, lambda: past.prefill(first - 1)):
                 await self._cluster.tasks.pause()
-                if not self._cluster.logs.holds(question.run):
-                    raise Unreadable
-            sheet = past.sheet(first - 1, last_saved)
+            sheet = await self._reading(run, log, lambda: past.sheet(first - 1, last_saved))
             page.count, page.saved_count = last + 1 - first, last_saved + 1 - first
             page.inputs = sheet.inputs(index, first, page.count)
             page.outputs = sheet.rows[index].get(first, page.saved_count)

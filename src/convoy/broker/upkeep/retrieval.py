@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec import msgpack
 
-from convoy.broker.archive.files import Index, Members
+from convoy.broker.archive.files import Index, Members, kind_of
 from convoy.broker.archive.folder import Folder, look_into
 from convoy.broker.archive.stores import Missing
 from convoy.broker.cluster.context import Cluster
@@ -65,7 +65,8 @@ async def _versions(cluster: Cluster, folder: Folder, sound: set[str]) -> dict[s
     found: dict[str, _Versions] = {}
     for file in sorted(folder.indexes, key=lambda file: file != sealed):
         index, own = folder.indexes[file], found.setdefault(file, {})
-        broken = {n for piece in index.all_pieces() if piece.file not in sound for n in piece.numbers}
+        needed = (piece for piece in index.all_pieces() if kind_of(piece.file) != "exchange")
+        broken = {n for piece in needed if piece.file not in sound for n in piece.numbers}
         absent, rowless = deleted.union(index.without), set(index.rowless)
         for piece in index.pieces.get("status", ()):
             statuses: Members = {}

@@ -22,9 +22,10 @@ from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.upkeep.ownership import Access
 from convoy.errors import Refused, Unavailable
+from convoy.master.runlog import ExchangeRecord
 from convoy.text import listed
 from convoy.wire.formats import blocks
-from convoy.wire.messages.peers import ReadBack, ReadJob, ReadRows
+from convoy.wire.messages.peers import ReadBack, ReadExchange, ReadJob, ReadRows
 from convoy.wire.messages.requests import GetVerdicts, Rows
 from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
@@ -222,6 +223,9 @@ class Sealer:
                 await writer.add(part, key, data)
                 if part == "figures":
                     index.rowless.append(number)
+        with suppress(Missing):  # only a supplier's replay needs it
+            async for key, data in self._cluster.archive.members(source, "exchange", number):
+                await writer.add("exchange", key, data)
 
     async def _ends(self, runs: list[str]) -> AsyncIterator[list[RunStatus]]:
         """A few at a time."""
@@ -232,26 +236,40 @@ class Sealer:
             for first in range(0, len(page), _RUNS_AT_ONCE):
                 yield page[first : first + _RUNS_AT_ONCE]
 
-    async def _ask(self, question: ReadJob | ReadRows, answer_type: Any) -> Any:
+    async def _ask(self, question: ReadExchange | ReadJob | ReadRows, answer_type: Any) -> Any:
         has_log = self._cluster.directory.log_fate(question.run) == "committed"
         if has_log and (answer := await ask_replicas(self._cluster, question, answer_type)) is not None:
             return answer
         raise Unavailable(f"run {question.run} cannot be read now")
 
-    async def _start_of(self, status: RunStatus) -> tuple[bytes | None, list[bytes]]:
-        """Its job and its first blocks."""
+    async def _start_of(self, status: RunStatus) -> tuple[bytes | None, dict[int, bytes], list[bytes]]:
+        """Its job, its exchange and its first blocks."""
         run, directory = status.id, self._cluster.directory
         if status.served_step is None:  # its loss was accepted
-            return None, []
+            return None, {}, []
         if directory.stage(run) is Stage.DROPPED:
             with suppress(Refused):  # likewise
-                return await self._tables.first_job(run), []
-            return None, []
+                return await self._tables.first_job(run), {}, []
+            return None, {}, []
         job = await self._ask(ReadJob(run, status.served_step >= 0), bytes)
-        return job, (await self._ask(ReadRows(run, 0, _PAGE_BYTES), Rows)).blocks
+        exchange = await self._exchange(run) if status.served_step >= 0 else {}
+        return job, exchange, (await self._ask(ReadRows(run, 0, _PAGE_BYTES), Rows)).blocks
+
+    async def _exchange(self, run: str) -> dict[int, bytes]:
+        """Its records, by their places."""
+        if not (head := await self._ask(ReadExchange(run, 0), bytes)):
+            return {}
+        first, last = msgpack.decode(head, type=ExchangeRecord).parts or (0, -1)
+        places = range(first + 1, last + 2)
+        return {0: head} | {place: await self._ask(ReadExchange(run, place), bytes) for place in places}
 
     async def _add_run(
-        self, writer: _Writer, status: RunStatus, job: bytes | None, page: list[bytes]
+        self,
+        writer: _Writer,
+        status: RunStatus,
+        job: bytes | None,
+        exchange: dict[int, bytes],
+        page: list[bytes],
     ) -> None:
         number, step = number_of(status.id), 0
         end_step = 0 if status.served_step is None else status.served_step + 1
@@ -260,6 +278,8 @@ class Sealer:
         await writer.add("status", (number, 0), msgpack.encode(status))
         if job is not None:
             await writer.add("job", (number, 0), job)
+        for place, data in exchange.items():
+            await writer.add("exchange", (number, place), data)
         while page and (steps := blocks.steps(page[0])).start == step:
             await writer.add("rows", (number, steps[-1]), page.pop(0))
             step = steps.stop
@@ -284,7 +304,7 @@ class Sealer:
         deleted, expires = without.difference(old.without), old.has_rows and not index.has_rows
         index.rowless = [] if expires else sorted(set(old.rowless) - without)
         for part, pieces in old.pieces.items():
-            for piece in () if expires and part in ("rows", "figures") else pieces:
+            for piece in () if expires and part in ("exchange", "rows", "figures") else pieces:
                 if without.issuperset(piece.numbers):
                     continue
                 if piece.file in old.unpurged or not deleted.isdisjoint(piece.numbers):

@@ -14,7 +14,8 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.input_files import RecordingProcesses
 from convoy.fmi.run.split_group import SplitGroup
-from convoy.fmi.run.unit_process import UnitProcesses
+from convoy.fmi.run.unit_process import UnitProcesses, end_with
+from convoy.fmi.runner.channel import Died
 from convoy.fmi.sandbox import child_programs, isolate
 from convoy.host.base import checked_file
 from convoy.host.base.replay_files import page_file
@@ -24,11 +25,12 @@ from convoy.wire.messages.saved_inputs import SavedInputs
 from convoy.wire.messages.stepping import Beginning
 
 ORDER, PROGRESS = "order", "progress"
+ONLY_DIFFERS = 3  # its exit status if no model failed, but rows differ
 _LOGGING = "CONVOY_MODEL_LOGGING"  # native/unit.c reads it
 
 
-def _replay(folder: Path, progress_fd: int) -> str:
-    """Gives the verdict if all went as in the run."""
+def _replay(folder: Path, progress_fd: int) -> tuple[str, int]:
+    """Gives the verdict and the exit status."""
     order = checked_file.read_surely(folder / ORDER, tuple[list[Model], str | None, int])
     first = checked_file.read_surely(page_file(folder, 0), SavedInputs)
     assert order and first and first.spec
@@ -57,20 +59,22 @@ def _replay(folder: Path, progress_fd: int) -> str:
         differing = differing or [step for step, part in steps if rows[part] != page.outputs[part]]
     problems = [f"The rows differ from the saved ones, first at step {step}" for step in differing[:1]]
     if problems := problems + [str(group.failure)] * bool(group.failure):
-        raise ConvoyError(". ".join(problems))
+        return ". ".join(problems), 1 if group.failure else ONLY_DIFFERS
     if group.step < named_step:
         raise ConvoyError(f"Step {named_step} was not reached: the saved inputs end at step {group.step}")
-    return f"No model failed in {group.step:,} steps, and no row differs from the saved ones"
+    return f"No model failed in {group.step:,} steps, and no row differs from the saved ones", 0
 
 
 def main() -> None:
     child_programs.join(child_programs.family_of(folder := Path.cwd()))
-    progress_fd, status = progress.create(folder / PROGRESS), 0
+    progress_fd = progress.create(folder / PROGRESS)
     os.environ[_LOGGING] = "1"
     isolate.dedicate_process()
     _native.grow_stack()
     try:
-        verdict = _replay(folder, progress_fd)
+        verdict, status = _replay(folder, progress_fd)
+    except Died as death:
+        end_with(death.exit_code)
     except (ConvoyError, OSError) as error:
         verdict, status = str(error), 1
     ctypes.CDLL(None).fflush(None)

@@ -53,7 +53,14 @@ def replay(config: HostConfig, reference: str, csv_folder: Path | None) -> bool:
             csv_folder.mkdir(parents=True, exist_ok=True)
         order = models, csv_folder and str(csv_folder.absolute()), entry.get("step", 0)
         checked_file.write(folder / replay_process.ORDER, order)
-        return _run(folder, entry["units"])
+        status = _run(folder, entry["units"])
+        if entry.get("in_runner") and status in (0, replay_process.ONLY_DIFFERS):
+            print("The units failed in runners, so they now run in those.", flush=True)
+            contained = [replace(each, is_contained=True) for each in models]
+            checked_file.write(folder / replay_process.ORDER, (contained, *order[1:]))
+            (folder / replay_process.PROGRESS).unlink()
+            status = _run(folder, entry["units"])
+        return not status
 
 
 def _model(config: HostConfig, name: str, sha256: str, folder: Path) -> Model:
@@ -83,7 +90,8 @@ def _fetch(question: AskInputs, folder: Path) -> SavedInputs:
             return first
 
 
-def _run(folder: Path, units: list[str]) -> bool:
+def _run(folder: Path, units: list[str]) -> int:
+    """Gives its exit status."""
     command = [sys.executable, "-P", "-m", replay_process.__name__]
     try:
         status = subprocess.run(command, cwd=folder, env=environment.for_models()).returncode
@@ -92,4 +100,4 @@ def _run(folder: Path, units: list[str]) -> bool:
     if (call := progress.read_file(folder / replay_process.PROGRESS)).unit_index >= 0:
         how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
         raise ConvoyError(f"{units[call.unit_index]} ended its process ({how}) at step {call.step}")
-    return not status
+    return status

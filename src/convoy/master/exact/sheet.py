@@ -7,7 +7,7 @@ from functools import lru_cache
 import numpy as np
 from msgspec import structs
 
-from convoy.master.runlog import RunLog, Unreadable
+from convoy.master.runlog import SavedLog, Unreadable
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Group, Plan, Source
 from convoy.scenario.model.schedule import Schedule
@@ -100,7 +100,7 @@ class Sheet:
         """Whether it lacks more than a slice of the history before its floor."""
         return self._outputs[0].end + self._slice_steps < self.floor_step
 
-    def prefill(self, log: RunLog) -> bool:
+    def prefill(self, log: SavedLog) -> bool:
         """Loads a slice of that, or says that one call of `load` may do the rest."""
         if not self.is_far_behind:
             return True
@@ -109,7 +109,7 @@ class Sheet:
         self.make_tables(last_step)
         return False
 
-    def load(self, log: RunLog, last_step: int) -> None:
+    def load(self, log: SavedLog, last_step: int) -> None:
         """Add saved rows, up to the end of the record that has `last_step`."""
         outputs, limit_bytes = self._outputs, 1
         cells = sum(rows.cells for rows in outputs)
@@ -162,7 +162,7 @@ class _Strip(Sheet):
 class Past:
     """Saved rows for one replay, read from the log as it comes to them."""
 
-    def __init__(self, plan: Plan, log: RunLog, group: int | None = None) -> None:
+    def __init__(self, plan: Plan, log: SavedLog, group: int | None = None) -> None:
         """With a `group`, its sheets serve that group alone, and take no more memory than that needs."""
         self._plan = plan
         self._log = log

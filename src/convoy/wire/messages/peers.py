@@ -120,6 +120,13 @@ class ReadJob(Part):
     has_rows: bool = False  # as in `requests.GetJob`
 
 
+class ReadExchange(Part):
+    """Of a run with rows. Answer: a record's data, which is empty if the run has no exchange; or None."""
+
+    run: str
+    place: int  # 0 for the EXCHANGE record, or else one more than an EXCHANGE_PART's mark
+
+
 class ReadInputs(Part):
     """Answer: SavedInputs, or None."""
 
@@ -302,6 +309,7 @@ Question = (
     | Propose
     | Survey
     | ReadJob
+    | ReadExchange
     | ReadInputs
     | ReadTable
     | ReadRows
