@@ -25,3 +25,11 @@ The test is now in `tests/scenario/read/tables/test_column_units.py`.
 That leaves two of 0.5.0's three examples refused, `Cycle time [ms],10` and `Light: day`. So the known issues list it as a limit.
 
 **Open again.** A refusal of a sound file is no fix, so `test_a_duration_needs_no_line` is expected to fail once more.
+
+**Narrowed.** A title that is only a duration confirms seconds, if the table then lasts that long, to within a tenth. Any other unit is ten times off, or more.
+The figure alone would not do: "Interval: 1 min" also fits a table of 60 minutes. So the title must say "duration" or "Dauer", and nothing more.
+
+That test had "30 min" above times of 0 to 2, a file whose refusal another test requires. `test_a_duration_that_fits_seconds_needs_no_line` replaces it.
+
+**What remains.** `Light: day` has the form of `Unit: day`, and `Cycle time [ms],10` that of `Time [ms],1`. Nothing in their tables tells them apart.
+`test_a_title_that_only_mentions_a_unit_of_time_needs_no_line` is expected to fail.

@@ -1,5 +1,7 @@
 """The errors that reach people. Each text says what was wrong, where, and what to do."""
 
+DAMAGED = "it may be cut short, damaged, encrypted or of another kind; save or copy it again"
+
 
 class ConvoyError(Exception):
     """Something that a person can act on, shown without a traceback."""

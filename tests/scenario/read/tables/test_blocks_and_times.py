@@ -349,9 +349,24 @@ def test_only_a_run_that_gets_something_from_such_a_row_is_refused(tmp_path, row
     assert "if it is a summary" in refusal(tmp_path, text) if is_reached else plans(tmp_path, text)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 370: a duration has the form of a unit")
-def test_a_duration_needs_no_line(tmp_path):
-    assert read(tmp_path, "Duration: 30 min\ntime,v" + ROWS) == ([0, 2], [1, 3])
+@pytest.mark.parametrize("title", ["Duration: 30 min", "# Total duration = 0.5 h", "Dauer,31 min"])
+def test_a_duration_that_fits_seconds_needs_no_line(tmp_path, title):  # bug 370
+    assert read(tmp_path, f"{title}\ntime,v\n0,1\n1800,3") == ([0, 1800], [1, 3])
+
+
+@pytest.mark.parametrize(
+    ("title", "end"),
+    [("Duration: 30 min", 30), ("Duration: 30 min", 18000), ("Duration: 30 min (time in ms)", 1800),
+     ("Interval: 1 min", 60), ("Step duration: 1 min", 60), ("Duration: 1 min per row", 60)],
+)  # fmt: skip
+def test_any_other_duration_leaves_the_unit_in_doubt(tmp_path, title, end):
+    with pytest.raises(Refused, match="may be its unit"):
+        read(tmp_path, f"{title}\ntime,v\n0,1\n{end},3")
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 370: a harmless title has the form of a unit")
+def test_a_title_that_only_mentions_a_unit_of_time_needs_no_line(tmp_path):
+    assert read(tmp_path, "Light: day\ntime,v" + ROWS) == ([0, 2], [1, 3])
 
 
 def test_a_plain_time_is_refused_above_a_text_that_may_be_its_unit(tmp_path):  # bug 800

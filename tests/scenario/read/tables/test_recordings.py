@@ -107,9 +107,6 @@ def test_a_whole_file_whose_logger_only_left_a_flag_set_is_read(tmp_path, fragme
     assert (b"##DL" in data) == (fragment_bytes == 100)
     for flags in 0x4, 0x10:
         assert list(read(unfinalised(path, data, flags)).values()) == list(range(50))
-    if b"##DL" in data:
-        with pytest.raises(Refused, match="nor counted its records"):
-            read(unfinalised(path, data, 0x11))
 
 
 @pytest.mark.parametrize("options", [{"oned_as": "column"}, {"do_compression": True}, {"format": "4"}])
@@ -159,8 +156,40 @@ def test_a_gap_that_is_no_named_code_is_not_fed(tmp_path):  # bug 802
                 read(path, named_gaps=(spelling,))
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 499")
-def test_lists_of_uncounted_records_are_read(tmp_path):
+def uncounted(folder, compression=0, fragment_bytes=100):
+    with MDF(version="4.10") as mdf:
+        mdf.configure(write_fragment_size=fragment_bytes)
+        mdf.append([channel(range(50))])
+        path = mdf.save(folder / "c", overwrite=True, compression=compression)
+    struct.pack_into("<Q", data := bytearray(path.read_bytes()), data.index(b"##CG") + 80, 0)
+    return path, data
+
+
+@pytest.mark.parametrize(("compression", "fragment_bytes"), [(0, 100), (1, 100), (2, 100), (1, 1 << 20)])
+def test_uncounted_records_are_all_read_or_refused(tmp_path, compression, fragment_bytes):  # bug 499
+    path, data = uncounted(tmp_path, compression, fragment_bytes)
+    flawed = [data[:end] for end in range(64, len(data) - 200, 40)]
+    if (at := data.find(b"##DL")) > 0:
+        links = range(at + 24, at + 24 + 8 * data[at + 16], 8)
+        struct.pack_into("<I", data, links.stop + 4, 1)  # the list's own count is behind
+        flawed += [data[:link] + bytes(8) + data[link + 8 :] for link in links[1:]]
+        flawed += [data[: links[0]] + struct.pack("<Q", at) + data[links[1] :]]
+    assert list(read(unfinalised(path, data, 0x15)).values()) == list(range(50))
+    for each in flawed:
+        with pytest.raises(Refused):
+            read(unfinalised(path, each, 0x15))
+
+
+def test_a_lists_last_block_needs_no_length(tmp_path):  # bug 499
+    path, data = uncounted(tmp_path)
+    struct.pack_into("<Q", data, data.rindex(b"##DT") + 8, 24)
+    assert list(read(unfinalised(path, data, 0x15)).values()) == list(range(50))
+    struct.pack_into("<Q", data, data.index(b"##DT") + 8, 24)
+    with pytest.raises(Refused, match="do not tell where all its records are"):
+        read(unfinalised(path, data, 0x15))
+
+
+def test_lists_of_uncounted_records_are_read(tmp_path):  # bug 499
     path = record(tmp_path, channel(range(50)), write_fragment_size=100)
     assert len(read(unfinalised(path, path.read_bytes(), 0x11))) == 50
 

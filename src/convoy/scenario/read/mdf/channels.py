@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from convoy.errors import Refused
+from convoy.errors import DAMAGED, Refused
 from convoy.scenario.model import limits, measures
 from convoy.scenario.model.definition import Series, at
 from convoy.scenario.quantities import connectors
@@ -15,7 +15,7 @@ from convoy.scenario.read.tables import codes as declared
 from convoy.scenario.read.tables import doubtful_times, samples, stated_units
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.scenario.read.tables.samples import Samples
-from convoy.text import printable, quoted, suggestion
+from convoy.text import quoted, suggestion
 
 _TIME_SYNC = 1  # an MDF 4 master channel may also count an angle, a distance or an index
 _ALL_INVALID = 1  # of an MDF 4 channel's flags
@@ -36,7 +36,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
         except OSError as error:
             raise Refused(f"cannot be read: {error.strerror or error}") from None
         except Exception as error:  # the library has no one kind of error for a damaged file
-            raise Refused(f"cannot be read as MDF: {printable(str(error))}") from None
+            raise Refused(f"cannot be read as MDF: {DAMAGED}") from error
         if strange := sorted(by_name(entry.units).keys() - known):
             raise Refused(f"units: has no channel {quoted(strange[0])}{suggestion(strange[0], known)}")
         ends_count = entry.max_gap is not None or any(map(samples.has_long_gap, channels.values()))

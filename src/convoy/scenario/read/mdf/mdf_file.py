@@ -3,31 +3,42 @@
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
 from asammdf import MDF
+from asammdf.blocks.mdf_v3 import MDF3
+from asammdf.blocks.mdf_v4 import MDF4
 
 from convoy.errors import Refused
+from convoy.scenario.read.mdf import mdf_lists
 
 # An unfinalised MDF 4 file's flags say what was not written.
 _FLAGS_AT = 60
 _RECORD_COUNTS, _LAST_LENGTH, _LAST_LIST = 0x1, 0x4, 0x10
-_HEADER_AT = 64
 _LINKS_AT = 24  # within a block
+
+
+def _close_quietly(mdf: Any) -> None:
+    """The library's own finaliser prints a traceback for a file that it could not open."""
+    with suppress(AttributeError):
+        mdf.close()
+
+
+MDF3.__del__ = MDF4.__del__ = _close_quietly
 
 
 @contextmanager
 def opened(path: Path) -> Iterator[Any]:
     with ExitStack() as stack:
         file: Any = stack.enter_context(path.open("rb"))
-        head = file.read(_HEADER_AT)
+        head = file.read(mdf_lists.HEADER_AT)
         if head.startswith(b"UnFinMF") and (flags := head[_FLAGS_AT]) & (_LAST_LENGTH | _LAST_LIST):
-            flags = _left_to_repair(file, flags)
             original, file = file, stack.enter_context(tempfile.TemporaryFile())  # the library writes to it
             original.seek(0)
             shutil.copyfileobj(original, file)
+            flags = _left_to_repair(file, flags)
             file.seek(_FLAGS_AT)
             file.write(bytes([flags]))
         file.seek(0)
@@ -38,14 +49,12 @@ def opened(path: Path) -> Iterator[Any]:
 def _left_to_repair(file: IO[bytes], flags: int) -> int:
     """The library finds the end of a plain block of records, but its repair of lists can loop for ever.
 
-    So lists are read as they are. `mdf_records` refuses them if they lack any of the counted records.
+    So lists of counted records are read as they are. `mdf_records` refuses them if they lack any.
     """
     if set(_kinds_of_data(file)) <= {b"##DT"}:
         return flags & ~_LAST_LIST
     if flags & _RECORD_COUNTS:
-        raise Refused(
-            "its logger has neither finalised it nor counted its records; have the logger's tool do so"
-        )
+        mdf_lists.finish(file, bool(flags & _LAST_LENGTH))
     return flags & ~(_LAST_LIST | _LAST_LENGTH)
 
 
@@ -56,7 +65,7 @@ def _kinds_of_data(file: IO[bytes]) -> Iterator[bytes]:
         file.seek(block + _LINKS_AT + 8 * number)
         return int.from_bytes(file.read(8), "little")
 
-    group, seen = _HEADER_AT, set()
+    group, seen = mdf_lists.HEADER_AT, set()
     while group := link(group, 0):
         if group in seen:
             raise Refused("its data groups form a ring; it is damaged")

@@ -13,11 +13,11 @@ from typing import IO, Any, NamedTuple
 
 from lxml import etree
 
-from convoy.errors import Refused
+from convoy.errors import DAMAGED, Refused
 from convoy.scenario.model import limits, measures, toml_file
 from convoy.scenario.model.definition import at
 from convoy.scenario.read.sheets import number_formats
-from convoy.text import printable, quoted
+from convoy.text import quoted
 
 SUFFIXES = (".xlsx", ".xlsm")
 _UNPACKED_BYTES = 512 << 20
@@ -165,8 +165,10 @@ class Workbook:
         try:
             with warnings.catch_warnings(action="ignore"):  # about styles and extensions that it drops
                 yield
+        except Refused as refusal:
+            raise Refused(f"{self._path}: {refusal}") from None
         except Exception as error:  # the library has no one kind of error for a damaged file
-            raise Refused(f"{self._path}: cannot be read as a workbook: {printable(str(error))}") from None
+            raise Refused(f"{self._path}: cannot be read as a workbook: {DAMAGED}") from error
 
 
 class _Merges:

@@ -9,13 +9,13 @@ from typing import Any
 import numpy as np
 import scipy.io
 
-from convoy.errors import Refused
+from convoy.errors import DAMAGED, Refused
 from convoy.scenario.model import limits, toml_file
 from convoy.scenario.model.definition import at
 from convoy.scenario.read.sheets.spreadsheet import Row, Sheet
 from convoy.scenario.read.tables import other_columns, time_columns
 from convoy.scenario.read.tables.entry import TableEntry, by_name
-from convoy.text import listed, printable, quoted
+from convoy.text import listed, quoted
 
 _HEADER_BYTES = 128
 
@@ -94,7 +94,7 @@ def _arrays(data: bytes) -> dict[str, Any]:
     except NotImplementedError:
         raise Refused("is a MAT-file of version 7.3; save it with -v7") from None
     except Exception as error:  # the library has no one kind of error for a damaged file
-        raise Refused(f"cannot be read as a MAT-file: {printable(str(error))}") from None
+        raise Refused(f"cannot be read as a MAT-file: {DAMAGED}") from error
 
 
 def _variables(data: bytes) -> Iterator[tuple[str, tuple[int, ...] | None]]:

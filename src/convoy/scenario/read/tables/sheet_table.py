@@ -107,7 +107,9 @@ def _times(whole: Sheet, block: Block, chosen: str | None, mark: Mark) -> tuple[
             )
         times_s.append(time_s)
     if not unit:
-        if named := time_columns.other_unit_named(whole, {place, *block.used}, place) or block.unread[place]:
+        span_s = times_s[-1] - times_s[0] if times_s else 0.0
+        named = time_columns.other_unit_named(whole, {place, *block.used}, place, span_s)
+        if named := named or block.unread[place]:
             raise Refused(f"column {quoted(heading)}: {named} may be its unit; {time_columns.ADVICE}")
         for other in sorted({*block.columns} - {place, *block.used}):
             if time_columns.runs_apart(sheet, other, block.units[other], mark, times_s):

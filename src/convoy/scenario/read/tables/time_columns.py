@@ -30,6 +30,10 @@ _UNIT_WORD = re.compile(
     rf"(?P<unit>[sh]|[nuµμ]s|(?i:ms|hr|{_UNITS}|(?:mill?i|mi[ck]ro)se[a-z]+|minut[oi]s?|heures|horas|ore)"
     r"|mm?:ss|(?i:time|zeit)[\w ]{0,20} in [\d.,/]{1,9} ?s)(?![^\W\d_])"
 )
+_DURATION = re.compile(
+    r"(?i)[# ]*(?:total |test |gesamt|mess)?(?:duration|dauer)[:=, ]+(\d{1,9}(?:[.,]\d{1,2})?) ?([^\W\d_]+)"
+    r"[., ]*"
+)
 _STAMP = re.compile(r"\d:\d\d|\d[-./]\w{1,3}[-./]\d\d")  # a time of day, or a date
 _TIME_OF_DAY = re.compile(r"(?<![\d:])\d\d?:\d\d:\d\d(?:[.,]\d+)?")
 _EPOCH_S = 1e9  # a count of seconds from here to five times as much is a date
@@ -65,15 +69,18 @@ def stated_unit(heading: str, stated: str | None, chosen: str | None) -> str | N
     return unit
 
 
-def other_unit_named(sheet: Sheet, used: Collection[int], time: int | None = None) -> str | None:
+def other_unit_named(
+    sheet: Sheet, used: Collection[int], time: int | None = None, span_s: float = 0.0
+) -> str | None:
     """Where a text of the sheet names a unit of time other than the second, in words.
 
     The `used` columns speak of themselves, and so does the heading of any other column of numbers.
+    `span_s` is how long the table lasts if it is in seconds. A title that gives that duration confirms them.
     """
     width = range(len(sheet.header.cells))
     own = {*used, *(p for p in width if any(numerals.starts_number(row.cells[p]) for row in sheet.rows))}
     texts = itertools.chain(
-        ((row.line, " , ".join(row.cells)) for row in sheet.above),
+        ((row.line, _without_duration(" , ".join(row.cells), span_s)) for row in sheet.above),
         ((sheet.header.line, sheet.header.cells[p]) for p in width if p not in own or p == time),
         (
             (line, " , ".join(_remarks(cells, used)))
@@ -87,6 +94,13 @@ def other_unit_named(sheet: Sheet, used: Collection[int], time: int | None = Non
             if not measures.same(measures.of_time(word) or word, "s"):
                 return f"{quoted(word)} in {f'line {place}' if isinstance(place, int) else place}"
     return None
+
+
+def _without_duration(title: str, span_s: float) -> str:
+    if not ((found := _DURATION.fullmatch(title)) and (unit := measures.of_time(found[2])) and span_s):
+        return title
+    stated_s = float(found[1].replace(",", ".")) * measures.COMMON[unit].factor
+    return "" if abs(stated_s - span_s) <= span_s / 10 else title
 
 
 def _may_concern(note: str, places: Collection[int]) -> bool:
