@@ -16,4 +16,4 @@ Brokers pass it to all who dial, who check its key and signature and add it to t
 
 **Cost.** About 600 bytes in each welcome of such a cluster.
 
-**Test.** `test_with_the_first_intermediate_every_ca_pem_gets_a_root_that_allows_it` in `tests/wire/trust/test_renewal.py`. A real Prometheus was tried on an upgraded fleet, and is not in the suite.
+**Test.** `test_with_the_first_intermediate_every_ca_pem_gets_a_root_that_allows_it` in `tests/wire/trust/test_renewal.py`. `tests/releases/test_upgrade_steps_fleet.py` has a real Prometheus and curl, on a fleet that 0.5.0 founded.
