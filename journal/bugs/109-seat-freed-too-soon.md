@@ -30,6 +30,9 @@ and a model of 1 ms a step. One run each, on a busy machine:
 
 It was taken out. The replay grows with the run, and would hit every licensed model at once, also when the brokers are what is out.
 
+A second try ended only copies that could be replayed within a second, once no broker was in reach. In the simulated world, that passed this bug's test.
+But `test_seats_stay_taken_while_their_supplier_is_cut_off_and_its_hosts_return_one_by_one` then saw a unit rebuilt though nothing was lost, and costly models would still exceed the limit. It was taken out too.
+
 No rule can serve both rows. A host hears the same silence in each, and must end its instances in the first and keep them in the second. Brokers hear the same silence from a host that is cut
 off and from a dead one, and must keep the seats of the first and give away those of the second. A paused host can end nothing. The extra instances take no steps beyond the inputs that they have.
 
