@@ -11,7 +11,16 @@ from setuptools.command.build_ext import build_ext
 CLIENT_ONLY = platform.system() != "Linux" or bool(os.environ.get("CONVOY_CLIENT_ONLY"))
 SOURCE = Path("src/convoy")
 RUNNER = SOURCE / "fmi/runner"
-NOT_IN_RUNNER = {"module.c", "line.c", "platform.c", "logs.c", "addresses.c", "neighbours.c"}
+NOT_IN_RUNNER = {
+    "module.c",
+    "line.c",
+    "platform.c",
+    "logs.c",
+    "addresses.c",
+    "neighbours.c",
+    "full_disks.c",
+    "pauses.c",
+}
 NOT_UNDER_WINE = {
     "blank_heap.c",
     "brought.c",

@@ -14,7 +14,7 @@ A seccomp filter sees a call's arguments, and never its result. Only the last tw
 | Trap calls, and make them in a SIGSYS handler | A thread that blocks signals dies of it, as in `posix_spawn`. The filter outlives `execve`, and the handler does not. |
 | `ptrace` | It sees everything. But a scout's rewinding lives on signals, each of which would stop it, and licence managers and Wine want `ptrace` for themselves. Tried for programs, and [taken out](bugs/2141-calls-without-libc-are-not-watched.md), as it changes what they see. |
 | Patch each `syscall` instruction of libc | It depends on how one libc was compiled, and the call's number is gone by then. |
-| Look at the free space before rows leave | It misses a disk that fills and empties between two looks, quotas, and every other error. Kept as a second line for open models. |
+| Look at the free space before rows leave | It misses a disk that fills and empties between two looks, quotas, and every other error. Kept as a second line for open models, with [a thread that keeps looking](bugs/2141-calls-without-libc-are-not-watched.md#looking-at-the-disk-from-outside). |
 | **Replace libc's functions** | Taken. It misses programs, Wine, and calls that pass libc by (bug 2141). |
 
 `native/libc_calls.c` writes a jump at the start of each function, as stdio and malloc call them directly.
@@ -35,7 +35,7 @@ Probes are watched as well, and are tried again.
 | An error in reading or writing a device, `/proc` or `/sys` | An answer: `/dev/full` and terminals give these on any host. |
 | `EROFS` | The host's in a runner, or on an open file. A confined instance gets it for the host's files, so there the second line looks at the disk. |
 | `EINTR` | The call is made again, with the time that is left. signal(7) lists the calls that a mere pause interrupts. An open model gets it if one of its handlers has run (bug 2453). |
-| A short transfer on a blocking pipe or stream socket | An answer, though a pause can cause it. Moving the rest gave wrong rows (bug 2809). |
+| A short transfer on a blocking pipe or stream socket | The host's, if the process was paused and the model leaves the rest unmoved. Moving the rest gave wrong rows (bug 2809). |
 | SIGBUS, with the disk full | The host's: a mapped file found no room. |
 
 ## Cost

@@ -1,13 +1,15 @@
-# 2141: A host's trouble can reach a model's programs, a Windows model, or a call that passes libc by (open)
+# 2141: A host's trouble can reach a model's programs, a Windows model, or a call that passes libc by (open in part)
 
 **How it shows.** An open model writes a file by its own `syscall` instruction, while the disk is full for a moment. It goes on with a wrong value. Found while fixing 2011.
 
 **Cause.** [The watch](../hosts-trouble.md) lies in libc's functions, on x86-64. Go, static and 32-bit programs and the dynamic loader have calls of their own. Nor is a refused thread or process seen, as under a limit on their number.
 Since [2450](2450-the-preload-broke-programs.md), no program that a model starts is watched, with libc or without, and nor is Wine. They fare as in 7361b0ec, but for the look at the disk below.
 
-**What holds meanwhile.** An open model's rows do not leave while its disk is full. Otherwise the second computation differs, unless it meets the same trouble in the same step.
+**Fixed.** A full disk that is [seen from outside](#looking-at-the-disk-from-outside) ends the copy before its rows leave. That is certain if the disk is still full then, or if the model frees it through libc.
 
-**Tests.** Those marked `MISSED` in `test_trouble_fleet.py` are expected to fail. Any further attempt must pass `test_a_program_does_as_it_would_elsewhere`.
+**Open.** A spell of some milliseconds that another process ends, a request for more than is free, quotas, other errors, and pauses. The second computation then differs, unless it meets the same trouble in the same step.
+
+**Tests.** `test_full_disks.py`, and `test_trouble_fleet.py`, where those marked `MISSED` are expected to fail. The Windows model's passed when tried, but is a race. Any further attempt must pass `test_a_program_does_as_it_would_elsewhere`.
 
 ## A tracer, which we took out again
 
@@ -45,8 +47,28 @@ This cannot change what a program sees. A worker already looks after each block,
 | 10 ms | 40 | 1.4 % |
 | 100 ms | 6 | 0.1 % |
 
-So it would narrow the bug, and is what is left to build. It cannot close it: it misses a shorter spell, a request for more than is free, quotas, and every error but a full disk.
+So each instance that has a process of its own now has such a thread, in workers, probes and the reference. It looks at its own folder, its shared paths and what is mounted in them, 16 in all.
+It waits for as long as a writer of 4 GB/s would need to fill the fullest, from 1 to 100 ms. The instance also looks before each answer, and before its model deletes, renames or truncates a file through libc.
+That last look is for the worst case: a model whose program fills the disk, and which then tidies up, does so in both computations.
+
+A full disk counts only if something under that path has changed since the model was loaded. Otherwise a model that reads tables from a disk that stays full would stall for good.
+Only 1,000 entries are looked at. A larger tree counts if its disk has filled since the instance began. The older rule for the host's `data`, which needs 1 MiB free at each answer, stands.
+
+Measured on a fleet with 3 crowded cores, and 3 MiB free in `data`:
+
+| Trial | Before | Now |
+| --- | --- | --- |
+| Another process fills the disk for 1 ms, while a shell writes in each step: copies ended | 0 of 8 | 6 of 8 |
+| The same, for 6 ms | 1 of 8 | 5 of 8 |
+| A model that never writes, under 50 spells of 5 ms | One rebuild, right rows | The same |
+
+All those runs finished, before too, so the first two rows show only what is seen. Our guess from the prototype, that a look each millisecond sees every such spell, was wrong on crowded cores.
+
+**Cost.** A thread for each such instance, and a `statfs` of each path for each look, which on NFS is a round trip. A shared path that hangs now holds up the answers of a model that does not use it.
+A model that only reads a full shared folder stalls while others keep changing that folder. A failed attempt to create the first file changes nothing, and is missed.
 
 ## Pauses
 
 A pause of the host also reaches what is not watched: a program's `epoll_wait` gives `EINTR`. `test_a_paused_wait_of_a_program_goes_on` is expected to fail.
+[2809](2809-a-pause-cut-a-transfer-short.md) counts pauses, so any paused copy that has a program could be ended. We did not build that: nothing shows whether the program coped, as nearly all do.
+Each pause would cost every Windows model a replay from step 0, and a host that is throttled by pauses would never finish one.

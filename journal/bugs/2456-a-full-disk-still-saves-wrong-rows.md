@@ -6,6 +6,7 @@
 
 **Fixed.** Only descriptors 1 and 2 can be the log. A model that puts a file of its own there, with just those flags, would still be misled. The log's inode would be exact, but a restored runner would have to learn it anew.
 
-**Open.** The program's case, which is now a part of [2141](2141-calls-without-libc-are-not-watched.md).
+**The program's case** is a part of [2141](2141-calls-without-libc-are-not-watched.md). The copy now ends if its disk is seen full. A spell of some milliseconds can still be missed.
+The tester's script is no evidence for that fix, as it passed just before it, with one rebuild.
 
-**Tests.** `test_a_full_disk_ends_the_instance`, and `test_nor_does_one_that_a_program_meets_in_a_mapping`, which is expected to fail. It passed under the tracer that 2141 describes.
+**Tests.** `test_a_full_disk_ends_the_instance` and `test_nor_does_one_that_a_program_meets_in_a_mapping`.

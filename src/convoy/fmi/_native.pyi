@@ -53,6 +53,16 @@ def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -
 def watch_trouble() -> None:
     """See sandbox/trouble.py. Raises OSError."""
 
+def watch_pauses() -> None:
+    """Starts a thread that counts this process's pauses, for `watch_trouble`. Raises OSError."""
+
+def watch_disks(paths: bytes, /) -> None:
+    """Starts a thread that looks at the disks of the first 16. Each ends with a NUL. Raises OSError."""
+
+def take_full_disks() -> int:
+    """A bit for each of those that is full, or was seen so since this was last asked."""
+
+def is_disk_full(path: bytes, /) -> bool: ...
 def watch_addresses() -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
 

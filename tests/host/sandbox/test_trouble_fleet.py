@@ -9,11 +9,12 @@ import sys
 
 import pytest
 from support import windows
-from support.disks import small_disk
+from support.disks import filled, small_disk
 from support.lab import GAIN, Y
 
 TOP = """
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <sys/epoll.h>
@@ -108,7 +109,6 @@ def test_nor_does_a_disk_that_is_full_for_a_program_without_libc(lab, filler):
 
 
 @pytest.mark.own_mounts
-@MISSED
 @pytest.mark.parametrize("step", UNWATCHED.values(), ids=list(UNWATCHED))
 def test_nor_does_one_that_is_full_only_during_a_program_or_a_call_without_libc(lab, filler, step):
     (disk := lab.folder / "disk").mkdir()
@@ -128,7 +128,6 @@ def program(lab, code, flags=()):
 
 
 @pytest.mark.own_mounts
-@MISSED
 def test_nor_does_one_that_a_program_meets_in_a_mapping(lab, filler):  # bug 2456
     (disk := lab.folder / "disk").mkdir()
     code = f"""int main() {{ int fd = open("{disk}/x", 0102, 0600); ftruncate(fd, 1);
@@ -141,7 +140,7 @@ def test_nor_does_one_that_a_program_meets_in_a_mapping(lab, filler):  # bug 245
 
 @pytest.mark.own_mounts
 @windows.needs_wine
-@MISSED
+@pytest.mark.xfail(strict=False, reason="bug 2141: a disk can fill and empty between two looks")
 def test_nor_does_a_windows_model_learn_of_it(lab):
     (disk := lab.folder / "disk").mkdir()
     step = f"""remove("Z:{small_disk(disk)}/x"); FILE *f = fopen("Z:{disk}/x", "wb");
@@ -151,6 +150,32 @@ def test_nor_does_a_windows_model_learn_of_it(lab):
     lab.shares_folder = True
     lab.up(more="wine = true\ndefaults.seats = 1")
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+@MISSED
+def test_nor_does_a_program_learn_of_a_limit_that_no_free_space_shows(lab, filler):
+    step = 'limit(RLIMIT_FSIZE); R[2] += !system("echo 12 > x"); setrlimit(RLIMIT_FSIZE, &before);'
+    build(lab, filler, "m", step, ".")
+    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+
+
+@pytest.mark.own_mounts
+def test_the_reference_names_a_disk_that_was_full_for_a_program(lab, filler):
+    (disk := lab.folder / "disk").mkdir()
+    build(lab, filler, "m", UNWATCHED["program"], small_disk(disk))
+    lab.write("trigger", "")
+    scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
+    done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
+    assert done.returncode and "this machine failed a call of a model: No space" in done.stderr
+
+
+@pytest.mark.own_mounts
+def test_a_program_may_read_a_shared_disk_that_stays_full(lab, filler):
+    (disk := lab.folder / "disk").mkdir()
+    (small_disk(disk) / "x").write_text("1")
+    build(lab, filler, "m", 'R[2] += !system("cp DISK/x own");', disk)
+    with filled(disk):
+        assert rows_with_trouble(lab, "m")[0] == list(range(10))
 
 
 # An unrelated child ends once the program sleeps in its call. The last bytes come only after that.
@@ -244,17 +269,20 @@ def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
 TRANSFERS = """
 static char big[1 << 20];
 static struct iovec parts[] = {{big, 6}, {big + 6, 0}, {big + 6, sizeof big - 7}, {big + sizeof big - 1, 1}};
-static int s[2];
+static int s[2], pauses;
 /* The other end pauses this process once it sleeps in its call, and only then moves the rest. */
 static void other_end(int sends) {
     int me = getpid(), state = open("/proc/thread-self/stat", 0); char text[99] = {0};
     if (sends) write(s[0], big, 4);
     if (fork()) return;
     close(s[1]);
-    do pread(state, text, 98, 0); while (!strstr(text, ") S"));
-    kill(me, SIGSTOP);
-    do pread(state, text, 98, 0); while (!strstr(text, ") T"));
-    kill(me, SIGCONT);
+    if (pauses) {
+        if (!sends) poll(&(struct pollfd){s[0], POLLIN}, 1, -1);
+        do pread(state, text, 98, 0); while (!strstr(text, ") S"));
+        kill(me, SIGSTOP);
+        do pread(state, text, 98, 0); while (!strstr(text, ") T"));
+        kill(me, SIGCONT);
+    }
     if (sends) write(s[0], big, sizeof big - 4); else while (read(s[0], big, sizeof big) > 0);
     _exit(0);
 }
@@ -275,16 +303,48 @@ def all_hold(lab, cases):
     assert rows["a.y"] == [0] + [1] * len(cases)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2809: a paused transfer gives the count so far")
-def test_a_pause_cuts_no_transfer_short(lab):
+CUT = {
+    "recv": "WHOLE(PAIR, 1, RECEIVE)",
+    "timeout": "WHOLE((TIMEOUT(999, 0)), 1, RECEIVE)",
+    "recvmsg": "WHOLE(PAIR, 1, recvmsg(s[1], PARTS, MSG_WAITALL))",
+    "send": "WHOLE(PAIR, 0, send(s[1], big, sizeof big, 0))",
+    "sendmsg": "WHOLE(PAIR, 0, sendmsg(s[1], PARTS, 0))",
+    "write": "WHOLE(pipe(s), 0, write(s[1], big, sizeof big))",
+    "writev": "WHOLE(pipe(s), 0, writev(s[1], parts, 4))",
+}
+
+
+def test_a_pause_cuts_no_transfer_short(lab):  # bug 2809
+    for name, case in CUT.items():
+        step = f'if (R[3] > 1) pauses = t == 5 && !unlink("{lab.folder}/trigger"), R[2] += {case};'
+        lab.fmu(name, [Y, GAIN], top=TOP + TRANSFERS, step=step)
+    for name in CUT:
+        assert rows_with_trouble(lab, name) == (list(range(10)), True), name
+
+
+def test_pauses_in_every_copy_stall_no_model_that_lost_nothing_by_them(lab):
+    def loops(opens, sends, call):
+        return f"""{{ long n = 0, calls = 0; pauses = 1, {opens}, other_end({sends});
+            while (n < sizeof big) n += {call}, calls++;
+            gave(calls, 2); }}"""
+
+    def then_paused(case):
+        return f"""{{ int holds = ({case}), me = getpid(), state = open("/proc/thread-self/stat", 0);
+            char text[99] = {{0}};
+            if (!fork()) {{
+                do pread(state, text, 98, 0); while (!strstr(text, ") T"));
+                _exit(kill(me, SIGCONT));
+            }}
+            raise(SIGSTOP), wait(0L), close(state), holds; }}"""
+
     cases = [
-        "WHOLE(PAIR, 1, RECEIVE)",
-        "WHOLE((TIMEOUT(999, 0)), 1, RECEIVE)",
-        "WHOLE(PAIR, 1, recvmsg(s[1], PARTS, MSG_WAITALL))",
-        "WHOLE(PAIR, 0, send(s[1], big, sizeof big, 0))",
-        "WHOLE(PAIR, 0, sendmsg(s[1], PARTS, 0))",
-        "WHOLE(pipe(s), 0, write(s[1], big, sizeof big))",
-        "WHOLE(pipe(s), 0, writev(s[1], parts, 4))",
+        loops("PAIR", 1, "recv(s[1], big + n, sizeof big - n, MSG_WAITALL)"),
+        loops("pipe(s)", 0, "write(s[1], big + n, sizeof big - n)"),
+        loops("PAIR", 0, "writev(s[1], (struct iovec[]){{big, 0}, {big + n, sizeof big - n}}, 2)"),
+        then_paused("PAIR, write(s[0], big, 4), shutdown(s[0], SHUT_WR), gave(RECEIVE, 4)"),
+        then_paused("PAIR, write(s[0], big, 4), gave(recv(s[1], big, 8, 0), 4)"),
+        then_paused("socketpair(AF_UNIX, SOCK_DGRAM, 0, s), write(s[0], big, 4), gave(RECEIVE, 4)"),
+        then_paused("pipe2(s, O_NONBLOCK), gave(write(s[1], big, sizeof big) < sizeof big, 1)"),
     ]
     all_hold(lab, cases)
 

@@ -6,8 +6,6 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <pthread.h>
-#include <signal.h>
 #include <stdatomic.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -17,6 +15,8 @@
 #include <sys/uio.h>
 #include <sys/un.h>
 
+#include "lookouts.h"
+
 #if defined(__x86_64__)
 #define ARCHITECTURE AUDIT_ARCH_X86_64
 enum { SOCKET_OF_32_BITS = 359 };
@@ -24,7 +24,7 @@ enum { SOCKET_OF_32_BITS = 359 };
 #define ARCHITECTURE AUDIT_ARCH_AARCH64
 enum { SOCKET_OF_32_BITS = 281 };
 #endif
-enum { SOCKETCALL = 102, MOST_NOTES = 2048, STACK_BYTES = 1 << 18, SWITCH_AT_ONCE = 1 };
+enum { SOCKETCALL = 102, MOST_NOTES = 2048, SWITCH_AT_ONCE = 1 };
 
 typedef struct {
     char use; /* 'c' it calls the address, 's' it serves, '?' unknown */
@@ -122,14 +122,7 @@ PyObject *watch_addresses(PyObject *module, PyObject *unused) {
         (listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program)) < 0)
         return PyErr_SetFromErrno(PyExc_OSError);
     ioctl(listener, SECCOMP_IOW(4, __u64), SWITCH_AT_ONCE); /* from Linux 6.6 */
-    pthread_t thread;
-    pthread_attr_t small;
-    sigset_t all, before;
-    sigfillset(&all), pthread_sigmask(SIG_SETMASK, &all, &before); /* signals are for the model's threads */
-    pthread_attr_init(&small), pthread_attr_setstacksize(&small, STACK_BYTES);
-    int error = pthread_create(&thread, &small, watch, NULL);
-    pthread_sigmask(SIG_SETMASK, &before, NULL);
-    if (error) return errno = error, PyErr_SetFromErrno(PyExc_OSError);
+    if (!start_own_thread(watch)) return PyErr_SetFromErrno(PyExc_OSError);
     Py_RETURN_NONE;
 }
 

@@ -1,5 +1,6 @@
 /* The Python module, and its type Resident: a loop in this process. See _native.pyi. */
 #include "line.h"
+#include "lookouts.h"
 #include "own_names.h"
 #include "trouble.h"
 
@@ -35,6 +36,7 @@ static PyObject *ask(Resident *self, PyObject *args) {
     PyThreadState *thread = takes_long ? PyEval_SaveThread() : NULL;
     *(volatile char *)alloca(16 * shift + 1) = 0;
     trouble_excuse(false), obey(&call), trouble_excuse(true);
+    trouble_judge_transfers();
     if (thread) PyEval_RestoreThread(thread);
     self->busy = false;
     PyObject *reply = call.reply_bytes ? PyBytes_FromStringAndSize(call.reply, call.reply_bytes) : PyErr_NoMemory();
@@ -112,7 +114,29 @@ static PyObject *watch_trouble(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *watch_pauses(PyObject *module, PyObject *unused) {
+    if (!pauses_watch()) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+static PyObject *watch_disks(PyObject *module, PyObject *arguments) {
+    const char *paths;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(arguments, "y#", &paths, &size)) return NULL;
+    if (!disks_watch(paths, size)) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+static PyObject *take_full_disks(PyObject *module, PyObject *unused) { return PyLong_FromUnsignedLong(disks_take_full()); }
+
+static PyObject *is_disk_full(PyObject *module, PyObject *arguments) {
+    const char *path;
+    return PyArg_ParseTuple(arguments, "y", &path) ? PyBool_FromLong(disk_is_full(path)) : NULL;
+}
+
 static PyMethodDef FUNCTIONS[] = {
+    METHOD("watch_pauses", watch_pauses, METH_NOARGS), METHOD("watch_disks", watch_disks, METH_VARARGS),
+    METHOD("take_full_disks", take_full_disks, METH_NOARGS), METHOD("is_disk_full", is_disk_full, METH_VARARGS),
     METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("grow_stack", grow_stack, METH_NOARGS),

@@ -22,6 +22,7 @@
 #include <sys/sysinfo.h>
 #include <sys/uio.h>
 
+#include "lookouts.h"
 #include "own_call.h"
 
 static bool is_watching, first_is_excused;
@@ -33,7 +34,7 @@ void trouble_excuse(bool is_excused) { first_is_excused = is_excused; }
 
 #ifdef __x86_64__
 
-/* These three are in trouble.py too. Each error has a signal, by which the instance ends. */
+/* These three are in trouble.py too. Each error has a signal, by which the instance ends. The next is for a pause. */
 static const int ERRORS[] = {ENOSPC, EDQUOT, EIO, EROFS, ESTALE, EUCLEAN, EFBIG, EMFILE, ENFILE, ENOMEM};
 enum { FIRST_SIGNAL = 48, LOG_FLAGS = O_WRONLY | O_APPEND | O_NOATIME };
 enum { MOST_BYTES_AT_ONCE = 0x7ffff000, SIGNAL_SET_BYTES = 8 }; /* see write(2) */
@@ -175,13 +176,29 @@ static long call_to_its_end(long number, long argument[]) {
     }
 }
 
+#ifdef RUNNER /* its model has no programs, pipes or sockets */
+#define call_with_lookouts call_to_its_end
+#else
+static long call_with_lookouts(long number, long argument[]) {
+    disks_look_before(number, argument);
+    unsigned pauses = pauses_before(number, argument);
+    long result = call_to_its_end(number, argument);
+    pauses_after(number, argument, result, pauses);
+    return result;
+}
+
+void trouble_judge_transfers(void) {
+    if (pauses_cut_a_transfer()) end_instance(FIRST_SIGNAL + sizeof ERRORS / sizeof *ERRORS);
+}
+#endif
+
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
         return result;
     }
-    long argument[] = {a, b, c, d, e, f}, result = call_to_its_end(number, argument);
+    long argument[] = {a, b, c, d, e, f}, result = call_with_lookouts(number, argument);
     switch (number) {
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2:
         result = finish_write(result, number, argument);
@@ -201,4 +218,6 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     return result;
 }
 
+#else
+void trouble_judge_transfers(void) {}
 #endif

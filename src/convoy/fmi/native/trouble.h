@@ -12,6 +12,7 @@ bool trouble_watch(pid_t instance);
 /* trouble.c */
 void trouble_begin(pid_t instance);
 void trouble_excuse(bool is_excused); /* the thread that began the watch, while it runs no model */
+void trouble_judge_transfers(void);   /* before an answer leaves: ends the instance if a pause has cut one short */
 long trouble_call(long number, long a, long b, long c, long d, long e, long f); /* gives an error as the kernel does */
 
 /* Only a handler that has run may interrupt a call. The kernel gets `trouble_handle` in place of each of these. */

@@ -24,7 +24,7 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError
-from convoy.fmi.run.unit_process import end_with
+from convoy.fmi.run.unit_process import end_if_disk_was_full, end_with
 from convoy.fmi.runner.channel import Died
 from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network, trouble
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
@@ -98,7 +98,7 @@ def main() -> None:
         work_dir = folder if task.model.is_contained else _confine(folder, task.model)
         isolate.dedicate_process()
         if not task.model.is_contained:
-            trouble.watch()
+            trouble.watch_instance(folder, task.model)
         _Life(task, folder, work_dir, outcome, progress_fd).run(task.one or _awaited_pass(folder, parent))
     except ConvoyError as error:
         if isinstance(error, Died) and trouble.error_of(error.exit_code):
@@ -109,6 +109,7 @@ def main() -> None:
         if not task.model.is_contained:
             raise
         outcome.problem = f"this host has no runners: {error}"
+    end_if_disk_was_full()
     _, outcome.missed_server = network.missed_server() or (0, None)
     child_programs.end(family)  # its parent would too, but may be gone
     for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path

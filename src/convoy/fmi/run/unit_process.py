@@ -5,6 +5,7 @@ whoever watches it sees what they would if the unit had been here.
 """
 
 import ctypes
+import errno
 import os
 import pickle
 import resource
@@ -24,7 +25,7 @@ from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError, Rows
 from convoy.fmi.runner.channel import Died
-from convoy.fmi.sandbox import confinement, isolate, network, trouble
+from convoy.fmi.sandbox import confinement, full_disks, isolate, network, trouble
 from convoy.scenario.model.plan import GroupSpec
 from convoy.scenario.semantics.initialisation import Care, Gaps
 
@@ -249,6 +250,13 @@ def end_with(exit_code: int) -> NoReturn:
     os._exit(exit_code)
 
 
+def end_if_disk_was_full() -> None:
+    try:
+        full_disks.check()
+    except OSError:
+        end_with(trouble.exit_code_of(errno.ENOSPC))
+
+
 def _become_child(channel: socket.socket, parent: int, folder: Path, model: Model) -> NoReturn:
     try:
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -280,7 +288,7 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
                 with progress.noting_full_disk(fds[0]):
                     work_dir = confinement.confine(folder, model)
                 isolate.dedicate_process()
-                trouble.watch()
+                trouble.watch_instance(folder, model)
                 spec, care, index = arguments
                 group = Group(spec, [model], work_dir, fds[0], care, index)
                 result = group.pid
@@ -294,6 +302,8 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
             result = error
         if not group or group.failure or method == "close":
             _LIBC.fflush(None)  # what the model has printed
+        if method != "close":
+            end_if_disk_was_full()
         progress.sign(fds[0], os.getppid())
         state = (group.failure, group.has_ended, group.warned) if group else (None, False, {})
         channel.sendall(_frame((result, *state)))

@@ -10,6 +10,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from convoy.fmi import _native
+from convoy.fmi.package.model import Model
+from convoy.fmi.sandbox import full_disks
 
 # These three are in trouble.c too.
 ERRORS = (
@@ -19,12 +21,20 @@ ERRORS = (
 _FIRST_SIGNAL = 48
 LOG_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_NOATIME  # the last has no effect, and marks the file
 
-_LEAST_FREE_BYTES = 1 << 20  # on a full disk, small files still come and go
+ENDINGS = *ERRORS, errno.EINTR  # the last is for a transfer that a pause has cut short
 
 
 def watch() -> None:
     """Over the models that this process will load, but not the programs that they start. Raises OSError."""
     _native.watch_trouble()
+
+
+def watch_instance(folder: Path, model: Model) -> None:
+    """Likewise, and over disks and pauses if the model could meet them. Call `full_disks.check` then."""
+    watch()
+    if model.own_process:
+        _native.watch_pauses()
+        full_disks.watch(folder, model.access.shared_paths)
 
 
 def memory_kills() -> int | None:
@@ -48,12 +58,12 @@ def obstacle() -> str | None:
 
 
 def exit_code_of(error_number: int) -> int:
-    """That of a process which one of ERRORS has ended."""
-    return -(_FIRST_SIGNAL + ERRORS.index(error_number))
+    """That of a process which one of ENDINGS has ended."""
+    return -(_FIRST_SIGNAL + ENDINGS.index(error_number))
 
 
 def error_of(exit_code: int | None) -> int | None:
-    return next((each for each in ERRORS if exit_code_of(each) == exit_code), None)
+    return next((each for each in ENDINGS if exit_code_of(each) == exit_code), None)
 
 
 def raise_if_ended_by(exit_code: int) -> None:
@@ -61,10 +71,8 @@ def raise_if_ended_by(exit_code: int) -> None:
         raise OSError(code, os.strerror(code))
 
 
-def require_room(file: int | Path) -> None:
+def require_room(path: Path) -> None:
     """Raises OSError if its disk takes no more just now. This is for writes that do not pass through libc."""
-    disk = os.statvfs(file)
-    free_bytes = (disk.f_bavail if os.geteuid() else disk.f_bfree) * disk.f_frsize
-    is_full = (disk.f_blocks and free_bytes < _LEAST_FREE_BYTES) or (disk.f_files and not disk.f_ffree)
-    if code := errno.ENOSPC if is_full else errno.EROFS if disk.f_flag & os.ST_RDONLY else 0:
+    is_read_only = os.statvfs(path).f_flag & os.ST_RDONLY
+    if code := errno.ENOSPC if _native.is_disk_full(bytes(path)) else errno.EROFS if is_read_only else 0:
         raise OSError(code, os.strerror(code))

@@ -25,7 +25,7 @@ from convoy.fmi.run.split_group import SplitGroup
 from convoy.fmi.run.unit_process import UnitProcesses
 from convoy.fmi.runner.channel import Died
 from convoy.fmi.runner.guard import Uncontained
-from convoy.fmi.sandbox import confinement, host_libraries, trouble
+from convoy.fmi.sandbox import confinement, full_disks, host_libraries, trouble
 from convoy.host._native import relay
 from convoy.host.base.worker_messages import (
     OUTPUT,
@@ -33,6 +33,7 @@ from convoy.host.base.worker_messages import (
     Broke,
     Create,
     FromWorker,
+    Initialised,
     Opened,
     Reader,
     ToWorker,
@@ -150,7 +151,7 @@ def _group(message: Create, folder: Path, progress_fd: int, processes: UnitProce
         if models[0].is_contained:
             return processes.contained(message.spec, models, folder, progress_fd, care)
         work_dir = confinement.confine(folder, models[0], [folder.parent.with_name(TRANSIT)])
-    trouble.watch()
+    trouble.watch_instance(folder, models[0])
     processes.watch_calls(message.spec.units[0].name, models[0], os.getpid())
     group = Group(message.spec, models, work_dir, progress_fd, care)
     processes.under_wine += {group.pid} - {os.getpid()}
@@ -173,7 +174,8 @@ def _serve(
         may_write_unseen = any(model.own_process and not model.is_contained for model in message.models)
 
         def answer(reply: FromWorker) -> None:
-            if may_write_unseen and isinstance(reply, Outputs | Reading | Broke):
+            if may_write_unseen and isinstance(reply, Initialised | Outputs | Reading | Broke):
+                full_disks.check()
                 trouble.require_room(folder)
             outbox.extend(frame(reply))
 
