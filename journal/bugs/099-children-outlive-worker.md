@@ -13,6 +13,6 @@ adopted, and a variable of the environment does not survive `env -i`.
 
 **Cost.** One look at every process each time that some workers have ended: 3 ms for 700. A daemon that a model starts no longer serves later instances.
 
-**What remains.** A program that changes its user or resets its limits escapes. It may keep a licence, or [a port](../fixed-ports.md).
+**Since then.** A program that changed its user or reset its limits escaped, until [2424](2424-a-program-that-resets-its-limits-lives-on.md).
 
 **Test.** `tests/host/sandbox/test_child_programs.py`.

@@ -20,7 +20,6 @@ for number in range(251):
         os._exit(0)
     assert not os.wait()[1]
 """
-CAPPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2221: a hard limit leaves no room")
 
 
 @pytest.mark.parametrize("layout", [[], ["setarch", "-L"]], ids=["downwards", "upwards"])
@@ -35,7 +34,7 @@ def test_each_worker_has_other_addresses_and_keeps_its_address_space(layout):  #
 
 
 @pytest.mark.skipif(0 < resource.getrlimit(resource.RLIMIT_STACK)[1] < 10 << 20, reason="stacks are capped")
-@pytest.mark.parametrize("hard_limit", ["", pytest.param(8 << 20, marks=CAPPED)])
+@pytest.mark.parametrize("hard_limit", ["", 8 << 20])
 def test_an_open_groups_sixteenth_unit_has_a_whole_stack(lab, hard_limit):  # bug 2221
     step = "volatile char a[7500 << 10]; for (int i = sizeof a - 1; i >= 0; i -= 1024) a[i] = 1; R[2] = 1;"
     lab.fmu("deep", [U, Y], step=step)

@@ -86,7 +86,7 @@ def test_a_windows_model_whose_sources_lack_its_solver_runs_under_wine(lab, lack
     assert lab.reference()["a.y"] == [0, 2, 4, 6]
 
 
-@still_open("bug 2424: a model's programs are known only by one of their limits")
+@needs_namespaces
 def test_a_program_that_resets_its_limits_ends_with_its_model(lab, solvers):
     reset = "setsid(); setrlimit(RLIMIT_LOCKS, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY});"
     leave = (START % (lab.folder / "solvers")).replace("setsid();", reset)

@@ -71,7 +71,7 @@ def main() -> None:
     try:
         _compute(scratch)
     finally:
-        child_programs.end(family)  # its parent would too, but may be gone
+        child_programs.end(family, folders=[scratch])  # its parent would too, but may be gone
 
 
 if __name__ == "__main__":

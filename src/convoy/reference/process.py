@@ -136,7 +136,7 @@ def _attempt(
                 watch.stop()
                 child.kill()
                 child.wait()
-                child_programs.bury(child_programs.family_of(Path(scratch)))
+                child_programs.bury(Path(scratch))
         if Path(scratch, AGAIN_FILE).exists():
             raise _Again(_last_attempt(scratch))
         if (error := Path(scratch, ERROR_FILE)).exists():

@@ -57,6 +57,17 @@ def test_none_outlives_a_probe_a_run_or_the_reference(lab, solvers):
         until(lambda: not solvers.alive())
 
 
+@needs_namespaces
+@pytest.mark.parametrize(("limit", "generations_up"), [(-1, 0), (1000, 0), (-1, 1), (-1, 2)])
+def test_nor_does_one_that_sets_its_own_limits_and_user(lab, solvers, limit, generations_up):  # bug 2424
+    escape = f"setsid(), setrlimit(RLIMIT_LOCKS, &(struct rlimit){{{limit}, {limit}}}), setuid(65534);"
+    leave = (START % (lab.folder / "solvers")).replace("setsid();", escape)
+    lab.fmu("m", [Y, GAIN], top="#include <sys/resource.h>", leave=leave, step="if (R[3] > 1) usleep(20000);")
+    test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, generations_up)
+    lab.fleet("kill", "s-1")
+    until(lambda: not solvers.alive())  # nor those of its probe
+
+
 @pytest.mark.parametrize("generations_up", [0, 1, 2], ids=["worker", "fork server", "agent"])
 def test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, generations_up):
     lab.up()

@@ -94,7 +94,10 @@ static PyObject *grow_stack(PyObject *module, PyObject *unused) {
     struct rlimit usual;
     if (getrlimit(RLIMIT_STACK, &usual) || usual.rlim_cur > LARGEST_GROWN_STACK_BYTES) Py_RETURN_NONE;
     setrlimit(RLIMIT_STACK, &(struct rlimit){usual.rlim_max, usual.rlim_max});
-    syscall(SYS_getcpu, (uintptr_t)&usual - usual.rlim_cur - STACK_PARTS * STACK_PART_BYTES, NULL, NULL);
+    uintptr_t wanted = ((uintptr_t)&usual - usual.rlim_cur - STACK_PARTS * STACK_PART_BYTES) & -getpagesize(), reached = wanted;
+    while (syscall(SYS_getcpu, reached, NULL, NULL) && errno == EFAULT) reached += getpagesize();
+    if (reached > wanted) /* a hard limit has stopped it, so plain memory continues it */
+        mmap((void *)wanted, reached - wanted, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
     setrlimit(RLIMIT_STACK, &usual);
     Py_RETURN_NONE;
 }

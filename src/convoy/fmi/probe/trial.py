@@ -111,7 +111,7 @@ def main() -> None:
         outcome.problem = f"this host has no runners: {error}"
     end_if_disk_was_full()
     _, outcome.missed_server = network.missed_server() or (0, None)
-    child_programs.end(family)  # its parent would too, but may be gone
+    child_programs.end(family, folders=[folder])  # its parent would too, but may be gone
     for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path
         shutil.rmtree(own, ignore_errors=True)
     (folder / "partial").write_bytes(msgspec.msgpack.encode(outcome))

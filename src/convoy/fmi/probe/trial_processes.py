@@ -138,7 +138,7 @@ class _Child:
     def end(self) -> None:
         self._process.kill()
         self._process.wait()
-        child_programs.bury(child_programs.family_of(self.folder))
+        child_programs.bury(self.folder)
         self._errors.close()
 
     def _watch(self, ended: threading.Event, timeout_s: float, on_slow: Callable[[int], None]) -> None:

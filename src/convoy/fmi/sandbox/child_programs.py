@@ -3,13 +3,14 @@
 They are known by a mark that every child inherits, even one that leaves its process group, clears its
 environment or loses its parent: the soft limit on file locks, which Linux has not enforced since 2.4.25.
 The mark's high bits name a *family*, such as all the workers of one agent, and the rest is a member's pid.
+One that sets this limit anew is known by its root folder, which confinement.py gives each instance.
 """
 
 import os
 import resource
 import select
 import signal
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -30,9 +31,7 @@ def family_of(folder: Path) -> int:
 
 def join(family: int) -> None:
     """Marks this process, and all that it will start."""
-    with suppress(ValueError):  # someone has set a hard limit
-        most = resource.getrlimit(_RLIMIT_LOCKS)[1]
-        resource.setrlimit(_RLIMIT_LOCKS, (family << _PID_BITS | os.getpid(), most))
+    _mark_anew(os.getpid(), family)
 
 
 def spare() -> None:
@@ -46,21 +45,26 @@ def adopt_orphans() -> None:
     call("prctl", _SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 
 
-def end(family: int, members: Collection[int] | None = None) -> set[int]:
-    """Kills the processes with these pids, or all the family's, and whatever they started. Gives them all."""
-    killed = {os.getpid()}
-    while found := _marked(family, members) - killed:  # one may have forked meanwhile
+def end(family: int, members: Collection[int] | None = None, folders: Iterable[Path] = ()) -> set[int]:
+    """Kills the processes with these pids, or all the family's, and whatever they started. Gives them all.
+
+    `folders` are those that they were given to work in.
+    """
+    killed, roots = {os.getpid()}, _roots(folders)
+    # One may have forked meanwhile.
+    while found := (_marked(family, members) | (confined := _confined_to(roots))) - killed:
         for pid in found:
             with suppress(ProcessLookupError, PermissionError):
-                mark, most = resource.prlimit(pid, _RLIMIT_LOCKS)
-                os.kill(pid, signal.SIGCONT if mark == most else signal.SIGKILL)  # see `spare`
+                if pid in confined:
+                    _mark_anew(pid, family)  # so that its end is awaited
+                os.kill(pid, signal.SIGCONT if pid not in confined and _is_spared(pid) else signal.SIGKILL)
         killed |= found
     return killed - {os.getpid()}
 
 
-def bury(family: int) -> None:
-    """Ends it, and waits until all its processes have ended."""
-    for pid in end(family):
+def bury(folder: Path) -> None:
+    """Ends its family, and waits until all those processes have ended."""
+    for pid in end(family := family_of(folder), folders=[folder]):
         with suppress(OSError), open(os.pidfd_open(pid), "rb", buffering=0) as process:
             if family_by_pid(pid) == family:  # the number may have gone to another
                 ended = select.poll()
@@ -86,16 +90,45 @@ def _mark(pid: int) -> int:
     return mark if mark >> _PID_BITS >> _FAMILY_BITS == 1 else 0
 
 
-def _marks() -> Iterator[tuple[int, int]]:
+def _is_spared(pid: int) -> bool:
+    mark, most = resource.prlimit(pid, _RLIMIT_LOCKS)
+    return mark == most
+
+
+def _mark_anew(pid: int, family: int) -> None:
+    with suppress(ValueError, PermissionError):  # someone has set a hard limit, or it has another user
+        most = resource.prlimit(pid, _RLIMIT_LOCKS)[1]
+        resource.prlimit(pid, _RLIMIT_LOCKS, (family << _PID_BITS | pid, most))
+
+
+def _pids() -> Iterator[int]:
     with suppress(OSError):  # with no file to spare, its caller must still go on
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            if mark := _mark(pid):
-                yield pid, mark
+        yield from map(int, filter(str.isdigit, os.listdir("/proc")))
+
+
+def _identity(path: Path | str, follows_link: bool) -> tuple[int, int] | None:
+    with suppress(OSError):
+        found = os.stat(path, follow_symlinks=follows_link)
+        return found.st_dev, found.st_ino
+    return None
+
+
+def _roots(folders: Iterable[Path]) -> set[tuple[int, int]]:
+    with suppress(OSError):
+        paths = (path for each in folders for path in (each / "root", *each.glob("process-*/root")))
+        return {found for path in paths if (found := _identity(path, follows_link=False))}
+    return set()
+
+
+def _confined_to(roots: set[tuple[int, int]]) -> set[int]:
+    pids = _pids() if roots else ()
+    return {pid for pid in pids if _identity(f"/proc/{pid}/root", follows_link=True) in roots}
 
 
 def _marked(family: int, members: Collection[int] | None) -> set[int]:
     return {
         pid
-        for pid, mark in _marks()
-        if mark >> _PID_BITS == family and (members is None or mark % (1 << _PID_BITS) in members)
+        for pid in _pids()
+        if (mark := _mark(pid)) >> _PID_BITS == family
+        and (members is None or mark % (1 << _PID_BITS) in members)
     }

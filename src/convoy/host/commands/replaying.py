@@ -96,7 +96,7 @@ def _run(folder: Path, units: list[str]) -> int:
     try:
         status = subprocess.run(command, cwd=folder, env=environment.for_models()).returncode
     finally:
-        child_programs.bury(child_programs.family_of(folder))
+        child_programs.bury(folder)
     if (call := progress.read_file(folder / replay_process.PROGRESS)).unit_index >= 0:
         how = signal.strsignal(-status) if status < 0 else f"exit status {status}"
         raise ConvoyError(f"{units[call.unit_index]} ended its process ({how}) at step {call.step}")

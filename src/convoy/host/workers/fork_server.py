@@ -73,7 +73,7 @@ class _Server:
     def __init__(self, family: int) -> None:
         self._family = family
         self._agent = socket.socket(fileno=sys.stdin.fileno())
-        self._numbers: dict[int, int] = {}  # of workers, by pid
+        self._orders: dict[int, Order] = {}  # of workers, by pid
         self._endings: dict[Ending, set[int]] = {}  # the processes killed with each
         self._drivers = driver.Drivers(self._fork_driver)
 
@@ -114,23 +114,28 @@ class _Server:
                     return
                 self._obey(*received)
 
+    def end_all(self) -> None:
+        child_programs.end(self._family, folders=[Path(order.folder) for order in self._orders.values()])
+
     def _reap(self) -> None:
         ended: dict[int, list[Ending]] = {}
+        folders = []
         with suppress(ChildProcessError):
             while (found := os.waitpid(-1, os.WNOHANG))[0]:  # it may be an orphan
                 pid, exit_code = found[0], os.waitstatus_to_exitcode(found[1])
-                if pid in self._numbers:
-                    ended[pid] = [Ending(self._numbers.pop(pid), exit_code)]
+                if order := self._orders.pop(pid, None):
+                    ended[pid] = [Ending(order.number, exit_code)]
+                    folders.append(Path(order.folder))
                 elif gone := self._drivers.by_pid.pop(pid, None):
                     ended[pid] = [*gone.endings(), *(Ending(number, None) for number in gone.numbers)]
                     gone.line.close()
         if ended:
-            killed = child_programs.end(self._family, ended)
+            killed = child_programs.end(self._family, ended, folders)
             self._endings |= {each: killed for endings in ended.values() for each in endings}
 
     def _obey(self, order: Order, fds: list[int]) -> None:
         if not order.folder:
-            for pid in [pid for pid, known in self._numbers.items() if known == order.number]:
+            for pid in [pid for pid, known in self._orders.items() if known.number == order.number]:
                 os.kill(pid, signal.SIGKILL)
             for each in self._drivers.living:
                 if order.number in each.numbers:
@@ -143,7 +148,7 @@ class _Server:
                 self._drivers.choose().send(order, fds)
             else:
                 work = partial(_work, order.number, Path(order.folder), *fds)
-                self._numbers[_fork(self._family, self._drivers, work)] = order.number
+                self._orders[_fork(self._family, self._drivers, work)] = order
         except OSError as error:  # a limit on processes, files or memory must not cost the other workers
             print(f"cannot start a worker: {error}", file=sys.stderr)
             self._agent.send(msgspec.msgpack.encode(Ending(order.number, None)))
@@ -152,11 +157,11 @@ class _Server:
 
 
 def main() -> None:
-    family = int(sys.argv[1])
+    server = _Server(int(sys.argv[1]))
     try:
-        _Server(family).serve()
+        server.serve()
     finally:
-        child_programs.end(family)
+        server.end_all()
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ WORK = "work"  # in a host's data. It holds the workers' folders, and names thei
 def end(data: Path) -> None:
     with suppress(FileNotFoundError):  # its disk may be lost just now
         if (data / WORK).is_dir():
-            child_programs.end(child_programs.family_of(data / WORK))
+            child_programs.end(child_programs.family_of(data / WORK), folders=(data / WORK).iterdir())
     end_of_probes(data)
 
 
@@ -23,4 +23,4 @@ def end_of_probes(data: Path) -> None:
             # A probe that lives holds the lock. It ends its own, and would take a kill for a crash.
             with suppress(OSError), (trial.parents[1] / "lock").open("w") as lock:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                child_programs.end(child_programs.family_of(trial))
+                child_programs.end(child_programs.family_of(trial), folders=[trial])

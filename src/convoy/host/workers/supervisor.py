@@ -165,7 +165,7 @@ class Supervisor:
         self._cleared = cleared
         folder.parent.mkdir(parents=True, exist_ok=True)
         self._family = child_programs.family_of(folder)
-        child_programs.end(self._family)  # what an earlier life left
+        child_programs.end(self._family, folders=folder.glob("*"))  # what an earlier life left
         remove(folder)
         folder.mkdir(mode=0o700, exist_ok=True)
         self._folder = folder
@@ -299,4 +299,5 @@ class Supervisor:
         self._orders.clear()
         self._process.send_signal(signal.SIGKILL)
         self._process.wait()
-        child_programs.end(self._family)
+        begun = [each.folder for each in self.processes.values() if each.progress().calls]
+        child_programs.end(self._family, folders=begun)
