@@ -37,7 +37,17 @@ from convoy.broker.runs.seats import SeatRequests
 from convoy.broker.runs.verdicts import FOLLOW_S, Verdicts
 from convoy.broker.submit.resolving import Order
 from convoy.broker.submit.submission import Resolution
-from convoy.broker.upkeep import archivist, effects, intake, leaving_hosts, ownership, pins, sealing, slowness
+from convoy.broker.upkeep import (
+    archivist,
+    cut_off,
+    effects,
+    intake,
+    leaving_hosts,
+    ownership,
+    pins,
+    sealing,
+    slowness,
+)
 from convoy.broker.upkeep.host_lists import PROVE_S, HostLists
 from convoy.broker.upkeep.leader_balance import PERIOD_S, Balancer
 from convoy.broker.upkeep.orphans import Sweeper
@@ -184,6 +194,7 @@ class Broker:
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
         self._tasks.repeat(PERIOD_S, self._balancer.rereplication.mend)
+        self._tasks.repeat(cut_off.PERIOD_S, cut_off.CutOff(self.cluster, self.held, self._balancer).review)
         self._tasks.repeat(PERIOD_S, self._removal.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(0.25, self.held.share_room)
@@ -285,6 +296,8 @@ class Broker:
     def _beat(self) -> None:
         free_bytes, failing, lacks_room = self._shell.disk_state()
         state: State = "up" if self._logs.caught_up() else "starting"
+        if self.held.stands_back:
+            state = "cut off"
         if failing or self._dispatcher.stopping:
             state = "disk failed" if failing else "stopping"
         if self._logs.losses:
@@ -309,7 +322,7 @@ class Broker:
             has_archive=bool(self.cluster.archive.stores.all), trips_ms=self.slowness.trips_ms,
             archive_trouble=self._archive_trouble(), home=self.ownership.home,
             archive_handicap=self.ownership.handicap, boot=self.ownership.boot,
-            began_empty=self.ownership.began_empty,
+            began_empty=self.ownership.began_empty, directory_master=self._logs.master(DIRECTORY),
         )  # fmt: skip
         self.twins.hear(self.name, beat.home)
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())

@@ -216,6 +216,12 @@ class Logs(Engine):
         self._advance(replica)
         return True
 
+    def resign(self, log: str) -> None:
+        """In nobody's favour, so this broker may be elected again."""
+        if replica := self._held(log):
+            self._replication.step_down(replica)
+            self._elections.review(replica)
+
     def change_members(self, log: str, members: Sequence[str]) -> bool:
         """Moves towards these members. Repeat it on every broker that holds the log, until it is True.
 

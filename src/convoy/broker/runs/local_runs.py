@@ -56,6 +56,7 @@ class LocalRuns:
         self.epochs: dict[str, int] = {}  # unended logs that this broker leads
         self.inherited_steps: dict[str, int] = {}  # of runs taken over, until they save a later one
         self.ended_lately: deque[str] = deque(maxlen=_MOST_ENDS)  # under this master, until they are told
+        self.stands_back = False  # its directory is out of date, so it begins to lead no run
         self.room = MemoryBudget()
         self.room.shares = cluster.masters.shares
         self.tables = TableStore(cluster)
@@ -209,6 +210,11 @@ class LocalRuns:
         """A run that the directory called ended as soon as it was opened has not been looked at since."""
         self._look_at(list(self.epochs))
 
+    def stand_back(self, stands_back: bool) -> None:
+        if self.stands_back and not stands_back:
+            self._look_at(list(self.epochs))
+        self.stands_back = stands_back
+
     def cancel_soon(self, batch: str) -> None:
         """End those of the batch's runs that are led here, and that the directory has as cancelled."""
         if runs := [run for run in self.led if run.startswith(batch) and self._directory.cancellation(run)]:
@@ -358,9 +364,9 @@ class LocalRuns:
             self._pause_unled(run)
         elif absent := self._in_vain(job := _decode_job(first_record)):
             self.room.rest(run, True, Rest(absent))
-        elif job.shared:
+        elif job.shared or self._resumes(run):
             self._awaiting[term] = []
-            self._tasks.spawn(self._await_tables(job, term))
+            self._tasks.spawn(self._lead_when_ready(job, term))
         else:
             self._lead(job)
 
@@ -369,6 +375,9 @@ class LocalRuns:
 
     def _is_paused(self, run: str) -> bool:
         return split(run)[0] in self._directory.pauses and not self._directory.cancellation(run)
+
+    def _resumes(self, run: str) -> bool:
+        return not self._directory.cancellation(run) and self.is_placeless(run)
 
     def _pause_led(self, run: str) -> None:
         self._masters.pause(run, self._tasks.now_s)
@@ -406,6 +415,8 @@ class LocalRuns:
         return frozenset(filter(self._cluster.is_absent, {group.supplier for group in job.plan.groups}))
 
     def _lead(self, job: Job) -> None:
+        if self.stands_back:
+            return
         run = job.id
         if (step := self._logs.last_mark(run, Kind.ROWS)) >= 0:
             self.inherited_steps[run] = step
@@ -420,8 +431,8 @@ class LocalRuns:
         elif self._is_paused(run):
             self._pause_led(run)
 
-    async def _await_tables(self, job: Job, term: tuple[str, int]) -> None:
-        """Lead the run once its tables are here. Until then it can only be cancelled."""
+    async def _lead_when_ready(self, job: Job, term: tuple[str, int]) -> None:
+        """Once its tables are here, and it is known not to be paused. Until then it can only be cancelled."""
         run, epoch = term
 
         def is_ours() -> bool:
@@ -429,11 +440,15 @@ class LocalRuns:
 
         while is_ours() and run not in self._ending:
             try:
+                if self._resumes(run):  # or this directory has not yet heard of the pause
+                    await self._directory_log.catch_up()
                 whole = await self.tables.complete(job)
             except Missing as error:
                 self._awaiting[term] = error.brokers
                 if is_ours() and self._directory.cancellation(run):
                     self._end_unled(run, "cancelled", None)
+            except Unavailable:
+                self._awaiting[term] = self._directory_log.lacking()
             except Refused as error:
                 if is_ours():
                     self._end_unled(run, "failed", f"{error}; submit the run again")

@@ -8,7 +8,7 @@ from convoy.wire.messages.saved_inputs import AskInputs
 from convoy.wire.messages.seating import SeatNews
 from convoy.wire.messages.verdicts import Case
 
-State = Literal["up", "starting", "stopping", "disk failed", "data lost"]
+State = Literal["up", "starting", "stopping", "cut off", "disk failed", "data lost"]
 # In no doubt; in doubt after a start with a witness, a pause or a cut; or after a start without a witness.
 StartupState = Literal["sure", "absent", "unproven"]
 
@@ -56,6 +56,7 @@ class Beat(Part):
     boot: str = ""  # stands for those, and for that machine's last start
     began_empty: bool = False  # this process found no data
     archive_handicap: int = 0  # see `upkeep.ownership`
+    directory_master: str | None = None
 
 
 class BriefBeat(Part):

@@ -270,7 +270,7 @@ class BrokerStatus(Struct):
     name: str
     address: str  # where hosts and customers reach it
     machine: str
-    state: Literal["up", "down", "starting", "stopping", "disk failed", "data lost"]
+    state: Literal["up", "down", "starting", "stopping", "cut off", "disk failed", "data lost"]
     leaving: bool = False  # its logs are moving to other brokers
     masters: int | None = None  # runs that it leads; None while it is down
     logs: int | None = None

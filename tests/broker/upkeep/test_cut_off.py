@@ -1,0 +1,89 @@
+"""A broker that has lost only its link to the directory's master acts on nothing that it has missed."""
+
+import pytest
+from support.front import Cluster, ring
+
+from convoy.log.model import DIRECTORY
+from convoy.wire.messages import requests as rq
+
+
+def running(**settings):
+    """A cluster, its runs, their batch, the directory's master and the other brokers."""
+    cluster = Cluster(**settings)
+    runs = cluster.submit([ring(100_000)] * 2 * len(cluster.machines))
+    cluster.run(3)
+    master = cluster["b1"].logs.master(DIRECTORY)
+    return cluster, runs, runs[0].partition("-")[0], master, *sorted(cluster.machines.keys() - {master})
+
+
+def steps(cluster, runs, at):
+    return [status.saved_step for status in cluster.status(runs, at)]
+
+
+@pytest.mark.parametrize("ways", ["both", "to it", "from it"])
+def test_its_runs_are_paused_resumed_and_cancelled(ways):  # bug 3140
+    cluster, runs, batch, master, stale, _ = running()
+    assert cluster.masters()[stale]
+    cluster.network.cut(*([[stale], [master]] if ways == "from it" else [[master], [stale]]), ways == "both")
+    cluster.demand(rq.Pause(batch), master)
+    cluster.run(10)
+    paused = steps(cluster, runs, master)
+    cluster.run(3)
+    assert steps(cluster, runs, master) == paused and None not in paused
+    cluster.demand(rq.Pause(batch, resumes=True), master)
+    cluster.until(lambda: all(map(int.__gt__, steps(cluster, runs, master), paused)))
+    cluster.demand(rq.Cancel(batch), master)
+    assert {status.state for status in cluster.status(runs, master)} == {"cancelled"}
+
+
+def test_it_leads_nothing_until_the_link_is_back():  # bugs 3141, 3142
+    cluster, runs, _, master, stale, third = running()
+    cluster.network.cut([master], [stale])
+    early = cluster.submit([ring(20)] * 6, third)
+    cluster.run(10)
+    assert cluster[stale].broker.health == "cut off" and not cluster.masters()[stale]
+    short = early + cluster.submit([ring(20)] * 6, third)
+    cluster.until(lambda: {status.state for status in cluster.status(short, third)} == {"finished"})
+    cluster.network.heal()
+    cluster.until(lambda: cluster[stale].broker.health == "up" and cluster.masters()[stale])
+    assert not any(status.recoveries for status in cluster.status(runs))
+
+
+def test_it_does_not_resume_a_paused_run_before_it_has_noticed():
+    cluster, _, batch, master, stale, third = running()
+    run = next(iter(cluster[third].broker.held.led))
+    cluster.network.cut([master], [stale])
+    cluster.demand(rq.Pause(batch), third)
+    cluster.until(lambda: run not in cluster[third].broker.held.led)
+    paused = steps(cluster, [run], third)
+    assert cluster[third].logs.hand_over(run, stale)
+    cluster.until(lambda: run in cluster[stale].broker.held.epochs)
+    while run in cluster[stale].broker.held.epochs:
+        assert run not in cluster[stale].broker.held.led
+        cluster.run(0.05)
+    assert steps(cluster, [run], third) == paused
+
+
+def test_a_run_that_nobody_can_take_waits_for_the_link():
+    cluster, runs, _, master, *others = running(brokers=5)
+    run, members = next(
+        (run, members)
+        for name in others
+        for run in cluster[name].broker.held.led
+        if master in (members := cluster[name].logs.members(run))
+    )
+    cluster.network.cut([master], members)
+    cluster.run(12)
+    assert not any(run in each.broker.held.led for each in cluster.machines.values())
+    cluster.network.heal()
+    cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"running"})
+
+
+@pytest.mark.parametrize("dead", [1, 3])
+def test_brokers_whose_master_is_dead_keep_their_runs(dead):
+    cluster, _, _, master, *others = running(brokers=5)
+    for name in [master, *others][:dead]:
+        cluster[name].kill()
+    for _ in range(40):
+        cluster.run(0.25)
+        assert not any(cluster[name].broker.held.stands_back for name in others[dead - 1 :])
