@@ -25,6 +25,7 @@ from convoy.scenario.model.definition import Scenario, at
 from convoy.scenario.model.interface import CELL_BYTES, Interface
 from convoy.scenario.model.plan import Group, GroupSpec, Plan, UnitSpec
 from convoy.scenario.resolve.cases import Cases
+from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.scenario.resolve.resolver import notes, resolve_all
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.packed_batch import (
@@ -164,6 +165,7 @@ class _Resolver:
     def __init__(self, order: Order, parcel: Parcel) -> None:
         self.said, self.used = Counter[str](), set[str]()
         self._order, self._parcel = order, parcel
+        self._implied = ImpliedUnits()
         self._versions = cache(
             lambda model: msgspec.msgpack.decode(order.models[model], type=list[Interface])
         )
@@ -189,7 +191,7 @@ class _Resolver:
                     raise Refused(unoffered.explain(lacking, self._order.unoffered[lacking]))
             offered += [_named(model) for model in sorted({*models, *self._order.others} - wanted)]
         return _with_needs(
-            resolve_all([scenario], offered, self._order.costs_s)[0], scenario, offered
+            resolve_all([scenario], offered, self._order.costs_s, self._implied)[0], scenario, offered
         ), offered
 
 

@@ -13,7 +13,7 @@ from convoy.errors import Refused
 from convoy.scenario.model import measures
 from convoy.scenario.model.definition import CONSTANTS, Series
 from convoy.scenario.model.interface import FLOATS, Variable
-from convoy.scenario.model.plan import Column, Heading, Plan
+from convoy.scenario.model.plan import Column, Heading, Plan, Table
 from convoy.scenario.quantities import earlier_names, unit_words
 from convoy.text import quoted
 
@@ -102,15 +102,30 @@ def require_alike(signal: str, column: Variable, other: Variable) -> None:
         raise _unstated(signal, "states no unit, and nor does the column that it is compared with", other)
 
 
-def require_held(plan: Plan, signal: str, column: Variable, other: Variable) -> None:
-    """A whole number is never compared with what lies between two rows, such as gear 2 between 1 and 3."""
+def require_sampling(plan: Plan, signal: str, column: Variable, other: Variable | None = None) -> None:
+    """A whole number is never compared with what lies between two rows, such as gear 2 between 1 and 3.
+
+    Every other rule means the column as its table interpolates it. A run has it in only one of these ways.
+    """
     table = next(each for each in plan.tables if each.name == signal.partition(".")[0])
     is_held = table.interpolation == "hold" or column.type not in FLOATS or column.name in (table.held or ())
-    if other.type not in FLOATS and not is_held:
+    meets_whole_numbers = other is not None and other.type not in FLOATS
+    if column.name in (table.held or ()) and not meets_whole_numbers and _has_slope(table, column):
+        raise Refused(
+            f"{signal} is held between its rows in this run, whose own checks or figures compare it with "
+            "whole numbers; submit a scenario that reads it for this through a [tables] entry of its own"
+        )
+    if meets_whole_numbers and not is_held:
         raise Refused(
             f"{signal} is interpolated in this run, but is compared with whole numbers; read it for that "
             'through a [tables] entry of its own, or submit it with interpolation = "hold"'
         )
+
+
+def _has_slope(table: Table, column: Variable) -> bool:
+    from convoy.scenario.semantics.table_sampling import has_slope  # imports numpy
+
+    return column.type in FLOATS and has_slope(table, column.name)
 
 
 def _unstated(signal: str, problem: str, other: Variable) -> Refused:

@@ -20,7 +20,7 @@ from convoy.scenario.quantities.table_columns import (
     compared,
     heading_of,
     require_alike,
-    require_held,
+    require_sampling,
     table_columns,
 )
 from convoy.scenario.resolve import enumerations
@@ -245,6 +245,8 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
     with at("signal"):
         cells, variable = _find(rule.signal, columns)
     if rule.minus is None:
+        if cells.first >= plan.row_cells:
+            require_sampling(plan, rule.signal, variable)
         return Probe(cells), variable
     with at("minus"):
         other_cells, other = _find(rule.minus, columns)
@@ -263,9 +265,9 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
             if not (variable.unit or other.unit):
                 require_alike(rule.signal, variable, other)
         if in_table:
-            require_held(plan, rule.signal, variable, other)
+            require_sampling(plan, rule.signal, variable, other)
         if other_in_table:
-            require_held(plan, rule.minus, other, variable)
+            require_sampling(plan, rule.minus, other, variable)
         states, other_states = (heading_of(plan, each).items for each in (rule.signal, rule.minus))
         if why := (
             enumerations.disagreement(other, variable)

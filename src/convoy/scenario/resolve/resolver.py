@@ -27,6 +27,7 @@ from convoy.scenario.resolve import (
 from convoy.scenario.resolve.assignment import Assigned, assign
 from convoy.scenario.resolve.catalogue import Catalogue, Entry
 from convoy.scenario.resolve.cell_layout import Layout, Member
+from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.text import listed
 
 
@@ -39,17 +40,20 @@ def resolve_all(
     scenarios: Sequence[Scenario],
     models: Sequence[Interface],
     step_costs_s: Mapping[str, float] | None = None,
+    implied: ImpliedUnits | None = None,
 ) -> list[Plan]:
     """A plan for each scenario of a batch, or Refused for the first that has a fault.
 
-    The costs, by model, decide only which units share a group.
+    The costs, by model, decide only which units share a group. Calls for one batch share `implied`.
     """
     limits.require(len(scenarios), limits.SCENARIOS, "scenarios in a batch")
-    catalogue = Catalogue(models)
+    catalogue, implied = Catalogue(models), implied or ImpliedUnits()
     plans = []
     for scenario in scenarios:
         with at(scenario.origin):
             plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
+            if scenario.read_as is None:  # a rerun repeats what was accepted
+                implied.require_one(plans[-1])
     return plans
 
 

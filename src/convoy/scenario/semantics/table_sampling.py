@@ -114,6 +114,13 @@ def checked(
     )
 
 
+def has_slope(table: Table | Series, column: str) -> bool:
+    """Whether holding the column differs from interpolating it. Two rows of one time are a jump."""
+    index = table.columns.index(column)
+    times, values = _parts(table)[index if table.lengths else 0]
+    return bool(np.diff(values[:, 0 if table.lengths else index])[np.diff(times) > 0].any())
+
+
 def _parts(table: Table | Series) -> list[tuple[_Floats, _Floats]]:
     """Times with a row of values for each: of the whole table, or of each column if it has its own."""
     times, values = np.frombuffer(table.times_s, "<f8"), np.frombuffer(table.values, "<f8")

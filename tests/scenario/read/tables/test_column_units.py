@@ -317,3 +317,30 @@ def test_inputs_is_not_believed_against_a_name_or_a_title(tmp_path, top, name, r
 @pytest.mark.parametrize("top", ["time,v [--]", "time,v\ns,---", "time,v [\u2013]"])
 def test_any_run_of_dashes_is_a_fractions_unit(tmp_path, top):  # bug 2069
     assert planned(tmp_path, "1", table(tmp_path, top) + wire("c.v", "a.u")).connections[0].conversion is None
+
+
+@pytest.mark.parametrize("rule", [check("c.g"), '[figures.far]\nsignal = "c.g"\ntake = "integral"\n'])
+def test_no_rule_takes_a_held_column_for_the_linear_one(tmp_path, rule):  # bug 3170
+    curve = table(tmp_path, "time,g")
+    stored = planned(tmp_path, None, curve + check("c.g", "a.gear"))
+    rules = planned(tmp_path, None, curve + rule).rules
+    with pytest.raises(Refused, match="is held between its rows"):
+        checks.resolve(stored, rules)
+    with pytest.raises(Refused, match="entry of its own"):
+        planned(tmp_path, None, curve + check("c.g", "a.gear") + rule.replace("near", "far"))
+    (tmp_path / "c.csv").write_text("time,g\n0,1\n1,1\n1,3\n2,3\n")  # the same either way
+    assert any(checks.resolve(planned(tmp_path, None, curve + check("c.g", "a.gear")), rules))
+
+
+@pytest.mark.parametrize("rule", [check("constants.most"), check("a.y", "constants.most")])
+def test_an_output_without_a_unit_is_not_compared_with_two_units(tmp_path, rule):  # bug 3173
+    def swept(measure, second):
+        (tmp_path / "car.toml").write_text(
+            f'step = 1\nstop = 2\n[units.a]\nmodel = "acme/m"\n[constants]\nmost = "45 degC"\n{rule}'
+            f'[sweep.grid]\nconstants.most = ["45 degC", "{second}"]'
+        )
+        return resolve_all(load(tmp_path / "car.toml"), [model(measure)])
+
+    assert len(swept("K", "114 degF")) == len(swept(None, "50 degC")) == 2
+    with pytest.raises(Refused, match="which declares no unit"):
+        swept(None, "114 degF")
