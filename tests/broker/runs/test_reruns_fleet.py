@@ -113,3 +113,16 @@ def test_a_cancelled_rerun_with_more_rows_than_its_original_is_itself_the_origin
         install(lab, "t > 0.55 ? 0 : t")
         (third,) = client.wait(client.rerun([replace(second, state="cancelled", saved_step=9)]))
     assert third.state == "failed" and f"bits of {second.id}" in third.error
+
+
+@pytest.mark.parametrize("fate", ["failed", "deleted", "kept"])
+def test_a_cancelled_rerun_hands_on_no_original_that_can_fail_nothing(lab, start, fate):  # bug 3160
+    first = start("t")["id"]
+    with Client(lab.dir / "profile.toml") as client:
+        original = replace(client.run(first), state="failed" if fate == "failed" else "finished")
+        (second,) = client.wait(client.rerun([original]))
+        if fate == "deleted":
+            client.delete(first)
+        install(lab, "2 * t")
+        (third,) = client.wait(client.rerun([replace(second, state="cancelled", saved_step=5)]))
+    assert third.state == "failed" and f"bits of {first if fate == 'kept' else second.id}" in third.error

@@ -10,6 +10,7 @@ from support.fleets import Fleet, convoy
 from support.lab import Lab, var
 
 from convoy import Client
+from convoy.cli.customer import runs as commands
 from convoy.client.api.submitting import load_scenarios
 from convoy.client.tuning.pilots import Pilots
 from convoy.errors import Refused, Unavailable
@@ -229,3 +230,65 @@ def test_a_plot_ends_at_the_last_row_that_is_served(nights, monkeypatch):  # bug
         doubted = replace(client.run(query["id"]), state="failed", confirmed_step=3)
         monkeypatch.setattr(web, "_status", lambda *_: doubted)
         assert last_step(seen) == last_step(web.Api()) == 3
+
+
+def after_an_outage(client, monkeypatch):
+    """Each `status` finds its runs out of reach, and they are back for the next request."""
+    status, away = client.status, {"state": "stalled", "saved_step": None, "waiting_for": ["the archive"]}
+    monkeypatch.setattr(
+        client,
+        "status",
+        lambda target: [run if target == run.id else replace(run, **away) for run in status(target)],
+    )
+
+
+def test_runs_that_were_briefly_out_of_reach_are_compared_as_they_ended(nights, monkeypatch):  # bug 3163
+    batches = night(nights, "reach"), night(nights, "reach")
+    with Client(nights.dir / "profile.toml") as client:
+        after_an_outage(client, monkeypatch)
+        (pair,) = client.compare(*batches)
+        assert (pair.verdict, pair.caveats) == ("identical", [])
+        assert client.explain(batches[0]).remaining_s == 0
+
+
+def test_a_finished_rerun_that_was_briefly_out_of_reach_is_the_original(nights, monkeypatch):  # bug 3171
+    with Client(nights.dir / "profile.toml") as client:
+        (second,) = client.wait(client.rerun(night(nights, "repeated")))
+        after_an_outage(client, monkeypatch)
+        (third,) = client.rerun(second.batch).runs
+        assert client.job(third.id).original.run == second.id
+
+
+def test_a_wait_does_not_pass_a_submission_whose_failed_run_was_deleted(nights):  # bug 3164
+    scenario = nights.scenario("retried", {"a": ("pack", "parameters = { limit = 1.5 }")}, more=GRID)
+    with Client(nights.dir / "profile.toml") as client:
+        _, failed = client.wait(batch := client.submit(scenario, key="retried"))
+        client.delete(failed)
+        with pytest.raises(Refused, match=f"{failed.id} was deleted"):
+            client.wait(batch)
+        assert [run.state for run in client.wait(batch.batch)] == ["finished"]
+    done = nights.convoy("submit", scenario, "--key", "retried", "--wait")
+    assert done.returncode == 1 and f"{failed.id} was deleted" in done.stderr
+
+
+def test_a_wait_keeps_the_verdict_on_a_run_that_is_deleted_after_its_end(nights, monkeypatch):  # bug 3166
+    batch = night(nights, "fetched", more=f'[checks.low]\nsignal = "a.y"\nmax = 1.5\n{GRID}')
+    with Client(nights.dir / "profile.toml") as client:
+        slow, broken = client.status(batch)
+
+        def watch(*_):
+            yield [replace(slow, state="running"), broken]
+            client.delete(broken)
+            yield [slow, broken]
+
+        monkeypatch.setattr(client, "watch", watch)
+        _, report = commands._wait(client, [batch], None)
+        assert [run.verdict for run in report.runs] == ["passed", "broke a limit"]
+        assert [run.verdict for run in client.verdicts([slow, broken]).runs] == ["passed", "not judged"]
+
+
+def test_a_broker_refuses_limits_in_two_units_for_an_output_with_none(nights):  # bug 3173
+    more = '[constants]\nmost = "45 degC"\n[checks.cool]\nsignal = "a.y"\nminus = "constants.most"\nmax = 0\n'
+    more += '[sweep.grid]\nconstants.most = ["45 degC", "113 degF"]'
+    done = nights.convoy("submit", nights.scenario("mixed", {"a": "pack"}, more=more))
+    assert done.returncode == 2 and "declares no unit" in done.stderr

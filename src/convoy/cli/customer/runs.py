@@ -2,7 +2,7 @@
 
 import contextlib
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 import typer
@@ -13,9 +13,11 @@ from convoy.cli.base.output import complain, print_json, say, show_notes
 from convoy.cli.base.progress import follow
 from convoy.cli.base.status_view import headline, show_run, show_runs
 from convoy.client.api import Client
+from convoy.client.api.following import Target
 from convoy.client.base.wording import count
 from convoy.client.reports.report import Report
-from convoy.errors import ConvoyError, Refused
+from convoy.client.reports.verdict import RunReport
+from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.wire.messages.requests import Submitted, Unlisted
 from convoy.wire.messages.status import ENDED, MAY_HAVE_ENDED, RunStatus
 
@@ -85,7 +87,8 @@ def rerun(
             if as_json:
                 print_json({"batch": None, "runs": [], "notes": []})
             return
-        going = [run for run in runs if run.state not in ENDED and not run.is_out_of_reach]
+        runs = client.reached(runs)
+        going = [run for run in runs if run.state not in ENDED]
         if going and not current_models:
             say(f"Nothing is submitted until {target} has ended, as a rerun needs all its rows.", err=True)
             with deadline(timeout_s):
@@ -109,7 +112,7 @@ def _report_batch(
             say(f"Follow it with: convoy status {accepted.batch} --wait")
         return
     try:
-        runs, verdicts = _wait(client, [accepted.batch], timeout_s)
+        runs, verdicts = _wait(client, [accepted], timeout_s)
     except (ConvoyError, KeyboardInterrupt) as error:
         reason = str(error) or "interrupted"
         complain(f"Stopped waiting for batch {accepted.batch}, which is not cancelled: {reason}")
@@ -123,11 +126,28 @@ def _report_batch(
     _require_passed(runs, verdicts)
 
 
-def _wait(client: Client, targets: Sequence[str], timeout_s: float | None) -> tuple[list[RunStatus], Report]:
-    """The runs once all have ended, and the verdicts on those that finished."""
+def _wait(
+    client: Client, targets: Sequence[Target], timeout_s: float | None
+) -> tuple[list[RunStatus], Report]:
+    """The runs once all have ended, and the verdicts on those that finished.
+
+    Each is judged as it finishes, since it may be deleted before the others end.
+    """
+    verdicts: dict[str, RunReport] = {}
+
+    def judge(runs: list[RunStatus]) -> None:
+        if new := [run for run in runs if run.state == "finished" and run.id not in verdicts]:
+            verdicts.update((each.id, each) for each in client.verdicts(new).runs)
+
+    def updates() -> Iterator[list[RunStatus]]:
+        for runs in client.watch(*targets):
+            with contextlib.suppress(Unavailable):  # the next update tries again
+                judge(runs)
+            yield runs
+
     with deadline(timeout_s):
-        runs = follow(client.watch(*targets))
-        return runs, client.verdicts([run for run in runs if run.state == "finished"])
+        judge(runs := follow(updates()))
+    return runs, Report([verdicts[run.id] for run in runs if run.state == "finished"])
 
 
 def _require_passed(runs: Sequence[RunStatus], verdicts: Report) -> None:

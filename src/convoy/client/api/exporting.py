@@ -2,13 +2,12 @@
 
 import functools
 import threading
-import time
 from collections.abc import Callable, Iterable, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
-from convoy.client.api.following import JOBS_AT_ONCE, POLL_S, Target, unreadable
+from convoy.client.api.following import JOBS_AT_ONCE, Target, unreadable
 from convoy.client.api.reading import Reading, Unfinished, patterns_of
 from convoy.client.base.files import Format, Written, is_one_table, stopping
 from convoy.client.base.parallel import RUNS_AT_ONCE, in_parallel
@@ -54,15 +53,6 @@ class Exporting(Reading):
             return _as_table(attempts, output, partial)
         paths = destinations(output, [Owner(run.name, run.id, run.batch) for run in runs], format)
         return _as_files(attempts, paths, is_folder=paths != [output])
-
-    def _within_reach(self, runs: list[RunStatus]) -> list[RunStatus]:
-        """Waits for the runs that lack their brokers: once for all, and no longer than for an answer."""
-        deadline_s = time.monotonic() + self.session.timeout_s
-        while (ids := [run.id for run in runs if run.is_out_of_reach]) and time.monotonic() < deadline_s:
-            time.sleep(POLL_S)
-            fresh = {run.id: run for run in self.statuses(ids).runs}
-            runs = [fresh.get(run.id, run) for run in runs]
-        return runs
 
 
 class _Attempts:

@@ -129,6 +129,26 @@ class Following:
                 whole.runs += found
         return whole
 
+    def _undeleted(self, ids: list[str], *, brief: bool = False) -> list[RunStatus]:
+        """Later pages leave deleted runs out, so this asks as for those."""
+        return self._completed(requests.Statuses([], rest=ids), "status", brief, current=False).runs
+
+    def _within_reach(self, runs: Sequence[RunStatus]) -> list[RunStatus]:
+        """Waits for the runs that lack their brokers: once for all, and no longer than for an answer."""
+        deadline_s = time.monotonic() + self.session.timeout_s
+        while (ids := [run.id for run in runs if run.is_out_of_reach]) and time.monotonic() < deadline_s:
+            time.sleep(POLL_S)
+            fresh = {run.id: run for run in self.statuses(ids).runs}
+            runs = [fresh.get(run.id, run) for run in runs]
+        return list(runs)
+
+    def reached(self, runs: Sequence[RunStatus]) -> list[RunStatus]:
+        """Statuses to act on, or Unavailable. One that is out of reach says nothing of how its run stands."""
+        runs = self._within_reach(runs)
+        if unknown := next((run for run in runs if run.is_out_of_reach), None):
+            raise Unavailable(unreadable(unknown))
+        return runs
+
     def _page(self, request: requests.GetStatus) -> requests.Statuses:
         return self.session.ask(
             request,
@@ -183,6 +203,7 @@ class Following:
 
         A stalled run is waited for. The cluster may be silent for `patience_s`, as when all brokers restart.
         If a run is deleted before its end was seen, this follows the others to theirs, and then raises.
+        What `submit` gave stands for all the runs that it names, and a batch's id for those that it has now.
         """
         runs: dict[str, RunStatus] = {}
         deletions: list[Refused] = []
@@ -190,8 +211,8 @@ class Following:
         def poll(ids: list[str]) -> list[RunStatus]:
             try:
                 return self.statuses(ids).runs
-            except Refused as refusal:  # later pages leave deleted runs out, so it asks as for those
-                left = self._completed(requests.Statuses([], rest=ids), "status", False, False).runs
+            except Refused as refusal:
+                left = self._undeleted(ids)
                 if not (gone := set(ids).difference(run.id for run in left)) or len(gone) == len(runs):
                     raise
                 deletions.append(refusal)
@@ -210,6 +231,8 @@ class Following:
                     raise
                 continue
             answered_s = time.monotonic()
+            if not runs and (missing := _accepted(targets).difference(run.id for run in fresh)):
+                deletions.append(Refused(f"{min(missing)} was deleted before its end was seen"))
             queued_runs = _POLLED_QUEUE + 4 * sum(run.state in ENDED and run.id in runs for run in fresh)
             runs.update((run.id, run) for run in fresh)
             yield list(runs.values())
@@ -260,6 +283,10 @@ class Following:
         if run.saved_step is None and not run.is_out_of_reach:
             raise Refused(unreadable(run))
         return fetch_job(self.session, run.id, run.saved_step is not None and run.saved_step >= 0)
+
+
+def _accepted(targets: Iterable[Target]) -> set[str]:
+    return {run.id for each in targets if isinstance(each, requests.Submitted) for run in each.runs}
 
 
 def _worth_asking(runs: Iterable[RunStatus], queued_runs: int) -> list[str]:

@@ -29,6 +29,7 @@ _JUDGED_RUNS = 16  # in one request
 _JUDGED_REQUESTS = 8
 _PLOTTED_RUNS = 30
 _BATCHES_SEARCHED = 100
+_DELETED = "it was deleted before it was judged"
 
 
 class Judging(Reading):
@@ -140,7 +141,16 @@ class Judging(Reading):
 
         def ask(page: dict[str, int], at_hand: bool) -> None:
             request = requests.GetVerdicts(page, rules, plots, brief, at_hand)
-            judgements = self.session.ask(request, requests.Verdicts).judgements
+            try:
+                judgements = self.session.ask(request, requests.Verdicts).judgements
+            except Refused:  # whole, if one run has been deleted
+                left = {run.id: page[run.id] for run in self._undeleted(list(page), brief=True)}
+                if len(left) == len(page):
+                    raise
+                found.update((id, Judgement(error=_DELETED)) for id in page if id not in left)
+                if left:
+                    ask(left, at_hand)
+                return
             found.update((id, each) for id, each in zip(page, judgements, strict=True) if each)
 
         rounds = [(requests.MAX_RECALLED_RUNS, True)] * (len(known) > requests.MAX_RECALLED_RUNS)
@@ -179,7 +189,7 @@ class Judging(Reading):
             with streaming:
                 return compare(old, new, lambda run: results[run.id], wanted, same_rows, tolerances)
 
-        old_runs, new_runs = self.status(before), self.status(after)
+        old_runs, new_runs = self.reached(self.status(before)), self.reached(self.status(after))
         if both := {run.id for run in old_runs}.intersection(run.id for run in new_runs):
             raise Refused(
                 f"that would compare {min(both) if len(both) == 1 else old_runs[0].batch} with itself; name "

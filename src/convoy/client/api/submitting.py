@@ -11,7 +11,8 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
-from convoy.client.api.following import Following, Target
+from convoy.client.api.following import JOBS_AT_ONCE, Following, Target
+from convoy.client.base.parallel import in_parallel
 from convoy.errors import Refused, Unavailable
 from convoy.scenario.model.definition import Original, Scenario
 from convoy.wire.formats import packed_batch
@@ -106,18 +107,16 @@ class Submitting(Following):
         """
         from convoy.scenario.resolve.unresolve import pinned
 
-        runs = self.status(target) if isinstance(target, Target) else target
-        going = [run for run in runs if run.state not in ENDED and not run.is_out_of_reach]
+        runs = self.reached(self.status(target) if isinstance(target, Target) else target)
+        going = [run for run in runs if run.state not in ENDED]
         if going and not current_models:
             ended = {run.id: run for run in self.wait(*going)}
             runs = [ended.get(run.id, run) for run in runs]
         jobs = self.jobs(runs)
         scenarios = [pinned(job.plan, current_models=current_models) for job in jobs]
         if not current_models:
-            scenarios = [
-                replace(scenario, original=self._original(run, job))
-                for scenario, run, job in zip(scenarios, runs, jobs, strict=True)
-            ]
+            originals = in_parallel(self._original, runs, jobs, at_once=JOBS_AT_ONCE)
+            scenarios = [replace(each, original=own) for each, own in zip(scenarios, originals, strict=True)]
         scouts = scouts and all(job.scouts for job in jobs)
         advice = "Before you try again, see with `convoy batches` whether this rerun has made a batch"
         return self._submit(scenarios, priority, scouts, secrets.token_hex(16), advice)
@@ -125,21 +124,27 @@ class Submitting(Following):
     def _original(self, run: RunStatus, job: Job) -> Original:
         """An unfinished rerun hands on its own, or the next would pass with the same wrong bits.
 
-        One that was cancelled with more rows than that has is the stricter measure.
+        A cancelled one does so only if that is the stricter measure. One that failed or is gone is none.
         """
-        last_step = -1 if run.served_step is None else run.served_step
-        is_longer = job.original and run.state == "cancelled" and last_step > job.original.last_step
-        if job.original and run.state != "finished" and (job.original.state == "finished" or not is_longer):
-            return job.original
-        if run.is_out_of_reach:
-            raise Unavailable(f"{run.name} cannot be repeated now: it waits for {', '.join(run.waiting_for)}")
-        return Original(run.id, run.state, last_step)
+        own = Original(run.id, run.state, -1 if run.served_step is None else run.served_step)
+        if not (earlier := job.original) or run.state == "finished":
+            return own
+        if run.state == "failed" or own.last_step < 0:
+            return earlier
+        is_longer = earlier.state != "failed" and earlier.last_step >= own.last_step
+        return earlier if (earlier.state == "finished" or is_longer) and self._has_rows(earlier.run) else own
+
+    def _has_rows(self, run_id: str) -> bool:
+        try:
+            return bool(self.session.ask(requests.GetRows(run_id, limit_bytes=1), requests.Rows).blocks)
+        except Refused:
+            return False
 
     def explain(self, target: Target, *, delay_steps: int | None = None) -> "Forecast":
         """When the target's runs will finish, what limits them, and what a declared delay would save."""
         from convoy.client.progress.forecast import forecast, rivals
 
-        runs = self.status(target)
+        runs = self.reached(self.status(target))
         others = rivals(runs[0], lambda batch: self.status(batch, brief=True)) if len(runs) == 1 else []
         return forecast(self.jobs(runs), runs, self._conditions(runs), delay_steps, others=others)
 
