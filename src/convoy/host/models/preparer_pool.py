@@ -76,5 +76,5 @@ async def _start_helper() -> Process:
 
 
 def _kill(helper: Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        helper.kill()
+    """Also closes its pipes, as the event loop may end before the helper has."""
+    helper._transport.close()  # type: ignore[attr-defined]
