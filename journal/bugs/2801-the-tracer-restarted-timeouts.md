@@ -7,3 +7,5 @@
 **Fix.** The tracer is gone, which reopens [2141](2141-calls-without-libc-are-not-watched.md).
 
 **Test.** `test_a_program_does_as_it_would_elsewhere`, with "a timeout".
+
+**Before the fix,** the test was seen to fail: each step waited out all its restarted timeouts, and the run did not end in time.

@@ -7,3 +7,5 @@
 **Fix.** All that the first copy could reach must be covered, whatever is added. 2454 has the cost.
 
 **Tests.** `test_reach.py`, and `test_a_running_unit_loses_what_it_could_reach`, which had expected the run to go on after just this edit.
+
+**Before the fix,** the test was seen to fail: the run went on, in all three cases.

@@ -9,3 +9,5 @@
 **Not changed.** A runner's answer has only the facts of `fstatat`, as its mask says. A model whose output is that mask, or a file's time of birth, depends on its host's file system in any case.
 
 **Test.** `test_statx_needs_no_path_for_an_open_file`.
+
+**Before the fix,** the test was seen to fail: it got `EFAULT`.

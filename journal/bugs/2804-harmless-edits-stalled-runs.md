@@ -7,3 +7,5 @@
 **Fix.** It compares reach, and with the first copy.
 
 **Tests.** `test_reach.py` and `test_a_run_goes_on_while_it_has_all_that_it_began_with`.
+
+**Before the fix,** the test was seen to fail: no copy took a step after the edit was undone.

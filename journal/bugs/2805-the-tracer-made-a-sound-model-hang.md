@@ -6,4 +6,6 @@
 
 **Fix.** The tracer is gone, which reopens [2141](2141-calls-without-libc-are-not-watched.md).
 
-**Test.** None of its own, as tests assert no speed. Those of 2800 and 2801 refuse that tracer.
+**Test.** `test_a_program_is_not_stopped_at_each_read` counts the stops, and not their time.
+
+**Before the fix,** the test was seen to fail: the program was stopped at its reads.

@@ -9,3 +9,5 @@
 **Cost.** A model that truly leaks stalls too, until a host allows more or the run is cancelled.
 
 **Test.** `test_a_run_waits_for_a_higher_limit_on_open_files_and_says_so`.
+
+**Before the fix,** the test was seen to fail: the run failed, with images and without.

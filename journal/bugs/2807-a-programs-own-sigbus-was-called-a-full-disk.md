@@ -7,3 +7,5 @@
 **Fix.** The tracer is gone, which reopens [2141](2141-calls-without-libc-are-not-watched.md).
 
 **Test.** `test_a_program_does_as_it_would_elsewhere`, with "a mapping past its file".
+
+**Before the fix,** the test was seen to fail: the run stalled.

@@ -9,3 +9,5 @@
 **Cost.** A model that handles SIGCONT learns of a pause, as it has asked to. Without `SA_RESTART`, its wait ends with `EINTR`, as in 7361b0ec.
 
 **Test.** `test_a_handler_that_runs_still_interrupts_a_wait`.
+
+**Before the fix,** the test was seen to fail: the wait never ended, and the case of SIGALRM passed.

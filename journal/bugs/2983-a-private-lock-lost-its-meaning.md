@@ -11,3 +11,5 @@
 **Cost.** Instances can again notice each other by such a lock (741).
 
 **Test.** `test_a_lock_on_a_file_of_the_host_holds_within_its_instance`.
+
+**Before the fix,** the test was seen to fail: two of its five checks held.

@@ -9,3 +9,5 @@
 **Cost.** `PlacesRecord` has a new field. Older records read as before.
 
 **Test.** `test_a_run_goes_on_while_it_has_all_that_it_began_with`, with a new master.
+
+**Before the fix,** the test was seen to fail: no copy took a step after the edit was undone, and the case with no new master passed.
