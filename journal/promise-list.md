@@ -70,7 +70,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G18 | Exit status 0 means success; 1 an unfinished run, a broken limit or no answer; 2 a refusal that changed nothing. `--json` prints one document. | AC: held in part. Directed: 2 and one JSON document for six refusals, 1 for a failed run and for no answer |  | Held in part. The exit statuses that scripts 6 and 29 to 34 ask for (A, B). `fleet chaos` ended in a traceback at A and B (283), which is fixed. A refused `broker replace` had added a broker at O, which is fixed (725) |
 | G19 | A call raises only `Refused` or `Unavailable`, and ends: 20 s without an answer, or two minutes under `--wait`. | AB, AC: held |  | Held. Records (A to N); directed (G): 21 s for six commands, and 121 s under `--wait`. NumPy's values raised `TypeError` at G, which is fixed (374, 389). So is a call that hung in a forked process at J (495) |
 | G20 | `status` and `batches` name who submitted, cancelled and deleted. | AB, AC: held. At AA, 2204 broke it |  | Held. Records (submitter); chaos (C, D, E) |
-| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | AC: **broken**, with the marks of 2263: nine runs in three records started a model once more. One in each record was traced to a change of master. AB: held, by `started_at` only | 2263 | Held. Directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts. So they did in `backlog` and `teams-campaign` (Z) |
+| G21 | A waiting run of a large batch starts exactly once, or never if it is cancelled first, through any fault that saved rows survive. An opened log that is missing is a loss. | AC: **broken**, with the marks of 2263: nine runs in three records started a model once more. One in each record was traced to a change of master. It has been narrowed since. AB: held, by `started_at` only | 2263 | Held. Directed: [three large batches on fleets](late-admission.md#checked-on-fleets), through kills, emptied disks and restores, and new seeds of `sim.operations`. A missing log is in the project's own tests only. Records `campaign`, `campaign-power` and `campaign-restores` (V, X), in which each model noted its starts. So they did in `backlog` and `teams-campaign` (Z) |
 | G22 | Waiting runs keep their builds and their room on disk, and are admitted by companies' shares. A paused batch starts no run. | AC: held in part. AB: held, for pauses. At AA, 2202 and 2203 **broke** the rest; 2203 has a fix | 2341 | Held in part. [directed](late-admission.md#checked-on-fleets): a removed build, a pause through the kill of all brokers, and another company's start. Room on disk and weights are in `tests/broker/admission` only. In the records of G21, no run that was shown as paused started before its batch was resumed |
 | G23 | An overload of short runs is a queue, and no stall. A company or a person below its share of a host starts runs there at once. | AA: **broken** by 2200 and 2203, whose fixes were not checked |  | Held by its author's tests. `tests/master/test_starts_and_shares.py`, `tests/host/admission/test_reservations.py`, and [fleets with no fault](starts-and-shares.md). In one record `campaign` (V), on starved cores, 52 runs stood for over 5 s, most before row 0, and 9 did in another (X). Three that shared their cores with no other record had none |
 | G23a | Seats, and the CPU and memory of busy hosts and brokers, go by shares. A pause frees the hosts and seats of runs under way, and changes no row. | AC: held in part. AB: held, for pauses | 1711 | Broken: 1711, for the CPU of long runs' scouts. [Directed](fair-shares.md#checked-with-faults): pauses with seats through brokers' kills, and a host's kill under two companies. `tests/host/admission/test_turns.py`, `tests/broker/test_inbox.py`, `tests/broker/admission`, `tests/master/test_seats.py`, and [fleets with no fault](fair-shares.md). Pauses held in records `shares` and `campaign` (Y), by statuses and hosts' audit logs. Directed: 3 runs got as much CPU as another company's 12, also with a broker dead, but [a new share missed them](bugs/1600-a-new-share-misses-runs-under-way.md). That is fixed, by its author's test only |

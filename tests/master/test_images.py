@@ -2,12 +2,14 @@
 
 import itertools
 
+import msgspec
 import pytest
 from master.test_repeats import LONG, seconds, world_of
-from master.test_restores import SHAPES, Story
+from master.test_restores import SHAPES, STEPS, Story
 from support import toys
 from support.stepping import Host
 
+from convoy.checker import events
 from convoy.errors import Refused
 from convoy.fmi.runner.guard import Uncontained
 from convoy.host.owner.config import Policy
@@ -56,6 +58,26 @@ def test_an_image_that_goes_wrong_late_costs_only_time(monkeypatch, seats, shape
     if not failovers:
         assert status.notes == ["u1: a snapshot proved unfaithful, so it recovers by replay."]
         assert all(host.agent.unfaithful for host in story.birch if host.agent)
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("impure_step", [550, STEPS, STEPS + 1])
+def test_the_checker_would_miss_no_audit(story, monkeypatch, is_pure, impure_step, fails_over):  # bug 3250
+    def advance(group, *arguments, advance=toys.ToyGroup.advance):
+        result = advance(group, *arguments)
+        if group.step >= impure_step:
+            group.purity_problem = "it calls time"
+        return result
+
+    monkeypatch.setattr(toys.ToyGroup, "advance", advance)
+    story.lose_host()
+    if fails_over:
+        story.world.until(lambda: story.log.status().computed_step >= min(impure_step, STEPS))
+        story.world.fail_over()
+    shown = msgspec.convert(msgspec.to_builtins(story.finish()), events.Run)
+    assert [each.is_pure for each in shown.recoveries] == [is_pure] and not shown.restored_units
+    shown.moves.clear()  # the audit
+    assert shown.restored_units == (set() if is_pure and impure_step > STEPS else {"u1"})
 
 
 def test_an_image_that_goes_wrong_unseen_by_any_watch_is_its_builds_last(story):  # bug 2400

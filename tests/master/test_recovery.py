@@ -207,6 +207,8 @@ def test_a_start_that_is_half_saved_lists_no_recovery(monkeypatch, kept_records)
         world.supplier(name)
     log = world.submit(scenario)
     with monkeypatch.context() as patch:
+        world.until(lambda: log.saved)  # its places, without which nothing starts
+        assert len(log.records) == 1
         patch.setattr(log, "_save", lambda epoch, index: None)
         world.until(lambda: len(log.records) >= 2)
     del log.records[kept_records:]

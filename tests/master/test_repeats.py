@@ -81,11 +81,14 @@ def hasty_steps(world):
     ids=["no loop", "a loop", "a loop with slack"],
 )
 def test_an_audit_and_its_restored_copy_take_each_step_a_second_apart(  # bug 714
-    suppliers, delay_steps, steps, monkeypatch, request
+    suppliers, delay_steps, steps, monkeypatch
 ):
+    def advance(group, inputs, count, *more, advance=toys.ToyGroup.advance):
+        return advance(group, inputs, min(count, 50), *more)
+
     monkeypatch.setattr(repeats, "_EARLY_FROM_S", 0.0)
     if len(suppliers) == 1:  # or it would take all its steps before any is saved, and die too late
-        request.getfixturevalue("saving_at_once")
+        monkeypatch.setattr(toys.ToyGroup, "advance", advance)
     world, scenario = timed_world(), toys.ring(suppliers, steps, delay_steps)
     for host in world.hosts.values():
         host.slice_s = 0.2
@@ -172,8 +175,21 @@ def test_a_trailing_copy_is_on_another_host_keeps_its_distance_and_takes_no_snap
     for name in "ash-1", "ash-2":
         world.hosts[name].kill()
     world.run(10)
-    assert 8 <= log.status().computed_step - second.step < 100
+    assert 15 <= log.status().computed_step - second.step < 100
     assert world.vault and next(host.numbers) == 0  # it has made no file
+
+
+def test_at_over_64_steps_a_second_it_stays_64_behind_even_through_a_stall():
+    world = world_of(round_trip_s=0.012)
+    log = world.submit(LONG, scouts=False)
+    world.until(lambda: log.status().saved_step > 700)
+    (host,) = seconds(world)
+    second = host.workers[-1].stepper.group
+    assert log.status().computed_step - second.step >= 64
+    for name in "ash-1", "ash-2":
+        world.hosts[name].kill()
+    world.run(10)
+    assert 64 <= log.status().computed_step - second.step < 100
 
 
 @pytest.mark.parametrize("exact_state", [False, True])

@@ -366,6 +366,18 @@ def an_impure_image_is_never_audited(record, _):  # bug 884
     finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True))
 
 
+def a_pure_image_that_ceased_to_be_so_is_never_audited(record, _):  # bug 3250
+    finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True, is_pure=True))
+
+
+def an_impure_image_gave_the_last_rows_and_is_never_audited(record, _):  # bug 3250
+    finished(record).recoveries.append(Rebuild("east", 100, finished(record).steps, from_image=True))
+
+
+def an_impure_image_denies_that_it_needs_an_audit(record, _):
+    finished(record).recoveries.append(Rebuild("east", 100, 200, from_image=True, needs_audit=False))
+
+
 def a_restored_unit_was_replayed_only_before(record, _):
     finished(record).moves.append(Rebuild("east", 0, 210, number=1))
     finished(record).recoveries.append(Rebuild("east", 100, 200, number=2))
@@ -488,6 +500,9 @@ def a_host_listens(record, _):
         (rows_are_withheld_without_a_snapshot, "snapshots are confirmed"),
         (a_restored_unit_is_never_replayed, "snapshots are confirmed"),
         (an_impure_image_is_never_audited, "snapshots are confirmed"),
+        (a_pure_image_that_ceased_to_be_so_is_never_audited, "snapshots are confirmed"),
+        (an_impure_image_gave_the_last_rows_and_is_never_audited, "snapshots are confirmed"),
+        (an_impure_image_denies_that_it_needs_an_audit, "snapshots are confirmed"),
         (a_restored_unit_was_replayed_only_before, "snapshots are confirmed"),
         (rows_are_withheld_during_an_audit, "snapshots are confirmed"),
         (more_is_saved_than_computed, "statuses make sense"),

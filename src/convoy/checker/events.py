@@ -64,6 +64,7 @@ class Rebuild(Struct):
     from_image: bool = False
     is_pure: bool = False
     stood_in: bool = False
+    needs_audit: bool = True  # unless the status denies it
 
     @property
     def is_restore(self) -> bool:
@@ -103,13 +104,19 @@ class Run(Struct, omit_defaults=True):
 
     @property
     def restored_units(self) -> set[str]:
-        """Those whose latest rebuild was from any snapshot but a pure image, so that it lacks its audit."""
+        """Those whose latest rebuild was from a snapshot, so that it lacks its audit.
+
+        An image needs none while it stays pure, or if it was restored as the last row came and gave no row.
+        """
+
+        def is_exempt(each: Rebuild) -> bool:
+            return each.from_image and (each.is_pure or each.to_step == self.steps) and not each.needs_audit
+
         rebuilds = sorted([*self.recoveries, *self.moves], key=lambda each: each.number)
-        # An image that was restored as the last row came has given no row.
         latest = {
-            each.unit: each for each in rebuilds if not (each.from_image and each.to_step == self.steps)
+            each.unit: each for each in rebuilds if not (is_exempt(each) and each.to_step == self.steps)
         }
-        return {unit for unit, each in latest.items() if each.is_restore and not each.is_pure}
+        return {unit for unit, each in latest.items() if each.is_restore and not is_exempt(each)}
 
     @property
     def is_under_way(self) -> bool:

@@ -243,8 +243,9 @@ class Run:
             self._record.earlier_paused_s = self._record.paused_s(self._around.clock.unix_s)
             self._record.paused_at = None
             self._supervisor.relaunch()
+            self._write_places()
         elif record := opening.take_record():
-            self._saver.write_places(record)
+            self.roster.note_places_written(self._saver.write_places(record))
 
     def receive(self, copy: Copy, message: FromCopy) -> None:
         if self._end_index is not None or copy.role is Role.RETIRED:
@@ -301,6 +302,8 @@ class Run:
             if outputs.input_sum is not None:
                 self.roster.input_sums.note(marks.index, (marks.real, outputs.input_sum))
             self._blame.note_progress(copy)
+            if copy.restored_step and not outputs.is_pure:
+                self._supervisor.note_impure_rows(copy)
         self._dataflow.note_rows(marks)
         if marks.stage.released >= saver.awaited_step:
             self._write(saver.due)
@@ -338,6 +341,8 @@ class Run:
                 self._blame.note_mishap(copy, mishaps.of_message(copy, message))
             case Reserved(granted=True):
                 self._repeats.note_granted(copy)
+                if self.roster.wants_record:
+                    self._write_places()
             case Outlook():
                 self._supervisor.note_outlook(copy, message, self._saver.steps_per_s)
 
@@ -392,6 +397,8 @@ class Run:
         for copy in self.roster.note_saved(index):
             if self._end_index is None:
                 self._supervisor.note_released(copy.slot)
+        if self.roster.wants_record and not self.opening and self._end_index is None:
+            self._write_places()
         if self._saver.note_saved(index):
             for slot in self.roster.slots:
                 if slot.working and slot.marks.group.exact_state:

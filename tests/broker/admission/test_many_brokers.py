@@ -37,18 +37,23 @@ def test_four_times_the_hosts_add_only_their_heartbeats():
     assert cost(3, 136)["lines"] < 1.25 * cost(3, 34)["lines"]
 
 
+@pytest.mark.parametrize("has_early_copies", [True, False])
 def test_a_broker_with_many_runs_does_less_for_each_and_still_mends_a_lost_link_at_once(
-    monkeypatch, late_second_copies
+    monkeypatch, request, has_early_copies
 ):
     def lines(many_runs):
+        """Of the same stretch of the same runs."""
         monkeypatch.setattr("convoy.master.masters._MANY_RUNS", many_runs)
-        cluster.run(1)
-        return cluster.count(1.2)["lines"]
+        cluster = counted.Cluster(3, 4)
+        cluster.run(3)
+        cluster.submit([replace(toys.ring(SUPPLIERS, 100), name=f"case {n}") for n in range(30)])
+        cluster.run(3.2)
+        return cluster, cluster.count(1.2)["lines"]
 
-    cluster = counted.Cluster(3, 4)
-    cluster.run(3)
-    cluster.submit([replace(toys.ring(SUPPLIERS, 100), name=f"case {n}") for n in range(30)])
-    assert 0.95 * lines(11) > lines(10)
+    if not has_early_copies:
+        request.getfixturevalue("late_second_copies")
+    (_, usual), (cluster, fewer) = lines(11), lines(10)
+    assert 0.95 * usual > fewer
     host = cluster.hosts["ash-1"]
     host.hang_up()
     cluster.until(lambda: host.links)

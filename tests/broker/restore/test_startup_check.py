@@ -457,6 +457,9 @@ def test_the_steps_that_an_override_gave_up_halt_nothing(seed):
     cluster, _ = with_known_hosts(seed, brokers=5)
     runs = cluster.submit([ring(150)] * 10)
     cluster.run(1)
+    while not any(cluster["b4"].logs.holds(run) and cluster["b5"].logs.holds(run) for run in runs):
+        runs += cluster.submit([ring(150)])  # their replicas are drawn by lot
+        cluster.run(1)
     cluster.network.cut(["b1", "b2", "b3"], ["b4", "b5"])
     cluster.run(5)
     write_off_all_but_the_directorys_members(cluster)

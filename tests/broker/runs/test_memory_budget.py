@@ -11,6 +11,7 @@ from convoy.broker import gc_schedule
 from convoy.broker.runs import memory_budget
 from convoy.broker.runs.memory_budget import Claim, MemoryBudget
 from convoy.broker.submit import resolving
+from convoy.master.copies.roster import Roster
 from convoy.master.opening import Opening
 from convoy.scenario.model.definition import Unit
 from convoy.wire.formats.records import Kind
@@ -129,7 +130,13 @@ def test_a_run_that_takes_the_only_seat_as_its_master_dies_blocks_no_other(
     cluster.hosts["birch-1"].kill()
     cluster.start_host("birch-2", toys.interface("birch"), seats=1)
     cluster.run(6)
-    if not are_places_saved:
+    if not are_places_saved:  # as for a copy that replaces a lost one
+
+        def reserve(roster, *arguments, reserve=Roster.reserve, **keywords):
+            roster._planned.discard(copy := reserve(roster, *arguments, **keywords))
+            return copy
+
+        monkeypatch.setattr(Roster, "reserve", reserve)
         monkeypatch.setattr(Opening, "take_record", lambda _: None)
     copies = cluster.hosts["birch-2"].agent.copies
     runs = cluster.submit([ring(10)] * 9)

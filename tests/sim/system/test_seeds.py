@@ -71,7 +71,9 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
 )
 def test_a_planted_bug_is_caught(plant, words, monkeypatch):
     plant(monkeypatch)
-    assert words in next(violations())
+    # A page of rows shows this one too, and may be asked for first.
+    twin = " ends early, at " if plant is plants.a_status_ends_before_it_is_saved else None
+    assert words in next(text for text in violations() if not (twin and twin in text))
 
 
 def swapping_disks(story):

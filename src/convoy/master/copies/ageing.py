@@ -10,6 +10,7 @@ class Ageing:
 
     def __init__(self, age_s: float = AGE_S) -> None:
         self.step = 0  # the last that was noted so long ago
+        self.recent_steps = 0  # those that were younger as the latest came
         self._age_s = age_s
         self._younger: deque[tuple[float, int]] = deque()
 
@@ -18,7 +19,9 @@ class Ageing:
         while self._younger and self._younger[-1][1] > step:
             self._younger.pop()
         self.step = min(self.step, step)
-        if step > (self._younger[-1][1] if self._younger else self.step):
+        if is_new := step > (self._younger[-1][1] if self._younger else self.step):
             self._younger.append((now_s, step))
         while self._younger and self._younger[0][0] <= now_s - self._age_s:
             self.step = self._younger.popleft()[1]
+        if is_new:
+            self.recent_steps = step - self.step

@@ -149,8 +149,6 @@ class Repeating:
 
     retry_s: float = 0.0  # it gets no other before this
     level_s: float = float("-inf")  # when one was last sent steps that brought it as far as it may go
-    trail_steps: int = 0  # by which one is kept behind...
-    trail_from_step: int = 0  # ...as of this step of the group's
     queued_s: float = 0.0  # since when they have waited for a place, or 0
     # A second copy goes on from the images of earlier ones, until one of those has differed or stood in for
     # the working copy. Then this number grows.

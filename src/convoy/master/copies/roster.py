@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 
 from convoy.master.copies import samples
 from convoy.master.copies.copy import Copy, Slot, Stream
@@ -41,6 +42,14 @@ def run_of(copy: str) -> str:
     return copy.rpartition(".")[0]
 
 
+@dataclass(slots=True)
+class _Held:
+    """A copy's Start, and any messages after it."""
+
+    messages: list[Message] = field(default_factory=list)
+    index: int | None = None  # of the record that names the copy, once written
+
+
 class Roster:
     """All the copies of one run."""
 
@@ -68,15 +77,31 @@ class Roster:
         self._numbers = numbers
         self._copies: dict[str, Copy] = {}
         self._retired: dict[Copy, int | None] = {}  # and the record that names its successor, once written
+        self._planned: set[Copy] = set()  # that queued for their places, which are thus kept for them
+        self._held: dict[Copy, _Held] = {}
+
+    @property
+    def wants_record(self) -> bool:
+        """Whether copies wait for their places to be written. All that come during a save share the next."""
+        return bool(self._held) and all(held.index is None for held in self._held.values())
 
     def send(self, copy: Copy, message: Message) -> None:
+        """A planned copy starts only once its place is saved, or the next master would start another."""
         if isinstance(message, Start):
+            if copy in self._planned and not (copy.is_sample or copy.moved):  # no record names those
+                self._held[copy] = _Held()
             message.is_open = copy.slot.history.is_open
             if copy.is_sample or copy.role is not Role.SECOND:
                 message.stretch, message.is_sample = self.stretch(copy.slot), copy.is_sample
             message.needs_origin = not copy.slot.outlook or copy.slot.outlook.needs_origin
             if message.snapshot_step or message.image_step:
                 message.input_sum = self.input_sums.written.get(copy.slot.marks.index)
+        if held := self._held.get(copy):
+            held.messages.append(message)
+        else:
+            self._send_now(copy, message)
+
+    def _send_now(self, copy: Copy, message: Message) -> None:
         for part in in_parts(message) if isinstance(message, Start) else [message]:
             self._around.send(copy.host.name, part)
 
@@ -125,6 +150,8 @@ class Roster:
         reserve.one_of_many, reserve.is_short = job.is_one_of_many, job.plan.steps <= _SHORT_STEPS
         reserve.is_early = role is Role.SECOND and not self._exact.is_complete
         self.send(copy, reserve)
+        if not urgent:
+            self._planned.add(copy)
         return copy
 
     def attach(self, copy: Copy, failed_step: int = 0) -> None:
@@ -183,9 +210,14 @@ class Roster:
 
     def note_places_written(self, index: int) -> None:
         self._retired = {copy: written or index for copy, written in self._retired.items()}
+        for held in self._held.values():
+            held.index = held.index or index
 
     def note_saved(self, index: int) -> list[Copy]:
-        """Releases the retired copies that waited for this, and gives them."""
+        """Starts the copies that waited for this. Releases the retired ones that did, and gives those."""
+        for copy in [copy for copy, held in self._held.items() if held.index and held.index <= index]:
+            for message in self._held.pop(copy).messages:
+                self._send_now(copy, message)
         due = [copy for copy, written in self._retired.items() if written and written <= index]
         for copy in due:
             is_done = self._exact.is_complete and copy.slot.marks.repeated >= self._exact.end_step
@@ -235,4 +267,6 @@ class Roster:
     def _drop(self, copy: Copy) -> None:
         self._vacate(copy)
         self._retired.pop(copy, None)
+        self._held.pop(copy, None)
+        self._planned.discard(copy)
         del self._copies[copy.name], self._routes[copy.name]

@@ -204,7 +204,9 @@ class CopySupervisor:
 
     @property
     def is_untroubled(self) -> bool:
-        """Whether every group steps on a copy that began at step 0, and whose host is heard."""
+        """Whether every group steps on a copy that began at step 0, and no copy has lost its link."""
+        if any(slot.second and not slot.second.is_connected for slot in self._roster.slots):
+            return False
         return not self._exact.is_complete and all(
             (copy := slot.working) and _is_back(copy) and not (slot.successor or copy.from_snapshot)
             for slot in self._roster.slots
@@ -420,6 +422,15 @@ class CopySupervisor:
         return any(
             each.is_pure and each.unit in slot.marks.units and each.to_step < before_step for each in rebuilds
         )
+
+    def note_impure_rows(self, copy: Copy) -> None:
+        """A restored copy has given new ones. Status then shows that the run owes an audit."""
+        rebuilds = self._record.recoveries + self._record.moves
+        own = [each for each in rebuilds if each.unit in copy.slot.marks.units]
+        latest = max((each.number for each in own), default=0)
+        for each in own:
+            if each.number == latest and each.is_restore and not each.needs_audit:
+                each.needs_audit = self._changed = True
 
     def distrust_snapshots(self, slot: Slot, unit: int | None = None) -> None:
         """For the rest of this run. The build of a `unit` that gave wrong rows gets no more in any run."""

@@ -50,15 +50,13 @@ class Trailing:
 
     def limit(self, copy: Copy, is_early: bool) -> int:
         """Only a pure group, which reads no clock, may take a step twice in the same moment."""
-        slot, state, limit = copy.slot, copy.slot.repeating, self._last_step(copy.slot)
+        slot, limit = copy.slot, self._last_step(copy.slot)
         if not is_early or (slot.purity.holds and limit <= slot.purity.step):
             return limit
         restored = slot.successor or slot.working
         is_urgent = restored and restored.needs_confirming  # as it is about to audit that one
         slot.ageing.note(slot.marks.real, self._clock.now_s)
-        if state.trail_from_step != slot.marks.real:  # a slow group's trail is its last second's steps
-            stride = max(unit.stride for unit in slot.marks.group.spec.units)
-            state.trail_from_step = slot.marks.real
-            state.trail_steps = min(max(slot.marks.real - slot.ageing.step, stride), _TRAIL_STEPS)
+        stride = max(unit.stride for unit in slot.marks.group.spec.units)
+        trail_steps = min(max(slot.ageing.recent_steps, stride), _TRAIL_STEPS)  # a slow group's last second
         trails = limit < self._exact.end_step and not is_urgent
-        return min(limit - state.trail_steps * trails, slot.ageing.step)
+        return min(limit - trail_steps * trails, slot.ageing.step)

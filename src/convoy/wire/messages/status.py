@@ -40,8 +40,9 @@ class Recovery(Struct):
     seconds: float
     number: int = 0  # counts up through a run's recoveries and moves together
     from_image: bool = False
-    is_pure: bool = False  # of such an image: nothing but its inputs had reached it, so it needed no audit
+    is_pure: bool = False  # of such an image: nothing but its inputs had reached it by `to_step`
     stood_in: bool = False  # nothing was restored, as its second copy had come to `from_step`
+    needs_audit: bool = False  # it was restored, and has since given a new row while it was not pure
 
     @property
     def is_restore(self) -> bool:
