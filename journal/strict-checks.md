@@ -26,7 +26,8 @@ The heavier form of the plan `images` was never committed, so it could not be pu
 | The test of short folders got `--once`. | Its case without is an expected failure, as bug 1950. |
 | The tests of 760 and 761 expected the stall. | Each now has an expected failure beside it, which asks that brokers serve with no operator. |
 | 438's expected failure is not strict. | It is a race. One on the fake clock is strict. |
-| The pure model got ten times the work. | With the first workload, it is computed twice, in 0.17 and 0.14 s of CPU. That errs on the safe side. That workload is a test again. |
+| The pure model got ten times the work. | With the first workload, it is computed twice, in 0.17 and 0.14 s of CPU. That errs on the safe side. The test now holds its run until the image is stored, so it has no race. It passed with that workload, and keeps three times it, lest a start's CPU come near its limit. The light twin requires a copy on each host. |
+| A model that fails at step 5 is no longer denied snapshots. | One that returns an error at step 4 must give the old verdict. One that does so later must still have a flawed state found. Denying it outright would depend on a probe's speed, which was bug 728. |
 | 200 appends may take two syncs. | As strict: exactly one write has records or heads, and it has all 200. |
 | Samples of damaged changes were dropped. | One is back. The other two are sound in the present packing. |
 | The dashboard's fixture hung once, and 728's fix was not shown to cure that. | `test_a_model_is_counted_on_a_busy_host_and_on_an_idle_one` waits in vain without that fix, and passes with it. |

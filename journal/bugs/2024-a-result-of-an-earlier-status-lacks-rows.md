@@ -11,3 +11,4 @@
 **Cost.** One more request for each partial result of a run that has not ended.
 
 **Test.** `tests/client/api/test_earlier_statuses.py`. `test_a_long_run_through_failovers_to_its_cancellation` had required just the rows of the earlier status, and now holds them between the statuses before and after.
+It also requires just the rows of the status that `result` asked for.

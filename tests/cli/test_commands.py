@@ -108,7 +108,13 @@ def test_python_takes_numpys_values_and_its_own_answers(night):
     client.delete(run)
 
 
-def test_a_long_run_through_failovers_to_its_cancellation(night, tmp_path):
+def test_a_long_run_through_failovers_to_its_cancellation(night, tmp_path, monkeypatch):
+    def noted(*arguments, ask=night.client.run, **keywords):
+        shown.append(ask(*arguments, **keywords))
+        return shown[-1]
+
+    shown = []  # the last is the one that a result was made from
+    monkeypatch.setattr(night.client, "run", noted)
     endless = variant(night, "endless", "stop = 1.0", "stop = 100000")
     command = [sys.executable, "-m", "convoy", "submit", endless, night.scenarios[0], "--wait", "--json"]
     with subprocess.Popen(
@@ -124,6 +130,7 @@ def test_a_long_run_through_failovers_to_its_cancellation(night, tmp_path):
                 before, master = run.saved_step, run.master
                 getattr(night.fleet, fault)(master)
                 rows = night.client.result(run, partial=True).table().num_rows
+                assert rows == shown[-1].saved_step + 1
                 assert before < rows <= night.until(run.id, lambda run: run.saved_step).saved_step + 1
                 run = night.until(
                     run.id, lambda run, b=before, m=master: run.master != m and (run.saved_step or 0) > b

@@ -1,10 +1,13 @@
 """All the promises at once, under random faults."""
 
 import json
+from random import Random
 
-from support.checker import assert_promises_kept
+from promises.test_models_stay_home import has_restorable_snapshot
+from support.checker import assert_promises_kept, until
 from support.fleets import convoy
 
+from convoy.client.api import Client
 from convoy.fleet.chaos import Options, stage
 
 
@@ -20,3 +23,18 @@ def test_customers_whose_runs_are_all_cancelled_or_deleted_raise_no_false_alarm(
     with stage(tmp_path, Options("exact", runs=1, steps=50, open_runs=0)):  # so none is left in the end
         pass
     assert_promises_kept(tmp_path)
+
+
+def test_a_run_finishes_after_a_restore_and_its_audit(tmp_path):  # bug 3252
+    def is_audited_after_a_kill():
+        """Not if the run was all but over, or a replay overtook the restore."""
+        running = faults.customers.running
+        run = until(lambda: [each for each in running() if has_restorable_snapshot(tmp_path, each)])[0]
+        faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")  # any early copy's host too
+        with Client(faults.fleet.profile) as client:
+            return any(each.needs_audit for each in client.wait(run.id)[0].recoveries)
+
+    options = Options("demo", runs=1, steps=1500, open_runs=1, cancels=False, scoutless=0, images=False)
+    with stage(tmp_path, options) as faults:
+        until(is_audited_after_a_kill, 400)
+    assert assert_promises_kept(tmp_path)["runs finished after an audit"]

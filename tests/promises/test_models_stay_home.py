@@ -37,7 +37,8 @@ def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):
     with stage(tmp_path, Options("demo", runs=1, steps=1500, open_runs=1, cancels=False)) as faults:
         until(lambda: any(has_restorable_snapshot(tmp_path, run) for run in faults.customers.running()))
         faults.outage(Random(1), 0.0, ["driveline-1", "driveline-2"], "kill")
-    assert assert_promises_kept(tmp_path)["recoveries from snapshots"]
+    seen = assert_promises_kept(tmp_path)
+    assert seen["recoveries from snapshots"] and seen["runs finished after a restore"]
 
 
 @pytest.fixture

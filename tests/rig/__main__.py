@@ -126,6 +126,8 @@ def make_record(plan, seed, seconds, folder):
             wind_down(clients, record, patience_s=0)  # a request that was under way may have added runs
             inspect(fleet, clients)
             listed = clients.list_all(None, "closer").get("runs", ())
+            for run in listed if plan.restores_images else ():
+                clients.status(None, "closer", [run[0]], full=True)
             if plan.archives:
                 look_into_archives(fleet, record, {run[0] for run in listed}, clients.runs.keys())
                 nemesis.forget_caches()

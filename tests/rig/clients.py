@@ -151,7 +151,11 @@ class Clients:
                     "moves": len(run.moves),
                     "moves from snapshots": sum(r.is_restore for r in run.moves),
                     "reused": any(loop.reused_steps for loop in run.loops),
-                    "replays": [[r.unit, r.to_step] for r in run.moves + run.recoveries if not r.from_step],
+                    "finished after": [
+                        [r.unit, r.needs_audit]
+                        for r in sorted(run.moves + run.recoveries, key=lambda r: r.number)
+                        if run.state == "finished" and not run.stopped_by
+                    ],
                     "scouts": [[loop.scout_bytes > 0, loop.scouts_off] for loop in run.loops],
                 }
                 if run.saved_step is not None and self._details.get(run.id) != seen:

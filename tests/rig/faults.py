@@ -324,20 +324,34 @@ class Nemesis:
                 ):
                     if "data lost" in states:
                         time.sleep(rng.uniform(0, 3))
-                        done = self.fleet.admin("override", "--accept-loss")
-                        self.record.add(
-                            "override",
-                            t0=now(),
-                            status=done.returncode,
-                            text=(done.stdout + done.stderr)[-600:],
-                        )
-                        if not done.returncode:
+                        if not self.override().returncode:
                             self.fleet.reopen()
                     time.sleep(1)
 
             self.fault("two disks empty or old", "partial", list(self.members), begin, 0, lift, whole=whole)
 
-    def write_off(self, rng):
+    def override(self, *words):
+        """As the manual says: `--without-hosts` only after that refusal. The lost brokers must be dead."""
+        began, done = now(), self.fleet.admin("override", *words, "--accept-loss")
+        text = " ".join((done.stdout + done.stderr).split())
+        lacks_hosts = bool(done.returncode) and "add --without-hosts" in text
+        self.record.add(
+            "override", t0=began, t1=now(), status=done.returncode, text=text[-600:], lacks_hosts=lacks_hosts
+        )
+        if lacks_hosts and "--without-hosts" not in words:
+            return self.override(*words, "--without-hosts")
+        return done
+
+    def write_off_without_hosts(self, rng):
+        def override(*lost):
+            done = []
+            self.out("all hosts kill", "kill", hosts, 1, lambda: done.append(self.override(*lost)))
+            return done[0]
+
+        with self.claim(hosts := self.fleet.named("host"), 10):
+            self.write_off(rng, override)
+
+    def write_off(self, rng, override=None):
         """Beyond the fault model: two of three are gone for good, but the third has all. They are written
         off, and two are added."""
         if self.changes:
@@ -352,10 +366,7 @@ class Nemesis:
             self.fleet.do("kill", second)
             self.members[:] = [whole]
             time.sleep(rng.uniform(2, 5))
-            done = self.fleet.admin("override", first, second, "--accept-loss", "--without-hosts")
-            self.record.add(
-                "override", t0=now(), status=done.returncode, text=(done.stdout + done.stderr)[-600:]
-            )
+            done = (override or self.override)(first, second)
             with ThreadPoolExecutor() as pool:  # so that brokers still join just after the override
                 reopened = None if done.returncode else pool.submit(self.fleet.reopen)
                 for _ in range(2):
@@ -643,6 +654,11 @@ class Nemesis:
         if not hosts:
             raise Busy
         return rng.choice(hosts)
+
+    def costly_supplier_lost(self, rng):
+        """So that no early second copy is left to stand in."""
+        with self.claim(names := self.hosts[self.fleet.nodes[self.costly_host(rng)]["company"]]):
+            self.out("supplier kill", "kill", names, rng.uniform(0, 1))
 
     def costly_lost(self, rng):
         """A costly unit in mid-run loses its host, so that a snapshot is restored."""
@@ -1004,6 +1020,7 @@ class Nemesis:
             "pack": {"pack_host_killed": 1},
             "late": {"late_request": 4},
             "costly": {"costly_lost": 1},
+            "costly supplier": {"costly_supplier_lost": 1},
             "moves": {"costly_emptied": 1, "costly_moved": 1, "delta_damaged": 2},
             "drivers": {"driver": 12},
             "driver storms": {"driver_storm": 6},
@@ -1018,6 +1035,7 @@ class Nemesis:
             "odd": {"licence": 2, "judge": 3},
             "full": {"broker_full": 1},
             "two disks": {"two_disks": 1},
+            "write-off without hosts": {"write_off_without_hosts": 1},
             "write-off": {"write_off": 1, "broker_out": 1},
             "outages": {
                 name: weight

@@ -1,4 +1,4 @@
-"""The judge's rules for archives, pauses, a second company's runs, samples and keys."""
+"""The judge's rules for archives, pauses, a second company's runs, samples, audits, overrides and keys."""
 
 import hashlib
 import math
@@ -100,6 +100,36 @@ def samples(judge):
     judge.counts["pure groups computed once"] = sum(sum(each) < 1.4 * max(each) for each in spent.values())
 
 
+def audits(judge):
+    """A stop may come before a replay has caught up. Any other run finishes only after its audits."""
+    rebuilds = {}
+    for event in judge.ops["status"]:
+        details = event.get("details", {})
+        rebuilds |= {run: found for run, each in details.items() if (found := each.get("finished after"))}
+    for run, listed in rebuilds.items():
+        if owing := [unit for unit, owes in dict(listed).items() if owes]:
+            judge.broke("restores are audited", judge.seen[run][-1][0], f"{run}: {owing}")
+        else:
+            judge.counts["finished after an audit"] += any(owes for _, owes in listed)
+    if judge.plan.get("audits") and not judge.counts["finished after an audit"]:
+        judge.broke("the record shows something", judge.zero, "no run finished after an audit")
+
+
+def overrides(judge):
+    """One is refused for want of hosts only if some are in trouble, and `--without-hosts` then serves."""
+    events = judge.ops["override"]
+    troubles = [f for f in judge.faults if any(not name.startswith("broker-") for name in f["nodes"])]
+    for event, following in zip(events, [*events[1:], None], strict=False):
+        if event.get("lacks_hosts"):
+            judge.counts["overrides refused for want of hosts"] += 1
+            is_due = any(f["began"] < event["t1"] and event["t0"] < f["ended"] + SETTLE_S for f in troubles)
+            if not is_due or not following or following["status"]:
+                judge.broke("overrides follow the manual", event["t0"], f"{event['text']}; then {following}")
+    is_met = judge.counts["overrides refused for want of hosts"]
+    if "write-off without hosts" in judge.plan["lanes"] and not is_met:
+        judge.broke("overrides follow the manual", judge.zero, "none was refused, though no host was up")
+
+
 def keys(judge):
     for event, last in zip(judge.ops["keys"], judge.ops["rotation"][-1:], strict=False):
         if set(event["intermediates"].values()) != {last["number"]}:
@@ -110,4 +140,4 @@ def _copies(judge):
     return [copy for event in judge.ops["audit"] for copy in event["copies"]]
 
 
-RULES = archives, pauses, competitor, samples, keys
+RULES = archives, pauses, competitor, samples, audits, overrides, keys

@@ -36,6 +36,7 @@ class Plan:
     archives: bool = False  # two folders
     pauses: bool = False  # of batches under way
     restores_images: bool = False  # or its record fails
+    audits: bool = False  # likewise
     competitor: bool = False  # a second company, which runs the same scenarios
 
 
@@ -178,6 +179,7 @@ PLANS = {
             settings={"link_mbit_s": 1},
             extras=MEANING,
         ),
+        Plan("write-off-no-hosts", {"open": (12, 3000)}, ("write-off without hosts",), hosts=2, open_runs=10),
         Plan(
             "write-off",
             {"open": (12, 3000), "night": (3, 1500)},
@@ -244,6 +246,22 @@ PLANS = {
             cancels=False,
             extras={"hoarder": 1, "coupling": 0.6, "table": 0.5, "checks": 0.6, "stop": 0.3},
             loops=False,
+        ),
+        Plan(
+            "images-audits",  # few runs and few faults, so that restored runs finish
+            {"open": (6, 8000)},
+            ("costly+costly supplier",),
+            restores_images=True,
+            audits=True,
+            gap_s=12,
+            tuned=False,
+            settings=IMAGES,
+            hosts=2,
+            open_runs=3,
+            cancels=False,
+            extras={"hoarder": 1, "checks": 0.6},
+            loops=False,
+            patience_s=180,
         ),
         Plan(
             "images-loops",

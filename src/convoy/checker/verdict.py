@@ -14,6 +14,7 @@ from convoy.checker.events import (
     Hosts,
     Inspection,
     Late,
+    Rebuild,
     Rows,
     Status,
     Submit,
@@ -92,10 +93,18 @@ def _findings(record: Record, of: str) -> list[str] | None:
     return [finding for look in looks for finding in look.findings] if looks else None
 
 
+def _has_audit(rebuilds: list[Rebuild]) -> bool:
+    doubted = [each for each in rebuilds if each.is_restore and each.needs_audit]
+    return any(
+        b.unit == a.unit and b.number > a.number and not b.is_restore for a in doubted for b in rebuilds
+    )
+
+
 def _seen(record: Record) -> dict[str, int]:
     runs = record.final_runs()
     shown = [run for seen in record.sightings().values() for _, run in seen]
     recoveries = [recovery for run in runs for recovery in run.recoveries]
+    finished = [[*run.recoveries, *run.moves] for run in runs if run.state == "finished"]
     return {
         "faults": len(record.all(Fault)),
         "brokers added and removed": sum(fault.effect == "guest" for fault in record.all(Fault)),
@@ -118,6 +127,8 @@ def _seen(record: Record) -> dict[str, int]:
             each.from_image for run in runs for each in (*run.recoveries, *run.moves)
         ),
         "statuses during an audit": sum(run.is_under_way and bool(run.restored_units) for run in shown),
+        "runs finished after a restore": sum(any(r.is_restore for r in each) for each in finished),
+        "runs finished after an audit": sum(map(_has_audit, finished)),
         "moves": sum(len(run.moves) for run in runs),
         **{
             label: sum(look.amount for look in record.all(Inspection) if look.of == of)

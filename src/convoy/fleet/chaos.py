@@ -47,6 +47,7 @@ class Options:
     scoutless: float = 0.15
     sites: int = 1
     mixed: bool = False  # scenarios get units' own steps, same-step connections, means and events
+    images: bool = True  # the examples' models are pure, so only their own saved states need audits
 
 
 def run(folder: Path, options: Options, seconds: float, mean_gap_s: float) -> Path:
@@ -135,5 +136,7 @@ def _write_example(folder: Path, options: Options) -> list[Path]:
         supplier |= {"hosts": max(supplier["hosts"], 2), "recovery_target_s": _RECOVERY_TARGET_S}
         if options.seats:
             supplier["defaults"] = {"seats": options.seats}
+        if not options.images:
+            supplier.setdefault("defaults", {})["images"] = False
     (folder / "fleet.toml").write_text(tomli_w.dumps(fleet))
     return files

@@ -79,6 +79,21 @@ def test_a_probe_tells_what_a_model_does(bench, tmp_path, quirk, repeatable, pro
     assert not any(tmp_path.iterdir())
 
 
+def test_an_error_in_the_steps_that_every_probe_takes_costs_a_model_its_snapshots(tmp_path):
+    fmu = Lab(tmp_path).fmu("m", [Y], step="if (++R[2] == 4) return 3;")
+    probe = qualify.probe(unpack(fmu, tmp_path / "unpacked"))
+    assert (probe.repeatable, probe.restores) == (True, False)
+    assert "at step 4: DoStep returned Error" in probe.problem and "at step 4" in probe.restore_problem
+
+
+@pytest.mark.parametrize("failing_step", [5, 6, 19])
+def test_a_later_error_hides_no_flaw_of_a_saved_state(tmp_path, failing_step):
+    step = f"static int unsaved; R[2] = ++unsaved; if (t > {failing_step - 1.5} * h) return 3;"
+    probe = qualify.probe(unpack(Lab(tmp_path).fmu("m", [Y], step=step), tmp_path / "unpacked"))
+    assert f"at step {failing_step}: DoStep returned Error" in probe.problem
+    assert probe.repeatable and not probe.restores and "its outputs differ" in probe.restore_problem
+
+
 def test_a_probe_of_a_hanging_model_ends(bench):
     assert qualify.probe(bench.model("hang"), timeout_s=0.5).problem == "it hung for 0.5 s"
 

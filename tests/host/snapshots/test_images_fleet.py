@@ -8,6 +8,8 @@ from support.lab import GAIN, U, Y, var
 from support.waiting import find, snapshots, until
 
 from convoy.fmi.runner import continuity
+from convoy.host.snapshots.sample import series_of
+from convoy.vault.series import series_name
 
 SETTINGS = "scouts = true\nrecovery_target_s = 1\ndefaults.seats = 4"
 LOGS = """
@@ -206,16 +208,32 @@ def test_an_open_unit_whose_late_rows_follow_addresses_fails_its_run_on_one_host
         assert "does not repeat itself" in (lab.wait(run)["error"] or "")
 
 
+def costs_of_both_copies(lab):
+    """In seconds of CPU, the lesser first. Each host has had one of unit `a`."""
+
+    def ended(host):
+        lines = (line for file in find(lab.dir, f"*-{host}.jsonl") for line in file.open())
+        entries = (json.loads(line) for line in lines if line.endswith("\n"))
+        return [each["cpu_s"] for each in entries if each["event"] == "ended" and each["units"] == ["a"]]
+
+    (one,), (other,) = until(lambda: ended("s-1")), until(lambda: ended("s-2"))
+    return sorted([one, other])
+
+
 @WATCHED
 def test_a_pure_unit_is_computed_once_and_one_that_reads_the_clock_late_fails_its_run(lab):
-    # A sample waits for its image no longer than a replay would take, and a first upload takes 2 s.
-    step = "for (volatile int i = 0; i < (R[3] > 1 ? 100000 : 1000000); i++) R[2] += 1e-9;"
-    step += "if (R[3] > 1 && t > 30) R[2] = clock();"
+    step = "R[2] += h; for (volatile int i = 0; i < 300000; i++) {} if (R[3] > 1 && t > 30) R[2] = clock();"
     lab.fmu("m", [Y, GAIN], top="#include <time.h>", step=step)
-    lab.up(hosts=2, more="defaults.compute_once = true")
-    assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
-    entries = [json.loads(line) for file in find(lab.dir, "*-s-?.jsonl") for line in file.open()]
-    sample_s, first_s = sorted(each["cpu_s"] for each in entries if each["event"] == "ended")
+    # A sample waits for its image no longer than a replay would take. So the run waits for the upload.
+    gate = f'if (m->s.k >= 3000 && access("{lab.folder}/stored", F_OK)) sleep(1);'
+    lab.fmu("gate", [Y], supplier="z", step=gate)
+    lab.up(hosts=2, more=f'defaults.compute_once = true\npolicy.gate.shared_paths = ["{lab.folder}"]')
+    run = lab.submit(lab.scenario("run", {"a": "m", "g": "z/gate"}, step=0.01, stop=32))
+    series = [series_name(f"{series_of(run)}/{group}") for group in (0, 1)]
+    until(lambda: any(any(find(lab.dir, f"snapshots/{name}/*.whole")) for name in series))
+    lab.write("stored", "")
+    assert lab.columns(run) == lab.reference()
+    sample_s, first_s = costs_of_both_copies(lab)
     assert sample_s < first_s / 3
     late = lab.scenario("late", {"a": ("m", "parameters = { gain = 2 }")}, step=0.01, stop=30.1)
     assert "does not repeat itself" in lab.wait(lab.submit(late))["error"]
@@ -226,3 +244,4 @@ def test_a_pure_unit_that_is_too_cheap_to_wait_for_its_image_gives_the_reference
     lab.fmu("m", [Y], step="R[2] += h; for (volatile int i = 0; i < 100000; i++) {}")
     lab.up(hosts=2, more="defaults.compute_once = true")
     assert lab.run({"a": "m"}, step=0.01, stop=32) == lab.reference()
+    assert all(costs_of_both_copies(lab)), "another host has taken its sample, or all its steps"

@@ -227,7 +227,11 @@ class Clients:
     def operate(self, request, then=lambda: None):
         def answered(reply):
             self._note(f"{request}: {reply.text}")
-            then()
+            if isinstance(reply, rq.Failure) and "add --without-hosts" in reply.text:
+                assert not request.without_hosts
+                self.operate(structs.replace(request, without_hosts=True), then)  # the lost ones are dead
+            else:
+                then()
 
         if not isinstance(request, admin.Override):
             self._insist(request, answered, OPERATOR)

@@ -398,7 +398,7 @@ class Story(Faults):
         """Hosts come back by themselves, if at all. Models go on misbehaving."""
         super().heal()
         if self.lost:
-            self.clock.after(5.0, self.clients.operate, admin.Override([self.lost], True, without_hosts=True))
+            self.clock.after(5.0, self.clients.operate, admin.Override([self.lost], True))
 
     def wait(self, condition, describe, limit_s=PATIENCE_S):
         if not self.clock.run_until(condition, limit_s, 0.25):

@@ -42,6 +42,7 @@ def chaos(
     mixed: Annotated[
         bool, typer.Option(help="Add units' own steps, same-step wires, means and events.")
     ] = False,
+    images: Annotated[bool, typer.Option(help="Without, every restore needs an audit.")] = True,
     open_runs: OpenRuns = 6,
     seats: Seats = None,
     scoutless: Scoutless = 0.15,
@@ -55,7 +56,7 @@ def chaos(
     say(f"Faults for {seconds:g} s; then the runs finish, and are checked. All is kept in {folder}", err=True)
     chosen = chaos.Options(
         example, runs, steps, seed, brokers, replicas, witness, open_runs, seats, scoutless=scoutless,
-        sites=sites, mixed=mixed,
+        sites=sites, mixed=mixed, images=images,
     )  # fmt: skip
     verify(chaos.run(folder, chosen, seconds, gap), as_json)
 
