@@ -212,6 +212,16 @@ def test_a_sweep_does_not_feed_two_units_in_one_way(tmp_path, to, how):  # bug 3
     assert "elsewhere, but reaches" in refusal(tmp_path, swept(tmp_path, csv, constant))
 
 
+def test_nor_another_unit_than_its_vehicles_to_an_input_that_has_none(tmp_path):  # bug 3174
+    def night(measure, to="demand", how=""):
+        constant = '[constants]\nv = "96 km/h"\n' + wire("constants.v", f"inverter.{to}", how)
+        (tmp_path / "cases.csv").write_text(f"name,constants.v [{measure}]\nus,60")
+        return vehicle(CASES + constant)
+
+    assert 'is in "mph" here and in "km/h" elsewhere' in refusal(tmp_path, night("mph"))
+    assert plans(tmp_path, night("kph")) and plans(tmp_path, night("mph", "speed", "convert = true"))
+
+
 def test_a_numbered_baseline_is_no_comment(tmp_path):  # bug 385
     assert len(plans(tmp_path, swept(tmp_path, "name,pack.T0\n# 1,\n# 2,300\n# 3,310"))) == 3
 

@@ -351,7 +351,7 @@ class _Vehicle:
                 continue
             seen: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
             scales_constant = producer not in self._columns and wire.has_factor
-            if own := scales_constant and table_file.unit_of_constant(self.constants[column]):
+            if own := producer not in self._columns and table_file.unit_of_constant(self.constants[column]):
                 seen[self._units[consumer].model, self._units[consumer].version] = own
             place = cases[0].tables[producer].columns.index(column)
             plain = [case for case in cases if not case.tables[producer].column_units[place]]
