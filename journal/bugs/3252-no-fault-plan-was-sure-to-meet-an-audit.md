@@ -15,3 +15,5 @@
 **What remains.** The simulator writes off one broker only, which is seldom a majority. So none of its tests requires that refusal.
 
 **Tests.** `test_a_run_finishes_after_a_restore_and_its_audit` and `test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers`.
+
+**Records.** `images-audits` 969315 held, with two runs that finished after a restore and its audit. `write-off-no-hosts` 339900 met the refusal, and held.
