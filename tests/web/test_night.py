@@ -5,6 +5,8 @@ from collections import Counter
 from functools import partial
 from types import SimpleNamespace
 
+import pytest
+
 from convoy.client.progress.forecast import rivals
 from convoy.client.reports.report import assemble
 from convoy.web import large_batch, night
@@ -95,7 +97,7 @@ class Campaign:
         live = [each for each in self.runs.values() if each.state == "running"]
         return Statuses(live, unlisted=[Unlisted("b", counts, 0, "")])
 
-    def judge(self, runs):
+    def judge(self, runs, brief=False):
         def check(is_broken):
             return CheckResult("cool", not is_broken, 3.0, 1 if is_broken else None, 1, "u.x", "K", None, 2.0)
 
@@ -118,7 +120,7 @@ def test_a_large_batch_lists_some_runs_and_counts_each_once(monkeypatch):
     sheet, shown = look()
     assert (sheet.counts, sheet.unjudged) == ({"passed": 60, "broke a limit": 10}, 630)
     assert shown.overview.states == {"queued": 625, "running": 5, "finished": 70}
-    assert (len(shown.runs), shown.left_out, len(client.asked)) == (20 + 10 + 5, 665, 90)
+    assert (len(shown.runs), shown.left_out, len(client.asked)) == (20 + 10 + 5, 665, 75)
     client.go_to(700)
     assert look()[1].ended_at == 699
     sheet, shown = look()
@@ -207,3 +209,42 @@ def test_a_large_batch_lists_the_runs_that_failed_before_they_started(monkeypatc
     client = Campaign(14)
     client.runs["b-0"].state, client.runs["b-1"].state = "cancelled", "failed"
     assert [each.id for each in Nights().to_judge(client, "b")[0]] == ["b-1"]
+
+
+def test_a_large_batch_counts_a_limit_that_a_run_under_way_broke_and_does_so_once(monkeypatch):  # bug 3161
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 10)
+    client, nights, verdicts = Campaign(14), Nights(), Verdicts()
+    client.go_to(3)
+    earlier = nights.to_judge(client, "b")
+    sheet = verdicts.sheet(client, *earlier)
+    assert (sheet.counts, sheet.unjudged, sheet.ended) == ({"passed": 3, "broke a limit": 1}, 10, 3)
+    assert sheet.runs["b-6"].broken == ["cool"]
+    client.go_to(7)
+    for asked in nights.to_judge(client, "b"), earlier:  # two viewers share the tally
+        sheet = verdicts.sheet(client, *asked)
+        assert (sheet.counts, sheet.unjudged) == ({"passed": 6, "broke a limit": 1}, 7)
+
+
+@pytest.mark.parametrize(("look_s", "looks"), [(3600.0, 1), (0.0, 14)])
+def test_a_large_batch_finds_the_runs_that_ended_behind_a_queue(monkeypatch, look_s, looks):  # bug 3162
+    for name, value in {"LISTED_RUNS": 100, "_PAGE_RUNS": 10, "_LOOK_S": look_s}.items():
+        monkeypatch.setattr(large_batch, name, value)
+    client, nights = Campaign(140), Nights()
+    for count, number in enumerate((139, 6, 69), 1):
+        client.runs[f"b-{number}"] = run(number, "finished", started_at=1.0, ended_at=2.0)
+        for _ in range(looks):
+            listed, tally = nights.to_judge(client, "b")
+        assert (tally.verdicts, len(listed)) == ({"broke a limit": count}, count)
+
+
+def test_a_large_batch_judges_again_what_it_could_not_judge_at_first(monkeypatch):  # bug 3341
+    monkeypatch.setattr(large_batch, "LISTED_RUNS", 10)
+    client, nights = Campaign(14), Nights()
+    client.go_to(14)
+    client.judge = lambda runs, brief=False: {each.id: Judgement(error="its judge died") for each in runs}
+    for _ in range(2):
+        assert Verdicts().sheet(client, *nights.to_judge(client, "b")).counts == {"not judged": 14}
+    del client.judge
+    for _ in range(2):
+        sheet = Verdicts().sheet(client, *nights.to_judge(client, "b"))
+        assert sheet.counts == {"passed": 12, "broke a limit": 2}

@@ -8,12 +8,14 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from convoy.client.api import Client
-from convoy.client.reports.verdict import Verdict
+from convoy.client.reports.report import assemble
+from convoy.client.reports.verdict import RunReport, Verdict
 from convoy.wire.messages.status import ENDED, RunStatus
 
 LISTED_RUNS = 10_000  # a batch with more is large
 _KEPT_RUNS = 3000  # of those that passed with no warning, and as many of the others
 _PAGE_RUNS = 1000
+_RETRIED_RUNS = 100  # in one request
 _MOST = 0.9
 _LOOK_S = 3.0  # for so long one request goes on to further pages
 
@@ -21,8 +23,8 @@ _LOOK_S = 3.0  # for so long one request goes on to further pages
 class Tally:
     """What the ended runs of one batch have come to, as far as they have been looked at."""
 
-    def __init__(self, size: int, edition: str) -> None:
-        self.size = size  # the batch's runs. Once one is deleted, the tally is begun again
+    def __init__(self, ids: Sequence[str], edition: str) -> None:
+        self.size = len(ids)  # the batch's runs. Once one is deleted, the tally is begun again
         self.edition = edition  # likewise once this changes: see `RunIds`
         self.verdicts: Counter[Verdict] = Counter()
         self.unchecked = self.recoveries = 0
@@ -30,8 +32,10 @@ class Tally:
         self._paused: list[tuple[float, float, float]] = []  # see `_lives`
         self._busy: list[tuple[float, float]] = []  # see `_joined`
         self._kept: dict[bool, list[str]] = {True: [], False: []}  # by whether all is well with them
-        self._looked = 0  # at so many of the first runs...
-        self._open: list[str] = []  # ...of which these had not ended
+        self._uncounted = dict.fromkeys(ids)
+        self._place = 0  # among those, where the search for ended runs goes on...
+        self._goal = 0  # ...until so many are counted
+        self._doubted: dict[str, Verdict] = {}  # how those are counted whose judging gave an error
         self._lock = threading.Lock()
 
     @property
@@ -51,35 +55,63 @@ class Tally:
         spans = _joined(self._busy, others) if self.verdicts.total() >= _MOST * ended else []
         return sum(later[0] - earlier[1] for earlier, later in itertools.pairwise(spans))
 
-    def advance(self, client: Client, ids: Sequence[str]) -> None:
-        """Runs are admitted in order, so it looks no further once a page's worth is queued."""
+    def uncounted(self, runs: Iterable[RunStatus]) -> list[RunStatus]:
+        return [run for run in runs if run.id in self._uncounted]
+
+    def counts(self, reports: Iterable[RunReport]) -> Counter[Verdict]:
+        """With those of the `reports` that have broken a limit before their end."""
+        with self._lock:
+            early = (each.verdict for each in reports if each.id in self._uncounted)
+            return self.verdicts + Counter[Verdict](each for each in early if each == "broke a limit")
+
+    def advance(self, client: Client, ended: int) -> None:
+        """Searches until it has counted as many runs as have `ended`. They may lie anywhere in the batch."""
         with self._lock:
             until_s = time.monotonic() + _LOOK_S
-            self._open, waits = self._count(client, self._open)
-            while self._looked < len(ids) and waits < _PAGE_RUNS and time.monotonic() < until_s:
-                still_open, queued = self._count(client, ids[self._looked : self._looked + _PAGE_RUNS])
-                self._open += still_open
-                self._looked += _PAGE_RUNS
-                waits += queued
+            if doubted := list(itertools.islice(self._doubted, _RETRIED_RUNS)):
+                self._judge(client, _ended(client, doubted))
+            if not self._place:
+                self._goal = ended
+            while self.verdicts.total() < self._goal and self._place < len(self._uncounted):
+                page = list(itertools.islice(self._uncounted, self._place, self._place + _PAGE_RUNS))
+                self._count(client, found := _ended(client, page))
+                self._place += len(page) - len(found)
+                if time.monotonic() >= until_s:
+                    break
+            if self.verdicts.total() >= self._goal or self._place >= len(self._uncounted):
+                self._place = 0
 
-    def _count(self, client: Client, ids: Sequence[str]) -> tuple[list[str], int]:
-        """Gives those that have not ended, and how many of them are queued. If it raises, it counts none."""
-        runs = client.statuses(ids, brief=True).runs if ids else []
-        ended = [run for run in runs if run.state in ENDED]
+    def _judge(self, client: Client, ended: Sequence[RunStatus]) -> dict[str, RunReport]:
+        """Counts their verdicts, in place of any doubted ones. If it raises, it counts none."""
         with_rows = [run for run in ended if run.served_step is not None and run.served_step >= 0]
-        judged = {each.id: each for each in client.verdicts(with_rows).runs}
+        judgements = client.judge(with_rows, brief=True)
+        judged = {each.id: each for each in assemble(with_rows, judgements.get).runs}
+        for run in ended:
+            report = judged.get(run.id)
+            if earlier := self._doubted.pop(run.id, None):
+                self.verdicts[earlier] -= 1
+            self.verdicts[report.verdict if report else "did not finish"] += 1
+            self.unchecked += bool(report and report.is_unchecked)
+            if report and judgements[run.id].error and not judgements[run.id].refused:
+                self._doubted[run.id] = report.verdict
+        return judged
+
+    def _count(self, client: Client, ended: Sequence[RunStatus]) -> None:
+        judged = self._judge(client, ended)
         self._paused += _lives(ended)
         self._busy = _joined(self._busy, ended)
         for run in ended:
             report = judged.get(run.id)
-            self.verdicts[report.verdict if report else "did not finish"] += 1
-            self.unchecked += bool(report and report.is_unchecked)
+            del self._uncounted[run.id]
             self.recoveries += len(run.recoveries)
             self.ended_at = max(self.ended_at, run.ended_at or 0.0)
             kept = self._kept[bool(report and report.passed and not run.warnings)]
             if len(kept) < _KEPT_RUNS and (run.started_at or run.state == "failed"):
                 kept.append(run.id)
-        return [run.id for run in runs if run.state not in ENDED], sum(run.state == "queued" for run in runs)
+
+
+def _ended(client: Client, ids: Sequence[str]) -> list[RunStatus]:
+    return [run for run in client.statuses(ids, brief=True).runs if run.state in ENDED]
 
 
 def _lives(runs: Iterable[RunStatus]) -> list[tuple[float, float, float]]:

@@ -122,7 +122,7 @@ class Nights:
         if (size := len(runs.ids)) <= large_batch.LISTED_RUNS:
             return runs.ids, None
         if (tally := self._tallies.get(batch)) is None or (tally.size, tally.edition) != (size, runs.edition):
-            self._tallies.put(batch, tally := Tally(size, runs.edition), 1 << 20)
+            self._tallies.put(batch, tally := Tally(runs.ids, runs.edition), 1 << 20)
         return runs.ids, tally
 
     def _night(self, client: Client, ids: list[str]) -> Night:
@@ -149,9 +149,16 @@ class Nights:
     def to_judge(self, client: Client, batch: str) -> tuple[list[RunStatus], Tally | None]:
         """The runs that the table lists. A large batch's tally is brought further."""
         ids, tally = self._tally(client, batch)
+        ended, begun = len(ids), []
+        if tally and tally.verdicts.total() < tally.size:
+            summary = client.statuses([batch], brief=True, summary=True)
+            states = overview(summary.runs, unlisted=next(iter(summary.unlisted), None)).states
+            ended = sum(states.get(state, 0) for state in ENDED)
+            begun = [run for run in summary.runs if run.started_at]
         if tally:
-            tally.advance(client, ids)
-        return [each.status for each in self._gather(client, tally.kept if tally else ids)], tally
+            tally.advance(client, ended)
+            ids, begun = tally.kept, tally.uncounted(begun)
+        return [each.status for each in self._gather(client, ids)] + begun, tally
 
     def _gather(self, client: Client, ids: list[str]) -> list[_Seen]:
         began_s = time.monotonic()

@@ -105,15 +105,16 @@ class Verdicts:
             )
             for index, run in enumerate(report.runs)
         }
+        counted = dict(tally.counts(report.runs)) if tally else counts(report.runs)
         return Sheet(
             [column.heading for column in figures],
             [column.heading for column in parameters],
             len(all_figures[most:]) + len(all_parameters[most:]),
             rows,
-            dict(tally.verdicts) if tally else counts(report.runs),
+            counted,
             tally.unchecked if tally else sum(run.is_unchecked for run in report.runs),
             tally.verdicts.total() if tally else sum(run.state in ENDED for run in runs),
-            tally.size - tally.verdicts.total() if tally else 0,
+            tally.size - sum(counted.values()) if tally else 0,
         )
 
     def outside(self, client: Client, run: RunReport, job: Callable[[], Job]) -> dict[str, list[str]]:
