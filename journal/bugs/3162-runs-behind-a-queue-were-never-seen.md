@@ -9,3 +9,5 @@
 **Cost.** While runs end behind a queue, the page reads that queue's statuses, for up to 3 s a request. A batch that ends in order is asked less than before.
 
 **Test.** `test_a_large_batch_finds_the_runs_that_ended_behind_a_queue` in `tests/web/test_night.py`. `test_a_large_batch_lists_some_runs_and_counts_each_once` now expects 75 runs to be asked for, not 90.
+
+**The same in `watch`.** It asked only for a batch's first 1,000 queued runs, so it and `--wait` showed later ones as `queued` after their end. It now asks for all again after ten times what that last took, and at least every 30 s. `tests/client/api/test_long_queues.py` shows it. A search of the client, the commands and the dashboard for uses of `queued` found no third place that stops at a queue.

@@ -28,6 +28,8 @@ POLL_S = 0.2
 JOBS_AT_ONCE = 32
 _PAGES_AT_ONCE = 2  # so that a broker gathers one while another is decoded
 _POLLED_QUEUE = 1000
+_QUEUE_REST = 10  # the rest of a queue is asked for again after so many times what that took
+_MOST_QUEUE_REST_S = 30.0
 
 R = TypeVar("R", bound=requests.Reply)
 
@@ -221,9 +223,10 @@ class Following:
             return left
 
         answered_s, queued_runs = time.monotonic(), _POLLED_QUEUE
+        all_due_s = answered_s
         while True:
             asked_s = time.monotonic()
-            open_ids = _worth_asking(runs.values(), queued_runs)
+            open_ids = _worth_asking(runs.values(), len(runs) if asked_s >= all_due_s else queued_runs)
             try:
                 fresh = poll(open_ids) if runs else self.status(*targets)
             except Unavailable:
@@ -231,6 +234,8 @@ class Following:
                     raise
                 continue
             answered_s = time.monotonic()
+            if asked_s >= all_due_s:
+                all_due_s = answered_s + min(_QUEUE_REST * (answered_s - asked_s), _MOST_QUEUE_REST_S)
             if not runs and (missing := _accepted(targets).difference(run.id for run in fresh)):
                 deletions.append(Refused(f"{min(missing)} was deleted before its end was seen"))
             queued_runs = _POLLED_QUEUE + 4 * sum(run.state in ENDED and run.id in runs for run in fresh)
@@ -290,7 +295,7 @@ def _accepted(targets: Iterable[Target]) -> set[str]:
 
 
 def _worth_asking(runs: Iterable[RunStatus], queued_runs: int) -> list[str]:
-    """The ids of the unended. A batch's runs start in order, so its first queued ones will do."""
+    """The ids of the unended. Of a batch's queued runs only the first, which as a rule start next."""
     ids, queued = list[str](), Counter[str]()
     for run in runs:
         queued[run.batch] += run.state == "queued"
