@@ -24,7 +24,7 @@ from convoy.web.verdicts import Verdicts
 from convoy.wire.formats.cache import Cache
 from convoy.wire.formats.records import Job
 from convoy.wire.link.http import Response
-from convoy.wire.messages.requests import BrokerList, GetBrokers, Models
+from convoy.wire.messages.requests import Batches, BrokerList, GetBatches, GetBrokers, Models
 from convoy.wire.messages.status import RunStatus
 
 if TYPE_CHECKING:
@@ -85,7 +85,7 @@ class Api:
         document: Any
         match path:
             case "/api/batches":
-                document = client.batches()
+                document = client.session.ask(GetBatches(pilots=False), Batches).batches
             case "/api/night":
                 document = self._nights.night(client, read_query(query, _Target).id)
             case "/api/load":

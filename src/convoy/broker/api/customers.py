@@ -237,6 +237,7 @@ class CustomerRequests:
             )  # fmt: skip
 
         own = (batch for batch in directory.by_age() if customer in (None, batch.customer))
+        own = (batch for batch in own if request.pilots or not batch.key.startswith(rq.PILOT_KEY))
         return rq.Batches([describe(batch) for batch in own if batch.packed or request.deleted])
 
     async def models(self, customer: str | None, request: rq.GetModels) -> rq.Models:

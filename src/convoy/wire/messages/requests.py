@@ -200,6 +200,7 @@ class GetBatches(Request):
     """Reply: Batches."""
 
     deleted: bool = False  # also list those that are
+    pilots: bool = True  # also list those of `tune`
 
 
 class Act(Struct, frozen=True):
