@@ -113,3 +113,12 @@ def test_an_output_that_does_not_fit_is_refused(tmp_path, name, runs, format):
 def test_a_dash_is_not_taken_for_a_folder():
     with pytest.raises(Refused, match="standard output"):
         destinations(Path("-"), [Owner("run")], None)
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_a_runs_own_partial_file_is_set_aside(tmp_path, format):  # bug 3176
+    evening, path = result(run("car", "b1-1")), tmp_path / f"car.{format}"
+    evening.state = "running"
+    evening.write(path)
+    assert set_aside(path, ["b1-1"], Written("car", "b1-1", error="It failed"))
+    assert not any(tmp_path.glob("car*")) and (tmp_path / f"_{path.name}.stale").exists()

@@ -29,6 +29,7 @@ class Owner(NamedTuple):
     name: str
     run: str | None = None  # None for a reference result
     batch: str | None = None
+    is_partial: bool = False
 
 
 def stem_of(name: str) -> str:
@@ -67,9 +68,12 @@ def destinations(output: Path, owners: Sequence[Owner], format: Format | None) -
 def set_aside(path: Path, runs: Sequence[str], failure: Written) -> bool:
     """Renames a file that could pass for the result of these runs, unless it is, and says so in the failure.
 
-    Readers of a whole folder, such as pyarrow's, skip names that begin with an underscore.
+    A partial file is not their result. Readers of a whole folder, such as pyarrow's, skip names that begin
+    with an underscore.
     """
-    if not path.is_file() or [owner.run for owner in _owners(path)] == list(runs):
+    if not path.is_file():
+        return False
+    if [(owner.run, owner.is_partial) for owner in _owners(path)] == [(run, False) for run in runs]:
         return False
     aside = path.with_name(f"_{path.name}.stale")
     try:
@@ -106,7 +110,7 @@ class _Folder:
 
     def place(self, runs: list[Owner]) -> list[Path]:
         """The files for the runs of one name and one batch."""
-        name, _, batch = runs[0]
+        name, batch = runs[0].name, runs[0].batch
         stem, own, earlier = stem_of(name), dict[str | None, Path](), list[Path]()
         for path in self._present[_folded(stem)]:
             if _folded(path.name) in self._given:
@@ -153,6 +157,7 @@ class _Manifest(msgspec.Struct):
     run: str | None
     batch: str | None
     scenario: _Scenario
+    partial: bool = False
 
 
 def _owners(path: Path) -> list[Owner]:
@@ -162,7 +167,7 @@ def _owners(path: Path) -> list[Owner]:
     except Exception:  # the libraries raise all sorts for a file that is not theirs
         return []
     manifests = found if isinstance(found, list) else [found]
-    return [Owner(each.scenario.name, each.run, each.batch) for each in manifests]
+    return [Owner(each.scenario.name, each.run, each.batch, each.partial) for each in manifests]
 
 
 def _manifest_text(path: Path) -> bytes:
