@@ -112,3 +112,27 @@ def test_a_longer_step_at_which_a_model_always_warns_is_too_far():  # bug 2381
 
 def test_a_tuning_may_not_unsettle_the_start():  # bug 2380
     assert too_far(Rules(), pilot(), pilot(notes=[UNSETTLED])) == ["whether the initial values settle"]
+
+
+@pytest.mark.parametrize(
+    ("top", "end"),
+    [
+        ("", "[sweep.grid]\ncycle.file = FILES"),
+        ("", "[sweep]\ngrid.cycle.file = FILES"),
+        ("", "[sweep.grid.cycle]\nfile = FILES\n[checks]\n[sweep.units]"),
+        ("sweep.grid.cycle.file = FILES", ""),
+        ("sweep.labels = []\nsweep.grid.cycle.file = FILES", ""),
+        ("sweep = { grid = { cycle.file = FILES } }", ""),
+    ],
+)
+def test_a_written_grid_keeps_its_runs_names(tmp_path, top, end):  # bug 3175
+    for value, name in enumerate(["summer/wltp.csv", "winter/wltp.csv", "a/w.csv", "b/plain.csv"]):
+        (tmp_path / name).parent.mkdir()
+        (tmp_path / name).write_text(f"time,v\n0,{value}\n9,3")
+    table = '[tables.cycle]\nfile = "a/w.csv"\n' + wire("cycle.v", "inverter.trim")
+    names = r"['summer/wltp.csv', './winter/wltp.csv', 'a\w.csv', 'b/plain.csv']"
+    source = tmp_path / "night.toml"
+    source.write_text(f"{top}\n{vehicle(table + end)}\n".replace("FILES", names))
+    written = files.write(source, files.read(source), tmp_path / "far/out", ["cycle"], "")
+    before, after = ([(each.name, each.tables) for each in load(path)] for path in (source, written))
+    assert after == before and before[0][0] == "night_cycle=wltp-155f5704"

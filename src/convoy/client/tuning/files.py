@@ -12,6 +12,7 @@ from convoy.client.base.files import atomic
 from convoy.errors import Refused
 from convoy.scenario.model import limits, toml_file
 from convoy.scenario.model.tuning import Tuning
+from convoy.scenario.read.sweep import named_by_path
 from convoy.text import printable
 
 
@@ -41,14 +42,20 @@ def read(source: Path) -> str:
 
 def write(source: Path, text: str, folder: Path, tables: Collection[str], ending: str) -> Path:
     """`text` is what the source held when it was loaded. Its paths lead to the same files from the folder."""
-    document = tomlkit.parse(text)
-    for holder, key in _paths(document, {name.casefold() for name in tables}):
+    document, tables = tomlkit.parse(text), {name.casefold() for name in tables}
+    before = _grid_files(document, tables)
+    for holder, key in _paths(document, tables):
         name = (
             str(holder[key]).replace("\\", "/") if isinstance(key, int) else str(holder[key])
         )  # as in a sweep
         if not os.path.isabs(os.path.expanduser(name)):
             file = source.parent / name
             holder[key] = os.path.relpath(file.parent.resolve() / file.name, folder.resolve())
+    if named_by_path(before):
+        earlier, names = document["sweep"].pop("named_as", {}), tomlkit.inline_table()
+        for old, new in zip(before, _grid_files(document, tables), strict=True):
+            names[new] = str(earlier.get(old, old))
+        document["sweep"]["named_as"] = names
     with atomic(folder / source.name) as scratch:
         scratch.write_text(f"{tomlkit.dumps(document).rstrip()}\n\n{ending}", encoding="utf-8")
     return folder / source.name
@@ -61,6 +68,11 @@ def table(tuning: Tuning, comments: Sequence[str]) -> str:
         values = ", ".join(f"{key} = {value!r}" for key, value in msgspec.to_builtins(tuning[name]).items())
         lines.append(f"{tomlkit.key(name).as_string()} = {{ {values} }}")
     return "\n".join(lines) + "\n"
+
+
+def _grid_files(document: Mapping[str, Any], tables: Collection[str]) -> list[str]:
+    only_grid = {"sweep": {"grid": document.get("sweep", {}).get("grid", {})}}
+    return [str(files[place]) for files, place in _paths(only_grid, tables)]
 
 
 def _paths(document: MutableMapping[str, Any], tables: Collection[str]) -> Iterator[tuple[Any, str | int]]:

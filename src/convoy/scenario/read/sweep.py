@@ -46,6 +46,7 @@ class SweepEntry(Struct, frozen=True):
     sample: sampling.SampleEntry | None = None
     units: Units = {}
     range: str | None = None
+    named_as: dict[str, str] = {}  # for a file in the grid, the path after which its runs are named
 
 
 class Key(NamedTuple):
@@ -148,7 +149,7 @@ def cases(entry: SweepEntry, keys: Keys, name: str, path: Path) -> list[Case]:
         raise Refused(f'{path}: sweep: sheet, decimal and labels describe a sheet; add cases = "FILE.xlsx"')
     rows = _rows(entry.cases, entry, keys, name) if entry.cases else [Case(name, str(path), ())]
     with at(f"{path}: sweep.grid"):
-        axes = _axes(entry.grid, keys, path)
+        axes = _axes(entry, keys, path)
         if both := axes.keys() & {setting.key for row in rows for setting in row.settings}:
             raise Refused(f"sets {quoted(_spelled(min(both)))}, and so does {entry.cases}; keep one")
     with at(f"{path}: sweep"):
@@ -216,10 +217,10 @@ def _file(text: str, written_in: Path) -> Path:
     return toml_file.beside(written_in, text.replace("\\", "/"))
 
 
-def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, Setting]]:
+def _axes(entry: SweepEntry, keys: Keys, path: Path) -> dict[Key, dict[str, Setting]]:
     """Each axis's settings, by the label that a run's name shows."""
     listed: dict[Key, list[Value]] = {}
-    for text, values in raw_values.flattened(grid).items():
+    for text, values in raw_values.flattened(entry.grid).items():
         key = keys.get(text)
         if key in listed:
             raise Refused(f"sets {quoted(text)} twice")
@@ -239,13 +240,22 @@ def _axes(grid: dict[str, Any], keys: Keys, path: Path) -> dict[Key, dict[str, S
     axes: dict[Key, dict[str, Setting]] = {}
     for key, values in listed.items():
         title = case_names.harmless(titles[key] if uses[titles[key]] == 1 else _spelled(key))
-        words = [_word(key, value) for value in values]
+        named = [entry.named_as.get(str(value), value) for value in values] if key.kind == "file" else values
+        if len(set(map(repr, named))) < len(named):
+            raise Refused(f"{quoted(_spelled(key))}: named_as gives two of its files one name")
+        words = [_word(key, each) for each in named]
         clashes = Counter(word.casefold() for word in words)
         axes[key] = {}
-        for word, value in zip(words, values, strict=True):
-            suffix = "" if clashes[word.casefold()] == 1 else f"-{case_names.digest(repr(value))}"
+        for word, each, value in zip(words, named, values, strict=True):
+            suffix = "" if clashes[word.casefold()] == 1 else f"-{case_names.digest(repr(each))}"
             axes[key][f"{title}={word}{suffix}"] = _setting(key, value, path)
     return axes
+
+
+def named_by_path(files: list[str]) -> bool:
+    """Whether the names of a grid's runs may depend on the folders of these files."""
+    words = {_word(Key("file"), each).casefold() for each in files}
+    return len(words) < len(files) or any("\\" in each for each in files)
 
 
 def _word(key: Key, value: Value) -> str:
