@@ -1,9 +1,11 @@
 """The dashboard asks again for a judgement that may change."""
 
+import threading
 from types import SimpleNamespace
 
 from support.client import status_of
 
+from convoy.client.compare.comparison import Comparison
 from convoy.web import verdicts
 from convoy.wire.messages.verdicts import CheckResult, Judgement
 
@@ -37,3 +39,14 @@ def test_rows_that_are_confirmed_later_are_judged(monkeypatch):
 def test_a_run_without_checks_is_asked_for_only_once(monkeypatch):  # bug 299
     turns = (status_of(state="running", confirmed_step=500), Judgement(0.1)), (status_of(), judged(False))
     assert shown(monkeypatch, *turns) == ["did not finish", "passed"]
+
+
+def test_runs_are_compared_again_once_an_archive_has_given_one_another_end():  # bug 3340
+    answers = iter(["incomplete", "identical"])
+    client = SimpleNamespace(compare=lambda *_: [Comparison("run", "b1-0", "b2-0", next(answers))])
+    cache, after = verdicts.Verdicts(), status_of(id="b2-0")
+    found = [
+        cache.comparison(client, status_of(state=state), after, threading.Semaphore())["comparison"].verdict
+        for state in ("cancelled", "cancelled", "finished", "finished")
+    ]
+    assert found == ["incomplete", "incomplete", "identical", "identical"]

@@ -68,7 +68,7 @@ class Verdicts:
 
     def __init__(self) -> None:
         self._judgements: Cache[str, _Judged] = Cache(_CACHE_BYTES)
-        self._comparisons: Cache[tuple[str, str], Comparison] = Cache(_CACHE_BYTES // 4)
+        self._comparisons: Cache[tuple[object, ...], Comparison] = Cache(_CACHE_BYTES // 4)
         self._outside: Cache[tuple[str, int], dict[str, list[str]]] = Cache(_CACHE_BYTES // 16)
 
     def report(self, client: Client, runs: Sequence[RunStatus]) -> Report:
@@ -133,11 +133,12 @@ class Verdicts:
         self, client: Client, before: RunStatus, after: RunStatus, reading: threading.Semaphore
     ) -> dict[str, object]:
         is_final = {before.state, after.state} <= ENDED
-        if (found := self._comparisons.get((before.id, after.id))) is None:
+        key = tuple((run.id, run.state, run.served_step) for run in (before, after))  # a restore changes ends
+        if (found := self._comparisons.get(key)) is None:
             with reading:
                 (found,) = client.compare(before, after)
             if is_final:
-                self._comparisons.put((before.id, after.id), found, 4 * len(msgspec.msgpack.encode(found)))
+                self._comparisons.put(key, found, 4 * len(msgspec.msgpack.encode(found)))
         shown = msgspec.structs.replace(found, differences=found.differences[:_SHOWN_DIFFERENCES])
         return {
             "comparison": shown,
