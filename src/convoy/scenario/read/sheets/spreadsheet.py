@@ -280,9 +280,23 @@ def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[
     reader = csv.reader(lines[start:], delimiter=separator, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
+            if start + reader.line_num > line and _swallows_row(cells, separator):
+                raise Refused(
+                    f"{path}: line {line}: a quote that stands alone joins the lines up to "
+                    f"{start + reader.line_num} into one row; if it is a ditto mark, write the value out, "
+                    "and otherwise begin the cell with its text"
+                )
             stripped = [cell.strip() for cell in cells]
             if any(stripped):
                 yield Row(line, stripped)
             line = start + reader.line_num + 1
     except csv.Error as error:
         raise Refused(f"{path}: line {line}: {error}; is a quote missing or misplaced?") from None
+
+
+def _swallows_row(cells: list[str], separator: str) -> bool:
+    """Whether a cell's opening quote could be a cell itself, and a whole row's separators follow it."""
+    return any(
+        cell.lstrip(" ").startswith((separator, "\r", "\n")) and cell.count(separator) >= len(cells) - 1
+        for cell in cells
+    )
