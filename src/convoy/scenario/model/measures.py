@@ -222,6 +222,8 @@ def defined(variable: Variable) -> BaseUnit:
         base = None
     if (base := base or named) is None or base.factor == 0 or not math.isfinite(base.factor + base.offset):
         raise Refused(f"nothing defines the unit {quoted(variable.unit)}")
+    if not named and base.exponents == COMMON["Hz"].exponents and _is_near(base.factor, COMMON["rpm"].factor):
+        named = COMMON["rpm"]  # as "1/min" may be: the factor has a turn's 2 pi in it
     if named is None or (base.exponents[:-1] != named.exponents[:-1] and base != COMMON["1"]):
         return base  # its name means another quantity here, as "g" may an acceleration
     radians = base.exponents[-1] - named.exponents[-1]
