@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from support.fleets import Fleet, convoy
 from support.lab import Lab, var
+from support.waiting import until
 
 from convoy import Client
 from convoy.cli.customer import runs as commands
@@ -292,3 +293,14 @@ def test_a_broker_refuses_limits_in_two_units_for_an_output_with_none(nights):  
     more += '[sweep.grid]\nconstants.most = ["45 degC", "113 degF"]'
     done = nights.convoy("submit", nights.scenario("mixed", {"a": "pack"}, more=more))
     assert done.returncode == 2 and "declares no unit" in done.stderr
+
+
+def test_a_paused_batch_has_no_forecast(nights):  # bug 3167
+    with Client(nights.dir / "profile.toml") as client:
+        batch = client.submit(nights.scenario("held", {"a": "pack"}, step=1, stop=10**7))
+        client.pause(batch)
+        forecast = until(lambda: "has paused" in ((now := client.explain(batch)).reason or "") and now)
+        client.cancel(batch)
+        client.wait(batch)
+        assert forecast.finish_at is None and f"convoy resume {batch.batch}" in forecast.reason
+        assert client.explain(batch).remaining_s == 0

@@ -40,3 +40,19 @@ def test_rows_beyond_the_memory_limit_are_read_as_they_are(monkeypatch):  # bug 
     pilot.read_to_end(plan)
     assert pilot.rows(plan)["u.y"].tolist() == [[y] for y, _ in rows]
     assert pilot.rows(plan)["u.pair"].tolist() == [pair for _, pair in rows]
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_pilots_are_removed_after_an_outage_or_else_named(returns, monkeypatch):  # bug 3165
+    batches, tries, said = {"b1"}, [], []
+
+    def cancel(batch):
+        tries.append(batch)
+        if len(tries) < 3 or not returns:
+            raise Unavailable("the cluster did not answer")
+
+    monkeypatch.setattr(pilots, "PATIENCE_S", float("inf") if returns else 0, raising=False)
+    client = SimpleNamespace(cancel=cancel, wait=lambda *_, **__: [], delete=batches.remove)
+    with pilots.Pilots(client) as own:
+        own._batches, own._say = ["b1"], said.append
+    assert bool(batches) == any("Cancel and delete b1" in line for line in said) == (not returns)

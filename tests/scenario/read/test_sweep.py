@@ -235,3 +235,12 @@ def test_a_fraction_does_not_pass_as_a_percentage(folder):
     assert unit(resolve(scenario, model(None)), "pack").parameters == {"soc": 0.8, "seed": 2**53 + 1}
     with pytest.raises(Refused, match='is in "%", but its value is in "-"'):
         resolve(scenario, model("%"))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3169: a case is renamed when a new one's name clashes with it")
+def test_a_case_keeps_its_name_beside_a_new_one_that_differs_only_in_signs(folder):
+    names = set()
+    for added in "", "Ambient-20,1":
+        (folder / "cases.csv").write_text(f"name,stop\nAmbient 20,1\n{added}")
+        names.add(plans(folder, vehicle(CASES))[0].name)
+    assert len(names) == 1

@@ -19,7 +19,7 @@ from convoy.master.placement import needs
 from convoy.text import listed
 from convoy.wire.messages.peers import Findings, Survey
 from convoy.wire.messages.requests import PAGE_RUNS, Act
-from convoy.wire.messages.status import ENDED, THE_ARCHIVE, RunStatus, UnitStatus
+from convoy.wire.messages.status import ENDED, PAUSED, THE_ARCHIVE, RunStatus, UnitStatus
 
 RIDE_OUT_S = 6.0  # longer than the worst failover
 PAGE_BYTES = 8 << 20  # of statuses or models in one reply, apart from the last
@@ -68,7 +68,7 @@ def waits_for(cluster: Cluster, batch: Batch, slot: Slot | None = None) -> str:
 
 
 def pause_note(act: Act, batch: str) -> str:
-    return f"{act.by} has paused its batch; `convoy resume {batch}` lets it go on."
+    return f"{act.by} {PAUSED}; `convoy resume {batch}` lets it go on."
 
 
 def _cut_to_page(runs: list[str], found: dict[str, bytes]) -> list[str]:

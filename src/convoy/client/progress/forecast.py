@@ -114,6 +114,8 @@ def forecast(
     if not runs:
         return Forecast(0.0, now_s, None, [])
     forecasts[0].savings = runs[0].savings(delay_steps) if delay_steps else []
+    if pause := next(filter(None, (status.pause for status in statuses or ())), None):
+        return Forecast(None, None, pause, forecasts)
     if runs[0].remaining_s is None:
         lacking = {name for status in statuses or () for name in status.waiting_for}
         return Forecast(None, None, f"stalled, waiting for {listed(sorted(lacking)) or 'a host'}", forecasts)
@@ -185,7 +187,8 @@ class _Run:
         if status:
             self.steps_to_repeat = 0 if status.state in ENDED else status.steps - (status.repeated_step or 0)
             self.steps_left = 0 if status.state in ENDED else status.steps - max(status.saved_step or 0, 0)
-        self.remaining_s = None if status and status.state == "stalled" else self.steps_left * self.step_s
+        stands_still = status and (status.state == "stalled" or status.pause)
+        self.remaining_s = None if stands_still else self.steps_left * self.step_s
         if self.remaining_s and not self.measured_s:
             self.remaining_s += self.graph.start_s()
         if status and self.remaining_s is not None:

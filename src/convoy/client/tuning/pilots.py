@@ -14,11 +14,11 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from convoy.client.api import Client
-from convoy.client.api.following import JOBS_AT_ONCE
+from convoy.client.api.following import JOBS_AT_ONCE, PATIENCE_S
 from convoy.client.base.parallel import in_parallel
 from convoy.client.results import columns
 from convoy.client.tuning.errors import Rows, Values, length
-from convoy.errors import ConvoyError
+from convoy.errors import ConvoyError, Unavailable
 from convoy.scenario.model.definition import Scenario
 from convoy.scenario.model.plan import Plan
 from convoy.wire.messages.requests import PILOT_KEY, Submitted
@@ -137,10 +137,21 @@ def _numbers(column: pa.Array) -> Values:
     return numbers.astype(np.float64).reshape(len(column), len(values) // len(column))
 
 
+def _is_answered(call: Callable[[], None]) -> bool:
+    try:
+        call()
+    except ConvoyError as error:
+        return not isinstance(error, Unavailable)
+    return True
+
+
 class Pilots:
     """All those of one tuning, on a clock that starts with it."""
 
-    def __init__(self, client: Client, priority: int = 0) -> None:
+    def __init__(
+        self, client: Client, priority: int = 0, say: Callable[[str], object] = lambda _: None
+    ) -> None:
+        self._say = say
         self._client = client
         self._priority = priority
         self._began_s = time.monotonic()
@@ -153,16 +164,34 @@ class Pilots:
         return self
 
     def __exit__(self, *_: object) -> None:
-        def remove(batch: str) -> None:
-            with suppress(ConvoyError):
-                self._client.cancel(batch)
-                self._client.wait(batch, patience_s=0)
-                self._client.delete(batch)
+        """Waits out an outage, as pilots that are left would hold their seats for the whole of their runs."""
+        deadline_s = time.monotonic() + PATIENCE_S
+        if self._remove_all():
+            return
+        self._say(f"The cluster does not answer. Still trying to remove the pilots: {self._left()}.")
+        while not self._remove_all():
+            if time.monotonic() >= deadline_s:
+                self._say(f"Pilots are left, and may be running. Cancel and delete {self._left()}.")
+                return
+            time.sleep(_POLL_S)
 
-        if self._unanswered:  # it may yet make a batch, which only its key can name
-            with suppress(ConvoyError):
-                self._batches.append(self._unanswered().batch)
-        in_parallel(remove, self._batches, at_once=JOBS_AT_ONCE)
+    def _left(self) -> str:
+        return ", ".join(self._batches + ["any newer batch of runs named tune-…"] * bool(self._unanswered))
+
+    def _remove_all(self) -> bool:
+        """False if another try could remove more."""
+
+        def remove(batch: str) -> None:
+            self._client.cancel(batch)
+            self._client.wait(batch, patience_s=0)
+            self._client.delete(batch)
+
+        submit = self._unanswered  # it may yet make a batch, which only its key can name
+        if submit and _is_answered(lambda: self._batches.append(submit().batch)):
+            self._unanswered = None
+        done = in_parallel(_is_answered, [partial(remove, b) for b in self._batches], at_once=JOBS_AT_ONCE)
+        self._batches = [batch for batch, is_done in zip(self._batches, done, strict=True) if not is_done]
+        return not (self._batches or self._unanswered)
 
     @property
     def now_s(self) -> float:

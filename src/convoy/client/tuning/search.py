@@ -74,7 +74,7 @@ def tune(
     if not 0 < tolerance < 1:
         raise Refused(f"the tolerance must be a share above 0 and below 1, such as 0.01, not {tolerance:g}")
     family.require_one(scenarios)
-    with Pilots(client, priority) as pilots:
+    with Pilots(client, priority, say) as pilots:
         client.check(scenarios)
         return _Search(client, pilots, scenarios, tolerance, excepted, time_s, say).run()
 

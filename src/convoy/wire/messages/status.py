@@ -10,6 +10,7 @@ THE_ARCHIVE = "the archive"  # in `waiting_for`
 MAY_HAVE_ENDED = "It may have ended before the brokers were restored. They have yet to read the archive."
 # Stored end records have only this note to tell it by, so its words must stay.
 UNSETTLED = "The initial values did not settle; the run went on from the last reading."
+PAUSED = "has paused its batch"  # in a note, after who did
 
 
 class UnitStatus(Struct):
@@ -160,6 +161,11 @@ class RunStatus(Struct):
     def awaits_archive(self) -> bool:
         """Whether it has ended or MAY_HAVE_ENDED, but only its archive knows how, and cannot be read now."""
         return self.is_out_of_reach and self.waiting_for == [THE_ARCHIVE]
+
+    @property
+    def pause(self) -> str | None:
+        """If it waits for `resume`, the note that says so."""
+        return next((note for note in self.notes if PAUSED in note), None) if self.state == "queued" else None
 
     @property
     def began_unsettled(self) -> bool:
