@@ -16,3 +16,6 @@ Most of those take their places by force, which only their `Start` does. If it w
 Adopting them would need hosts to say what each was started as, and a wrong word would count one computation as two. We did not try either.
 
 **Tests.** In `tests/broker/runs/test_starting_once.py`. That of a recovery is expected to fail. Two older tests withheld the first record of the places. One now lets that be saved, and the other turns the wait off.
+
+**On the rig.** `campaign` 339901 held, with 407 finished runs. `backlog` 260039 still broke the rule in two runs of 285, but all their copies had one epoch, so no master had changed.
+In each, the model got a further copy on the other host while its first one worked, and the first ended soon after. That is how a move goes, and the rule excuses no move. It is unchanged.
