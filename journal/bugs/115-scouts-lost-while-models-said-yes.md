@@ -24,6 +24,8 @@ One believes the first call that ends a sealed scout. The other takes that step 
 | there, and then aborts | yes | yes | **no** | yes, but the crash cost its platform a digest |
 
 Both were taken out: the first is wrong more often, and the second as often on these, while it drives models into crashes that change their platform.
+A third took 2,000 steps in a trial of its own, so that no crash could cost a digest. It passed this bug's test, and was taken out too.
+On models like the first six it answered as the second did, so it only trades one wrong answer for another, and costs every model one more start.
 No probe can be right for all. For any steps and parameters that it tries, there is a model that does just what the first row's does with those, and looks for a file with others.
 
 | Not built | Why |
