@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import pytest
 from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
@@ -103,3 +104,45 @@ def test_a_second_closing_is_counted_afresh():  # bug 3040
         refuse(world, False)
         world.finish()
         assert log.status().error is None
+
+
+def close_for(world, seconds, offers=True):
+    for does, for_s in (True, seconds), (False, 15):
+        refuse(world, does)
+        if does or offers:
+            world.hosts["birch-1"].agent.offer()
+        world.run(for_s)
+
+
+@pytest.mark.parametrize("offers", [True, False])
+@pytest.mark.parametrize(("closed_s", "open_s"), [(5, PATIENCE_S), (PATIENCE_S - 20, 10)])
+def test_a_closing_ends_for_a_run_that_then_waits_its_turn_on_the_host(closed_s, open_s, offers):  # bug 3220
+    world = world_of()
+    places = world.hosts["birch-1"].agent.places
+    places.review = lambda *_: ()  # as on a full host
+    log = world.submit(using("birch"))
+    close_for(world, closed_s, offers)
+    world.run(open_s)
+    assert log.status().state == "queued" and REFUSED not in " ".join(log.status().notes)
+    close_for(world, 5, offers)
+    del places.review
+    world.finish()
+    assert log.status().state == "finished"
+
+
+def test_a_closing_ends_for_a_run_that_then_waits_for_a_seat():  # bug 3220
+    world = world_of()
+    world.supplier("cedar", hosts=1, round_trip_s=0.3)
+    world.run(4)
+    refuse(world)
+    log = world.submit(using("ash", "birch"))
+    world.run(2)
+    holder = world.submit(toys.ring(["ash", "cedar"], 2500), scouts=False)
+    close_for(world, 5)
+    world.run(PATIENCE_S)
+    assert log.status().state == "queued" and REFUSED not in " ".join(log.status().notes)
+    refuse(world)
+    world.until(lambda: holder.status().state == "finished", limit_s=1000)
+    close_for(world, 5)
+    world.finish()
+    assert log.status().state == "finished"

@@ -22,6 +22,13 @@ from convoy.wire.messages.stepping import Declined, FromCopy, Lost, Reserved
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
 _DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others
 _RETRY_S = 0.5
+_DECLINED_WITHIN_S = 1.0  # a host declines at once, but says nothing of a place that waits its turn
+
+
+def _waits_its_turn(slot: Slot) -> bool:
+    """Whether its host has answered a later heartbeat, and not declined the place."""
+    copy = slot.working
+    return bool(copy and copy.is_connected and copy.host.answered_s > copy.placed_s + _DECLINED_WITHIN_S)
 
 
 class Reserving:
@@ -39,8 +46,9 @@ class Reserving:
         self.wants_admission = False  # only its broker's room holds it back
         self.pending = set(roster.slots)
         self.refusal: Failure | None = None  # once all of a supplier's hosts have long refused a new run
-        self.refused: set[Slot] = set()  # until a host takes their request
+        self.refused: set[Slot] = set()  # until a host takes their request, or the refusal lapses
         self._reasons: dict[Slot, str] = {}  # for some of those, in a sentence
+        self._refused_under: dict[Slot, dict[Host, Offer]] = {}  # until a host takes their request
         self._ask_again_s: dict[Slot, float] = {}  # even if no offer has changed by then
         self._retry_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
@@ -92,7 +100,9 @@ class Reserving:
 
     def tick(self) -> None:
         now_s = self._around.clock.now_s
-        for slot in self._reasons:
+        for slot in [slot for slot in self._refused_under if _waits_its_turn(slot)]:
+            self._note_accepted(slot)
+        for slot in list(self._reasons):
             self._review_refusal(slot, now_s)
         copies = [slot.working for slot in self._slots if slot.working]
         if any(not copy.is_connected or not copy.host.reachable for copy in copies) or self._must_yield():
@@ -115,11 +125,26 @@ class Reserving:
 
     def _review_refusal(self, slot: Slot, now_s: float) -> None:
         refusals, group = self._around.refusals, slot.marks.group
+        if any(offer is not host.offer for host, offer in self._refused_under[slot].items()):
+            # The model may be open again. Its count is soon forgotten, unless a run is refused afresh.
+            self._end_refusal(slot)
+            return
         needs_turn = refusals.keep_counting(self._job.batch, group, now_s)
         is_due = slot in self._ask_again_s and now_s >= self._ask_again_s[slot]
         if is_due and (not needs_turn or refusals.take_turn(group.supplier, now_s)):
             del self._ask_again_s[slot]
             self._declined[slot].clear()
+
+    def _end_refusal(self, slot: Slot) -> None:
+        self.refused.discard(slot)
+        self._reasons.pop(slot, None)
+        if self._ask_again_s.pop(slot, None):
+            self._declined[slot].clear()
+
+    def _note_accepted(self, slot: Slot) -> None:
+        self._end_refusal(slot)
+        if self._refused_under.pop(slot, None):
+            self._around.refusals.clear(self._job.batch, slot.marks.group)
 
     def _must_yield(self) -> bool:
         """Until a run has started, an earlier one may take its seats."""
@@ -177,6 +202,7 @@ class Reserving:
             return
         self.refused.add(slot)
         self._reasons[slot], self._ask_again_s[slot] = sentence, now_s + ASK_AGAIN_S
+        self._refused_under[slot] = {host: host.offer for host in self._declined[slot]}
         self.start_over()
 
     def _draw(self, slot: Slot) -> list[Host]:
@@ -218,9 +244,7 @@ class Reserving:
     def receive(self, copy: Copy, message: FromCopy) -> None:
         slot = copy.slot
         if isinstance(message, Reserved):
-            self.refused.discard(slot)
-            if self._reasons.pop(slot, None):
-                self._around.refusals.clear(self._job.batch, slot.marks.group)
+            self._note_accepted(slot)
         match message:
             case Reserved(granted=True):
                 self.pending.discard(slot)
