@@ -1,7 +1,10 @@
 """Models that have only a Windows library, run under Wine by the real commands."""
 
+import json
 import math
+from contextlib import suppress
 
+import psutil
 import pytest
 from support import windows
 from support.lab import GAIN, U, Y, var
@@ -52,6 +55,39 @@ def test_a_loop_with_windows_models_has_scouts_and_keeps_every_bit_through_a_kil
     assert "a" in [each["unit"] for each in status["recoveries"]]
     (loop,) = status["loops"]
     assert loop["scout_steps_per_step"] and not loop["scouts_off"]
+
+
+def wineservers(lab):
+    """Those of the lab's hosts."""
+    found = set()
+    for node in json.loads(lab.fleet("status", "--json").stdout)["nodes"]:
+        for process in psutil.Process(node["pids"][0]).children(recursive=True):
+            with suppress(psutil.NoSuchProcess):
+                if process.name().startswith("wineserver"):
+                    found.add(process)
+    return found
+
+
+def test_kills_of_its_wineserver_are_no_crashes_of_a_model(lab):  # bug 3223
+    held, go = (lab.write("shared/x", "").with_name(name) for name in ("held", "go"))
+    step = f"""R[2] += 1;
+        if (R[3] == 2 && t == 5) {{
+            fclose(fopen("Z:{held}", "w"));
+            while (GetFileAttributesA("Z:{go}") == -1) fclose(fopen("log", "a")), Sleep(10);
+        }}"""
+    windows.fmu(lab, "m", [U, Y, GAIN], step=step)
+    lab.shares_folder = True
+    lab.up(more="wine = true\ndefaults.hang_timeout_s = 600")
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}, step=1, stop=10))
+    for _ in range(3):
+        assert not lab.wait(run, lambda _: held.exists())["error"]
+        held.unlink()
+        assert (servers := wineservers(lab))
+        for server in servers:
+            with suppress(psutil.NoSuchProcess):
+                server.kill()
+    go.touch()
+    assert lab.columns(run)["a.y"] == list(range(11))
 
 
 MARKS = r"""

@@ -4,12 +4,13 @@ import os
 import select
 import signal
 import socket
+from contextlib import suppress
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path, PureWindowsPath
 
 from convoy.fmi.package import windows
 from convoy.fmi.runner import script
-from convoy.fmi.runner.channel import Channel
+from convoy.fmi.runner.channel import Channel, Died
 from convoy.fmi.sandbox import calls, network
 
 _LOOP = Path(__file__).with_name("_loop" + EXTENSION_SUFFIXES[0])
@@ -49,6 +50,7 @@ class WineRunner(Channel):
     def __init__(self, folder: Path, library: Path) -> None:
         """`folder` has a unit's files. Raises OSError."""
         super().__init__()
+        self._server: int | None = None  # a pidfd
         _install(folder)
         passed = {k: v for k, v in os.environ.items() if not k.startswith("WINE") and "DISPLAY" not in k}
         own = {"HOME": "home", "TMPDIR": "tmp", "WINEPREFIX": _PREFIX}
@@ -65,6 +67,7 @@ class WineRunner(Channel):
         ]
         with self.ending_on_error():
             with self._theirs:
+                inherited = os.readlink(f"/proc/self/fd/{self._theirs.fileno()}")
                 files = [
                     (os.POSIX_SPAWN_DUP2, self._theirs.fileno(), script.CONTROL_FD),
                     (os.POSIX_SPAWN_OPEN, script.PROGRAM_FD, _LOOP, os.O_RDONLY, 0),
@@ -80,11 +83,24 @@ class WineRunner(Channel):
                 )
             self._events.register(os.pidfd_open(self.pid), select.POLLIN)  # this process starts no other
             self._reply()
+            self._watch_server(inherited)
         network.excuse_calls_so_far()  # between Wine and its server
+
+    def _watch_server(self, inherited: str) -> None:
+        """It is a daemon. Until a model is loaded, it is the only other process with the runner's socket."""
+        for pid in {int(name) for name in os.listdir("/proc") if name.isdigit()} - {self.pid}:
+            with suppress(FileNotFoundError, PermissionError, ProcessLookupError):
+                if os.readlink(f"/proc/{pid}/fd/{script.CONTROL_FD}") == inherited:
+                    self._server = os.pidfd_open(pid)
+                    self._events.register(self._server, select.POLLIN)
+                    return
 
     def _await_reply(self) -> None:
         """The wineserver has inherited the socket, and outlives a model that has started a program."""
-        if self._socket.fileno() not in dict(self._events.poll()):
+        ready = dict(self._events.poll())
+        if self._server in ready:  # or the runner would seem to crash at its next call to it, however late
+            raise Died(-signal.SIGKILL)
+        if self._socket.fileno() not in ready:
             self._socket.shutdown(socket.SHUT_RD)
 
 
