@@ -154,6 +154,18 @@ def test_a_first_computation_that_was_disturbed_fails_its_run_and_its_rows_stay(
     assert len(log.rows()) == log.status().saved_step + 1 > step
 
 
+@pytest.mark.parametrize("scenario", [SHORT, LONG], ids=["at the end", "trailing"])
+@pytest.mark.parametrize("step", [1, 57, -1])
+def test_a_disturbed_row_that_waits_for_its_second_computation_is_mended(scenario, step):
+    step, spoilt = step % (round(scenario.stop_s) + 1), []
+    world = world_of()
+    world.flaw = lambda what, at: at == step and not spoilt and not spoilt.append(at)
+    log = world.submit(scenario, scouts=False)
+    world.finish()
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+    assert f"at step {step:,}." in " ".join(log.status().notes)
+
+
 def test_a_second_copy_that_its_host_spoils_is_outvoted(late_second_copies):
     world, spoilt = world_of(), []
     log = world.submit(SHORT, scouts=False)
@@ -375,14 +387,17 @@ def late_first(delay_s):
     return send
 
 
-def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_end(saving_at_once):
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_a_finished_run_shows_all_its_steps_repeated_though_a_link_broke_at_the_end(is_saved, request):
+    if is_saved:  # by the time that the link breaks
+        request.getfixturevalue("saving_at_once")
     world = world_of()
     log = world.submit(SHORT, scouts=False)
     roster = world.masters._runs[log.job.id].roster
     while not all(slot.marks.repeated == 100 for slot in roster.slots):
         world.run(0.001)
     roster.attach(next(slot.second for slot in roster.slots if slot.second))  # as on a new link
-    assert log.status().repeated_step == 100
+    assert log.status().repeated_step == (100 if is_saved else log.status().saved_step)
     world.finish()
     assert log.status().repeated_step == 100
 

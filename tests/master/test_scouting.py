@@ -247,9 +247,11 @@ def test_scouts_that_are_always_late_hold_up_no_real_step(short_windows, monkeyp
     assert log.rows() == toys.lockstep(scenario)[: len(log.rows())]
 
 
+@pytest.mark.parametrize("way", ["saving_at_once", "late_second_copies"])
 def test_a_late_answer_proves_rows_though_its_first_steps_are_saved_by_then(
-    short_windows, monkeypatch, saving_at_once
+    short_windows, monkeypatch, request, way
 ):
+    request.getfixturevalue(way)
     world = world_of([0.06] * 4)
     log = world.submit(toys.ring(SUPPLIERS, 10**6))
     world.run(3)
