@@ -499,3 +499,59 @@ def test_a_broker_keeps_fewer_logs_in_memory_than_it_has_ended_runs():
     reboot(cluster, ["b1"])
     cluster.run(10)
     assert len(cluster["b1"].logs._state.replicas) < len(runs)
+
+
+def test_a_suppliers_full_hosts_hold_up_only_those_runs_of_a_batch_that_use_it():  # bug 3227
+    cluster = Cluster()
+    places = cluster.hosts["birch-1"].agent.places
+    places.review = lambda *_: ()  # it grants no place
+    runs = cluster.submit([*cases(25), *[toys.ring(["ash"], 3)] * 5])
+    cluster.run(60)
+    assert states(cluster, runs[25:]) == {"finished": 5}
+    assert len(held(cluster, runs[:25])) <= 9
+    del places.review
+    assert {status.state for status in cluster.finish(runs)} == {"finished"}
+
+
+@open_bug("bug 3227: a refusal does not say which model is closed")
+def test_a_closed_model_holds_up_no_runs_of_the_other_models_in_its_loop():
+    cluster, loop = Cluster(), toys.ring(["ash", "ash"], 3)
+    loop.units["u0"] = replace(loop.units["u0"], model="ash/shut")
+    host = cluster.hosts["ash-1"]
+    (toy,) = host.offers()
+    host.offers = lambda: [toy, replace(toy, interface=replace(toy.interface, name="shut"))]
+    host.closes = lambda _, spec: bool({"shut"} & {unit.model for unit in spec.units})
+    host.refusal = lambda who, spec, *_, **__: "closed" if host.closes(who, spec) else None
+    host.agent.offer()
+    cluster.run(6)
+    runs = cluster.submit([*[loop] * 25, *[toys.ring(["ash"], 3)] * 5])
+    cluster.run(60)
+    assert states(cluster, runs[25:]) == {"finished": 5}
+    assert len(held(cluster, runs[:25])) <= 9
+
+
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "cut off"])
+def test_stalled_runs_under_way_do_not_pass_another_suppliers_seat_between_them(is_closed):  # bug 3226
+    cluster, _ = with_a_second_model(3, seats=1)
+    host, begun = cluster.hosts["birch-1"], []
+    for _ in range(2):
+        begun += cluster.submit(cases(1, 2000))
+        while cluster.status(begun[-1:])[0].saved_step in (None, -1):
+            cluster.run(0.1)
+        cluster.demand(rq.Pause(batch_of(begun[-1:])))
+    (holder,) = cluster.submit(cases(1, 100_000))
+    cluster.run(3)
+    for run in begun:
+        cluster.demand(rq.Pause(batch_of([run]), resumes=True))
+    cluster.run(3)
+    host.refusal = lambda *_, **__: "toy is closed to you"
+    cut(cluster, ["birch-1"], not is_closed)
+    cluster.demand(rq.Cancel(holder))
+    sound = cluster.submit([toys.ring(["ash"], 3)] * 5)
+    cluster.run(50)
+    assert states(cluster, sound) == {"finished": 5}
+    assert states(cluster, begun) == {"stalled": 2}
+    del host.refusal
+    cut(cluster, ["birch-1"], False)
+    cluster.finish(begun)
+    assert [cluster.rows(run) for run in begun] == [toys.lockstep(cases(1, 2000)[0])] * 2

@@ -26,7 +26,7 @@ class Claim(NamedTuple):
     asking: Mapping[str, int]  # by need, those that are in line for it
     unstarted: int = 0  # those that are admitted, and hold no places
     coming: int = 0  # of those, the ones that have no master yet to ask for them
-    held_back: int = 0  # of those too, the ones that lack more than room on hosts
+    held_back: int = 0  # of those too, the ones that wait for more than a short turn on hosts
     lacking: Mapping[str, int] = {}  # by need, how many of these lack it
     needs: frozenset[str] = frozenset()  # of any of the runs that had to wait for admission
     first_waiting: Callable[[int, Set[str]], list[int]] = lambda count, without: []  # see `Waiting.first`

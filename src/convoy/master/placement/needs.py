@@ -11,7 +11,7 @@ class Wait(NamedTuple):
     """The needs for which a run without places waits."""
 
     asked: Set[str] = frozenset()  # it is in line for these
-    lacking: Set[str] = frozenset()  # these would hold it back even if all hosts were idle
+    lacking: Set[str] = frozenset()  # these hold it back for more than a short turn on busy hosts
 
 
 def of_model(supplier: str, model: str) -> str:

@@ -22,6 +22,7 @@ from convoy.wire.messages.stepping import Declined, FromCopy, Lost, Reserved
 _REPLACE_S = 5.0  # a place that is not granted within this time is sought afresh
 _DEALT_S = 60.0  # after its submission, the hosts that a run was dealt are no better than any others
 _RETRY_S = 0.5
+_HELD_BACK_S = 5.0  # after so long in line on a supplier's hosts, a run holds up only that supplier's runs
 _DECLINED_WITHIN_S = 1.0  # a host declines at once, but says nothing of a place that waits its turn
 
 
@@ -50,7 +51,7 @@ class Reserving:
         self._reasons: dict[Slot, str] = {}  # for some of those, in a sentence
         self._refused_under: dict[Slot, dict[Host, Offer]] = {}  # until a host takes their request
         self._ask_again_s: dict[Slot, float] = {}  # even if no offer has changed by then
-        self._retry_s = 0.0
+        self._retry_s = self._asked_s = 0.0
         self._seatless: set[Slot] = set()  # the last host to answer for each had none of its own seats free
         self._cramped = False  # the best hosts left a group no room, so other packings are tried by chance
         self._declined: dict[Slot, dict[Host, tuple[Offer, Declined]]] = {slot: {} for slot in roster.slots}
@@ -66,7 +67,9 @@ class Reserving:
     def awaited(self) -> needs.Wait:
         seats = self._around.seats.asked(self._job.id)
         if self.phase == "reserving":
-            return needs.Wait(seats | {slot.marks.group.supplier for slot in self.pending}, seats)
+            asked = seats | {slot.marks.group.supplier for slot in self.pending}
+            is_held_back = self._around.clock.now_s - self._asked_s > _HELD_BACK_S
+            return needs.Wait(asked, asked if is_held_back else seats)
         homeless = () if seats or self.wants_admission else self.homeless()
         return needs.Wait(seats, seats.union(*(self._unmet_needs(slot.marks.group) for slot in homeless)))
 
@@ -100,16 +103,17 @@ class Reserving:
 
     def tick(self) -> None:
         now_s = self._around.clock.now_s
-        for slot in [slot for slot in self._refused_under if _waits_its_turn(slot)]:
-            self._note_accepted(slot)
-        for slot in list(self._reasons):
-            self._review_refusal(slot, now_s)
+        for slot in list(self._refused_under):
+            if _waits_its_turn(slot):
+                self._note_accepted(slot)
+            elif slot in self.refused:
+                self._review_refusal(slot, now_s)
         copies = [slot.working for slot in self._slots if slot.working]
         if any(not copy.is_connected or not copy.host.reachable for copy in copies) or self._must_yield():
             self.start_over()
         elif self.phase == "waiting" and now_s >= self._retry_s and not self.wants_admission:
             if self.homeless():
-                self._give_seats_back()
+                self._around.seats.give_back(self._job.id)
                 self._around.seats.end_rest(self._job.id)  # a host's return will show that its stall is over
             else:
                 self.wants_admission = self._around.seats.ask(self._job, self._roster.rank, self._under_way)
@@ -150,15 +154,12 @@ class Reserving:
         """Until a run has started, an earlier one may take its seats."""
         return not self._under_way and self._job.id in self._around.seats.line.outranked
 
-    def _give_seats_back(self) -> None:
-        if not self._under_way:
-            self._around.seats.give_back(self._job.id)
-
     def _largest_first(self) -> list[Slot]:
         return sorted(self._slots, key=lambda slot: -len(slot.marks.group.spec.units))
 
     def reserve(self) -> None:
         self.wants_admission = False
+        self._asked_s = self._around.clock.now_s
         self.phase, self.pending = "reserving", set(self._slots)
         for slot in self._largest_first():
             self._place(slot)
@@ -181,10 +182,9 @@ class Reserving:
             self._roster.reserve(slot, host, Role.WORKING, urgent=False)
         elif not self._under_way and (refusal := self._suppliers_refusal(slot)):
             self._note_refusal(slot, refusal.reason)
+        elif self._under_way:  # its hosts are asked until they relent
+            self._ask_again_later(slot)
         else:
-            if self._under_way:  # its hosts are asked until they relent
-                self._declined[slot].clear()
-                self.refused.add(slot)
             self.start_over()
 
     def _suppliers_refusal(self, slot: Slot) -> Declined | None:
@@ -200,8 +200,12 @@ class Reserving:
         if self._around.refusals.is_final(self._job.batch, group, now_s):
             self.refusal = Failure(0, slot.marks.index, sentence)
             return
+        self._reasons[slot] = sentence
+        self._ask_again_later(slot)
+
+    def _ask_again_later(self, slot: Slot) -> None:
         self.refused.add(slot)
-        self._reasons[slot], self._ask_again_s[slot] = sentence, now_s + ASK_AGAIN_S
+        self._ask_again_s[slot] = self._around.clock.now_s + ASK_AGAIN_S
         self._refused_under[slot] = {host: host.offer for host in self._declined[slot]}
         self.start_over()
 
@@ -236,7 +240,8 @@ class Reserving:
 
     def start_over(self) -> None:
         self._roster.release_all()
-        self._give_seats_back()
+        if not self._under_way:
+            self._around.seats.give_back(self._job.id)
         self._seatless.clear()
         self.wants_admission = False
         self.phase, self._retry_s = "waiting", self._around.clock.now_s + _RETRY_S
