@@ -82,7 +82,8 @@ def test_kills_of_its_wineserver_are_no_crashes_of_a_model(lab):  # bug 3223
     for _ in range(3):
         assert not lab.wait(run, lambda _: held.exists())["error"]
         held.unlink()
-        assert (servers := wineservers(lab))
+        servers = wineservers(lab)
+        assert servers
         for server in servers:
             with suppress(psutil.NoSuchProcess):
                 server.kill()

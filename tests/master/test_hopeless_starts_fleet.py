@@ -51,7 +51,9 @@ def test_one_licence_for_two_units_only_stalls_their_run(lab):
     assert lab.wait(run)["state"] == "finished"
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 201: one refused word looks like a name that is in use")
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 201: one refused word looks like a name that is in use"
+)
 CALL = 'access("/", F_OK);'
 
 
