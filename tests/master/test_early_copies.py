@@ -10,6 +10,9 @@ from msgspec.structs import replace
 from support import toys
 from support.stepping import Host, World
 
+from convoy.master.copies.blame import Blame
+from convoy.master.copies.copy import Copy
+from convoy.master.copies.supervisor import CopySupervisor
 from convoy.master.runlog import confirmed_step, saved_places
 from convoy.scenario.model.definition import Wire
 from convoy.wire.formats.records import Kind
@@ -266,3 +269,74 @@ def test_the_deciding_replay_does_not_draw_the_second_copys_seed():  # bug 2727
     log = world.submit(RING, scouts=False)
     world.finish()
     assert (log.status().state, log.status().saved_step, log.status().notes) == ("failed", 2, [])
+
+
+@pytest.mark.parametrize("kind", ["open", "contained"], indirect=True)
+@pytest.mark.parametrize(("end", "dies"), [("crash_at", False), ("hang_at", False), ("error_at", True)])
+def test_copies_that_met_one_outage_do_not_confirm_each_other(monkeypatch, end, dies):  # bugs 3221, 3228
+    """Each copy that is made before the first failure bears the harm, as does each snapshot."""
+    world, scenario = world_of(), toys.ring(["ash", "birch"], 1500)
+    if dies:  # the audit is too far behind to take over before the restored copy fails
+        take_over = CopySupervisor.take_over
+        monkeypatch.setattr(Copy, "yields_to_audit", False)
+        monkeypatch.setattr(CopySupervisor, "take_over", lambda *each: failed and take_over(*each))
+
+    def make_group(host, spec):
+        group = toys.ToyGroup(spec, host.files)
+        if spec.units[0].name == "u1" and not failed:
+            group.toys[0].parameters = {**group.toys[0].parameters, end: 1400}
+        return group
+
+    def noting(blame, copy, mishap):
+        if dies and not killed:  # before its report has arrived
+            killed.append(kill_home(world, log))
+        else:
+            failed.extend([copy] * (mishap.step == 1400))
+            note_mishap(blame, copy, mishap)
+
+    failed, killed, note_mishap = [], [], Blame.note_mishap
+    monkeypatch.setattr(Blame, "note_mishap", noting)
+    monkeypatch.setattr(Host, "make_group", make_group)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.last(Kind.END), limit_s=3000)
+    assert len(failed) >= 2
+    assert (log.status().state, log.rows()) == ("finished", toys.lockstep(scenario))
+
+
+def tight_world(monkeypatch, hosts):
+    """Each of birch's hosts has room for 1,000 bytes, and a unit takes as many as its `x0`."""
+    monkeypatch.setattr(
+        "convoy.master.placement.host.Host._memory_bytes",
+        lambda _, group: group.spec.units[0].parameters["x0"],
+    )
+    world = World()
+    world.supplier("ash")
+    world.supplier("birch", hosts=hosts, memory_bytes=1000)
+    world.run(3)
+    return world
+
+
+@pytest.mark.parametrize("kind", ["contained"], indirect=True)
+def test_a_restored_copy_that_became_the_second_gives_way_too(monkeypatch):  # bug 3224
+    world = tight_world(monkeypatch, hosts=3)
+    first, other = (world.submit(toys.ring(["ash", "birch"], 10**5, x0=700), scouts=False) for _ in "12")
+    world.until(lambda: first.status().saved_step > 1000)
+    kill_home(world, first).start()
+    world.until(lambda: first.status().moves and seconds(world))
+    stalled_step = other.status().saved_step
+    kill_home(world, other)
+    world.until(lambda: other.status().saved_step > stalled_step + 200, limit_s=300)
+
+
+@pytest.mark.parametrize("kind", ["contained"], indirect=True)
+def test_a_restore_with_no_room_leaves_the_work_to_the_second_copy(monkeypatch):  # bug 3225
+    world, scenario = tight_world(monkeypatch, hosts=2), toys.ring(["ash", "birch"], 1500, x0=200)
+    log = world.submit(scenario, scouts=False)
+    world.until(lambda: log.status().saved_step > 1200)
+    [spare] = seconds(world)
+    spare.agent.places._memory_bytes = 300
+    assert kill_home(world, log) is not spare
+    world.finish()
+    assert log.rows() == toys.lockstep(scenario)
+    assert [(each.stood_in, each.from_step > 1000) for each in log.status().recoveries] == [(True, True)]
+    assert not log.status().moves

@@ -287,7 +287,7 @@ class Host:
         return "no seat" if self.seats is not None and running["toy"] + len(spec.units) > self.seats else None
 
     def closes(self, customer, spec):
-        return self.interface.customers == ()
+        return (self.interface.name,) if self.interface.customers == () else ()
 
     def model(self, name, sha256, customer=None):
         return toys.ToyModel(self.has_images, self.is_pure, Access(compute_once=self.computes_once))

@@ -206,6 +206,8 @@ class ToyModel(msgspec.Struct):
     access: Access = Access()
     own_process: None = None
     guarded_text: tuple = ()
+    inputs: tuple = ()
+    parameters: tuple = ()
 
 
 class ToyGroup:

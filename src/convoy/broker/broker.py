@@ -323,6 +323,7 @@ class Broker:
             archive_trouble=self._archive_trouble(), home=self.ownership.home,
             archive_handicap=self.ownership.handicap, boot=self.ownership.boot,
             began_empty=self.ownership.began_empty, directory_master=self._logs.master(DIRECTORY),
+            heard_counts=hosts.heard_counts(),
         )  # fmt: skip
         self.twins.hear(self.name, beat.home)
         beats, nameless = self._peers.beats, structs.replace(beat, heard_hosts=frozenset())

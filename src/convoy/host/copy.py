@@ -113,7 +113,9 @@ class HostedCopy:
         is_barred = any(map(leave.runner_obstacle, models))  # their probes may be older than that
         self.fits_runner = not is_barred and all(model.is_contained for model in models)
         self.leaves = list(map(leave.of, place.spec.units, models))
-        self._grants, self._needs = leave.grants(place.run, models), leave.needs(place.run, models)
+        inputs = leave.path_inputs(place.run, place.spec.units, models)
+        self._grants = leave.grants(place.run, models) + inputs
+        self._needs = leave.needs(place.run, models) + tuple((each,) for each in inputs)
         self.has_images = may_use_runner and self.fits_runner
         # A runner lets no signal out, and a model that may share a process imports nothing that sends one.
         self._can_kill_itself = not self.has_images and any(model.own_process for model in models)

@@ -188,8 +188,14 @@ class Hosting:
         return self.places.waits_for_leavers(place) and bool(excess or self.places.forbids(place))
 
     def _free_memory(self, place: Reserve) -> None:
-        """Early second copies make way for a recovery, if that is enough."""
-        spare = [each for each in self.copies.values() if each.place.is_early and each.burden.second]
+        """Other groups' early second copies make way for a recovery, if that is enough."""
+        spare = [
+            each
+            for each in self.copies.values()
+            if each.burden.second
+            and (each.place.is_early or not each.place.second)  # or it has changed places with its audit
+            and (each.place.run, each.place.group) != (place.run, place.group)
+        ]
         spare.sort(key=lambda each: each.place.memory_bytes)
         if self.places.has_memory(place, sum(each.place.memory_bytes for each in spare)):
             while spare and not self.places.has_memory(place):

@@ -513,14 +513,13 @@ def test_a_suppliers_full_hosts_hold_up_only_those_runs_of_a_batch_that_use_it()
     assert {status.state for status in cluster.finish(runs)} == {"finished"}
 
 
-@open_bug("bug 3227: a refusal does not say which model is closed")
-def test_a_closed_model_holds_up_no_runs_of_the_other_models_in_its_loop():
+def test_a_closed_model_holds_up_no_runs_of_the_other_models_in_its_loop():  # bug 3227
     cluster, loop = Cluster(), toys.ring(["ash", "ash"], 3)
     loop.units["u0"] = replace(loop.units["u0"], model="ash/shut")
     host = cluster.hosts["ash-1"]
     (toy,) = host.offers()
     host.offers = lambda: [toy, replace(toy, interface=replace(toy.interface, name="shut"))]
-    host.closes = lambda _, spec: bool({"shut"} & {unit.model for unit in spec.units})
+    host.closes = lambda _, spec: tuple({"shut"} & {unit.model for unit in spec.units})
     host.refusal = lambda who, spec, *_, **__: "closed" if host.closes(who, spec) else None
     host.agent.offer()
     cluster.run(6)

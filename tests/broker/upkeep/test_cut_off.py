@@ -1,4 +1,4 @@
-"""A broker that has lost only its link to the directory's master acts on nothing that it has missed."""
+"""One cut link costs a broker's runs only time."""
 
 import pytest
 from support.front import Cluster, ring
@@ -87,3 +87,15 @@ def test_brokers_whose_master_is_dead_keep_their_runs(dead):
     for _ in range(40):
         cluster.run(0.25)
         assert not any(cluster[name].broker.held.stands_back for name in others[dead - 1 :])
+
+
+def test_a_master_that_misses_the_only_willing_host_hands_its_runs_over():  # bug 3143
+    cluster = Cluster(hosts=6)
+    for number in range(2, 7):
+        cluster.hosts[f"ash-{number}"].agent.draining = True
+    cluster.hosts["ash-1"].blocked.add("b2")
+    cluster.hosts["ash-1"].hang_up(["b2"])
+    cluster.run(3)
+    runs = cluster.submit([ring(20)] * 6)
+    cluster.until(lambda: cluster.masters()["b2"])
+    cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"finished"}, 30)

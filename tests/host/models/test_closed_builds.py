@@ -448,7 +448,7 @@ def test_only_its_own_terms_in_force_count_as_closing_all_hosts(tmp_path):  # bu
         library = await opened(config)
         for setting in "customers", "parameters", "outputs":
             await change(library, config, structs.replace(OPEN, **{setting: ()}))
-            assert library.closes("korvath", spec)
+            assert library.closes("korvath", spec) == (key[0],)
         library.overruled = {key[0]}
         assert not library.closes("korvath", spec)
         library.overruled = set()

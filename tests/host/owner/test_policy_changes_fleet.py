@@ -76,8 +76,8 @@ def test_no_image_is_taken_or_kept_after_images_false(lab):
     assert not snapshots(lab)
 
 
-@pytest.mark.parametrize(("before", "after", "state"), [(["file"], [], "failed"), ([], ["file"], "finished")])
-def test_paths_hold_in_a_unit_that_has_an_image(lab, before, after, state):
+@pytest.mark.parametrize(("before", "after"), [(["file"], []), ([], ["file"])])
+def test_paths_hold_in_a_unit_that_has_an_image(lab, before, after):  # bug 3222
     gate = lab.folder / "gate"
     names = f"""usleep(100); /* so that the rows so far leave it */
         if (t == 9000) {{ while (access("{gate}", 0)) usleep(9999); strcpy(m->text, "/a"); }}"""
@@ -89,11 +89,15 @@ def test_paths_hold_in_a_unit_that_has_an_image(lab, before, after, state):
     until(lambda: snapshots(lab))
     lab.wait(run, lambda now: (now["saved_step"] or 0) > 8000)
     change(lab, paths=after)
+    if before:
+        stalls_for_reach(lab, run)
+        gate.touch()
+        awaits_a_new_copy(lab)
+        assert lab.wait(run, lambda now: now["state"] == "stalled")["saved_step"] <= 9001
+        change(lab, paths=before)
     lab.wait(run, lambda now: now["recoveries"], 60)
     gate.touch()
-    status = lab.wait(run)
-    assert status["state"] == state
-    assert state == "finished" or "could name a file" in status["error"]
+    assert lab.wait(run)["state"] == "finished"
 
 
 def test_a_run_that_has_used_a_path_stalls_while_that_is_withdrawn(lab):

@@ -1,7 +1,7 @@
 """Keeping masters evenly spread, and each on a broker that its suppliers reach."""
 
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence, Set
 
 from convoy.broker.base.distances import BUSY_LAG_S
@@ -39,6 +39,7 @@ class Balancer:
         self._lost_peer_s = self._relieve_s = float("-inf")
         self._totals: deque[int] = deque(maxlen=round(_TRANSIT_S / PERIOD_S))  # of the runs that are led
         self._unheard_since_s: dict[str, float] = {}  # by supplier
+        self._misses_hosts_since_s: float | None = None
         self._moves: dict[str, tuple[list[str], str, float]] = {}  # by run: members, new master, deadline
         self.rereplication = Rereplication(cluster, self._moves)
 
@@ -54,6 +55,7 @@ class Balancer:
         self._note_changes(fit.keys())
         self._continue_moves()
         self._give_up_unheard()
+        self._give_up_hostless()
         if cluster.peers.beats[cluster.name].slow and cluster.name not in fit:
             self.hand_over_all(fit)
         spare_bytes = {name: beat.spare_memory_bytes for name, beat in fit.items() if name != cluster.name}
@@ -120,6 +122,29 @@ class Balancer:
                 members = cluster.logs.members(run)
                 to = min(takers, key=lambda name: (name not in members, loads[name]))
                 loads[to] += bool(self._give([run], to))
+
+    def _give_up_hostless(self) -> None:
+        """Hands over runs that stall for a supplier, of which another broker hears more hosts."""
+        cluster, now_s, machines = self._cluster, self._cluster.tasks.now_s, self._cluster.machines()
+        own, beats = Counter(cluster.masters.hosts.heard_counts()), cluster.peers.willing()
+        counts = {name: Counter(beat.heard_counts) for name, beat in beats.items() if name in machines}
+        if not (better := {name: each for name, each in counts.items() if each - own}):
+            self._misses_hosts_since_s = None
+        elif self._misses_hosts_since_s is None:
+            self._misses_hosts_since_s = now_s
+        elif now_s - self._misses_hosts_since_s >= _TRANSIT_S:
+            for run, suppliers in list(self._held.suppliers.items()):
+                status = None if run in self._moves else cluster.masters.status(run, brief=True)
+                if status and (
+                    takers := {
+                        name
+                        for name, each in better.items()
+                        if (each - own).keys() & status.waiting_for and suppliers.isdisjoint(own - each)
+                    }
+                ):
+                    self._give(
+                        [run], ranked(run, takers.intersection(cluster.logs.members(run)) or takers)[0]
+                    )
 
     def _give_up_crowded_out(self, spare_bytes: dict[str, int]) -> None:
         """Hands runs under way that wait for memory here to brokers that have some to spare."""

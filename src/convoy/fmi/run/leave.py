@@ -9,6 +9,7 @@ from xxhash import xxh32_intdigest
 
 from convoy.fmi.package.model import Access, Model
 from convoy.scenario.model.plan import UnitSpec
+from convoy.scenario.model.sized_variables import inlets
 
 _real_paths: dict[str, str] = {}
 
@@ -40,6 +41,18 @@ def _ways(run: str, model: Model) -> Iterator[tuple[int, ...]]:
         entries += [[listed, *listed.parents], [real, listed, *real.parents]]  # a link, and its target
     for ways in entries:
         yield tuple(xxh32_intdigest(f"{run} {model.name} {each}".encode()) for each in ways)
+
+
+def path_inputs(run: str, units: Iterable[UnitSpec], models: Iterable[Model]) -> tuple[int, ...]:
+    """A digest for each of their connected inputs that may name a path. Each is a grant, and a need."""
+    return tuple(
+        xxh32_intdigest(f"{run} {unit.name} {variable.name}".encode())
+        for unit, model in zip(units, models, strict=True)
+        for variable in inlets(model)
+        if variable.type == "String"
+        and variable.name not in model.guarded_text
+        and any(feed.variable == variable.name for feed in unit.feeds)
+    )
 
 
 def grants(run: str, models: Iterable[Model]) -> tuple[int, ...]:

@@ -152,11 +152,12 @@ class OnOffer:
             return str(error)
         return policy.over_quota(spec, policies, running, running if of_customer is None else of_customer)
 
-    def closes(self, customer: str, spec: GroupSpec) -> bool:
-        """Whether this host's own file shuts the group out of all its supplier's hosts.
+    def closes(self, customer: str, spec: GroupSpec) -> tuple[str, ...]:
+        """The models for which this host's own file shuts the group out of all its supplier's hosts.
 
         Another host's closing does not count: if that host is away, it may come back with it undone.
         """
+        closed = set()
         for unit in spec.units[: limits.UNITS]:
             if (key := (unit.model, unit.sha256)) in self._offers and not self._is_withheld(key):
                 terms, parameters = self._config.terms_of(unit.model), self._known(*key).model.parameters
@@ -167,8 +168,8 @@ class OnOffer:
                     or terms.published(wanted) != wanted
                     or not all(map(matcher(terms.outputs), unit.outputs))
                 ):
-                    return True
-        return False
+                    closed.add(unit.model)
+        return tuple(sorted(closed))
 
     def _report(self, name: str, problem: str) -> None:
         if self.problems.get(name) != problem:

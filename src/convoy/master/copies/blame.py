@@ -47,6 +47,9 @@ class Blame:
         self._fail_now = fail_now
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
+        self._elders: dict[
+            tuple[Slot, int], set[str]
+        ] = {}  # the other copies, when one first failed in a step
         self._rewinds: Counter[Stage] = Counter()
         self._recalled: dict[Slot, int] = {}  # the last step from which its rows were
         for each in differences.condemning():
@@ -90,6 +93,7 @@ class Blame:
         """Raises Inconsistent or Deadlocked if the run must act as a whole."""
         supervisor, slot = self._supervisor, copy.slot
         slot.history.last_reference, slot.history.last_kind = mishap.reference, mishap.kind
+        is_witness = self._note_witness(copy, mishap)
         match ACTIONS[copy.role, mishap.event]:
             case Action.DROP:
                 supervisor.drop(copy)
@@ -125,9 +129,17 @@ class Blame:
                 self._note_contradiction(copy, mishap)
                 raise Inconsistent(slot.marks.stage)
             case Action.FAIL:
-                self._fail(slot, mishap)
+                self._fail(slot, mishap, is_witness)
             case Action.STRIKE:
-                self._strike(copy, mishap)
+                self._strike(copy, mishap, is_witness)
+
+    def _note_witness(self, copy: Copy, mishap: Mishap) -> bool:
+        """False if it was there when another copy failed in this step, as it may have met the same outage."""
+        slot = copy.slot
+        if mishap.unit < 0 or slot.purity.holds:
+            return True
+        others = {each.name for each in (slot.working, slot.successor, slot.second) if each} - {copy.name}
+        return copy.name not in self._elders.setdefault((slot, mishap.step), others)
 
     def _may_recall(self, slot: Slot, mishap: Mishap) -> bool:
         """Only once for a step, or a model that draws its rows by chance would get try after try."""
@@ -187,14 +199,14 @@ class Blame:
             difference = self._differences.note(copy, step, step, mishap.unit)
             difference.rivals = Rivals(*rows, restored, final_inputs=marks.stage.released >= step - 1)
 
-    def _fail(self, slot: Slot, mishap: Mishap) -> None:
+    def _fail(self, slot: Slot, mishap: Mishap, is_witness: bool = True) -> None:
         described = failure.describe(slot.marks, mishap)
         if mishap.step > self._exact.plan.steps:  # no such step will ever be due
             self._fail_now(described.sentence)
         else:
             self._exact.fail(described)
             suspicion = slot.history.suspicion  # then a restored copy has failed there already
-            if mishap.kind in _PASSING and not (suspicion and suspicion.step == mishap.step):
+            if mishap.kind in _PASSING and not (is_witness and suspicion and suspicion.step == mishap.step):
                 self._reports[described] = mishap
 
     def doubts(self, outcome: Failure) -> bool:
@@ -209,12 +221,12 @@ class Blame:
         self._supervisor.replay(slot)
         return True
 
-    def _strike(self, copy: Copy, mishap: Mishap) -> None:
+    def _strike(self, copy: Copy, mishap: Mishap, is_witness: bool) -> None:
         """Once the run is to fail, the next copy is fed only the steps before that one."""
         slot, next_step = copy.slot, copy.slot.marks.real + 1
         self._repeats.give_way(slot)
         if mishap.unit >= 0:
-            if losses.strike(slot, mishap, mishap.step):
+            if is_witness and losses.strike(slot, mishap, mishap.step):
                 self._fail(slot, mishap)
         else:  # between calls, so any step since its last row may have done the harm
             slot.history.crashed_by_step = mishap.step

@@ -83,7 +83,9 @@ class Copy:
         slot = self.slot
         if self.role is not Role.WORKING or not (self.needs_confirming and slot.marks.readers):
             return False
-        replay = slot.successor if slot.successor and slot.successor.trails else slot.second
+        if slot.successor and not slot.successor.trails:
+            return False  # it follows this copy, and keeps the second one from becoming the audit
+        replay = slot.successor or slot.second
         if not (replay and replay.stream.attached):
             return bool(replay and replay.trails)  # its new turn will tell how far it is
         return (slot.marks.real - max(replay.stream.done, replay.stream.taken)) * slot.step_cost_s < AGE_S

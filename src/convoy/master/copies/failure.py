@@ -94,7 +94,7 @@ def trouble(marks: Marks, host: str, mishap: Mishap) -> str:
     elif mishap.kind == "withdrawn":
         sentence = (
             f"The worker of {', '.join(marks.units)} cannot go on, as {host} lacks something in "
-            "`shared_paths`, `forward` or `network` that this run began with."
+            "`paths`, `shared_paths`, `forward` or `network` that this run began with."
         )
     else:
         deed = f"could not be started on {host}: it {_TROUBLES.get(mishap.kind, 'failed')}"

@@ -355,7 +355,9 @@ class CopySupervisor:
         beside = successor and successor.role is Role.AUDIT and self.may_restore(slot) and history.losses <= 1
         if beside and slot.marks.real < self._exact.end_step:
             successor = None if self._candidates(slot) else successor
-        if not (slot.successor or self._would_restore(slot)) and (successor := self._repeats.stand_in(slot)):
+        was_declined = any(until_s > self._clock.now_s for until_s in history.shunned.values())
+        restores = self._would_restore(slot) and not was_declined
+        if not (slot.successor or restores) and (successor := self._repeats.stand_in(slot)):
             successor.stood_in_step = _reached_step(successor)
             self._roster.enlist(successor)
         if successor:

@@ -126,6 +126,10 @@ class Hosts:
             s for s, hosts in suppliers if any(h.connected and h.quiet_s < JUST_NOW_S for h in hosts)
         )
 
+    def heard_counts(self) -> dict[str, int]:
+        """By supplier, how many of its hosts are reachable."""
+        return {supplier: len(names) for supplier, names in self._heard_of.items() if names}
+
     @property
     def is_meeting(self) -> bool:
         """Whether it has lately heard no host, so that some may still be dialling."""

@@ -71,14 +71,17 @@ class Reserving:
             is_held_back = self._around.clock.now_s - self._asked_s > _HELD_BACK_S
             return needs.Wait(asked, asked if is_held_back else seats)
         homeless = () if seats or self.wants_admission else self.homeless()
-        return needs.Wait(seats, seats.union(*(self._unmet_needs(slot.marks.group) for slot in homeless)))
+        return needs.Wait(seats, seats.union(*(self._unmet_needs(slot) for slot in homeless)))
 
-    def _unmet_needs(self, group: Group) -> set[str]:
+    def _unmet_needs(self, slot: Slot) -> set[str]:
         """Of a group that no host would take. If no one model is to blame, all are."""
+        group = slot.marks.group
         if not (hosts := self._around.hosts.serving(group.supplier)):
             return {group.supplier}
         unoffered = [unit for unit in group.spec.units if not any(host.offered(unit) for host in hosts)]
-        return {needs.of_model(group.supplier, unit.model) for unit in unoffered or group.spec.units}
+        closed = {model for refusal in self._refusals(slot).values() for model in refusal.closed}
+        blamed = unoffered + [unit for unit in group.spec.units if unit.model in closed]
+        return {needs.of_model(group.supplier, unit.model) for unit in blamed or group.spec.units}
 
     def waits(self, stalled: bool) -> Iterator[str]:
         lacking = self._around.seats.lacking(self._job.id)
@@ -191,7 +194,7 @@ class Reserving:
         """None if a host that is away may yet take the group."""
         refusals = self._refusals(slot)
         has_others = self._around.hosts.may_take_later(slot.marks.group, refusals)
-        return next((each for each in refusals.values() if each.is_closed or not has_others), None)
+        return next((each for each in refusals.values() if each.closed or not has_others), None)
 
     def _note_refusal(self, slot: Slot, reason: str) -> None:
         """A model may be closed only briefly, or its hosts' new offers may be on the way."""

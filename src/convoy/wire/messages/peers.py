@@ -57,6 +57,7 @@ class Beat(Part):
     began_empty: bool = False  # this process found no data
     archive_handicap: int = 0  # see `upkeep.ownership`
     directory_master: str | None = None
+    heard_counts: dict[str, int] = {}  # of each supplier's hosts
 
 
 class BriefBeat(Part):

@@ -236,7 +236,7 @@ class Declined(ForCopy):
     """The host will not have the copy."""
 
     reason: str
-    is_closed: bool = False  # by terms of this host's that bind its supplier's other hosts too
+    closed: tuple[str, ...] = ()  # the models that this host's terms close on all its supplier's hosts
 
 
 class Reading(ForCopy):
