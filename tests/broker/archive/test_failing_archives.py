@@ -173,3 +173,52 @@ def test_reruns_that_wait_for_a_hanging_archive_hold_up_no_other(monkeypatch):
     cluster.run(5)
     assert cluster.finish(cluster.submit([rerun(new.id)]), 40)[0].state == "finished"
     assert "finished" not in {status.state for status in cluster.status(waiting)}
+
+
+def judge_by_the_files(cluster):
+    def answer(case):
+        has_rows = any("/rows-" in key for store in cluster.stores for key in store.objects)
+        (judged := Future()).set(Judgement(step_s=7.0) if has_rows else Judgement(error="it cannot be read"))
+        return judged
+
+    for machine in cluster.machines.values():
+        machine.broker.verdicts.judge = answer
+
+
+def test_rows_that_are_missing_for_a_while_do_not_expire_without_their_figures():  # bug 3400
+    cluster = ArchivingCluster()
+    [run], [store] = archived(cluster, [ring()]), cluster.stores
+    judge_by_the_files(cluster)
+    data = store.objects.pop(key := first_rows(store))
+    cluster.demand(admin.SetRetention(1, 1 / DAY_S), who=OPERATOR)
+    cluster.run(30)
+    told, store.objects[key] = trouble(cluster), data
+    cluster.until(lambda: not batches(cluster)[batch_of([run])].has_rows)
+    assert cluster.demand(rq.GetVerdicts({run: 20})).judgements == [Judgement(step_s=7.0)]
+    assert run in told and key in told
+
+
+def test_rows_expire_once_the_run_whose_file_is_gone_is_deleted(a_file_each):
+    cluster = ArchivingCluster()
+    runs, [store] = archived(cluster, [ring()] * 2), cluster.stores
+    del store.objects[first_rows(store)]
+    cluster.demand(rq.Delete(runs[0]))
+    expire_rows(cluster, lambda case: Judgement(error="it cannot be read" if case.run == runs[0] else None))
+
+
+@pytest.mark.parametrize("away", ["down", "hanging", "unmounted"])
+def test_figures_outlast_a_spell_without_the_only_archive_that_took_them(away):  # bug 3401
+    cluster = ArchivingCluster(archives=2)
+    [run], (good, stale) = archived(cluster, [ring()]), cluster.stores
+    judge_by_the_files(cluster)
+    stale.fault = "full"
+    cluster.demand(admin.SetRetention(1, 1 / DAY_S), who=OPERATOR)
+    cluster.until(lambda: not any("/rows-" in key for key in good.objects | stale.objects))
+    cluster.run(12)
+    hidden, good.objects, good.fault, stale.fault = good.objects, {}, away, None
+    cluster.run(100)
+    has_gone_back = batches(cluster)[batch_of([run])].has_rows
+    good.objects, good.fault = hidden, None
+    cluster.run(160)
+    assert cluster.demand(rq.GetVerdicts({run: 20})).judgements == [Judgement(step_s=7.0)]
+    assert away == "unmounted" or not has_gone_back

@@ -31,6 +31,10 @@ class Missing(Unavailable):
     """Every archive that was asked has answered, and none has a file intact."""
 
 
+class Spoilt(Missing):
+    """Each has it, with other bytes. Unlike a file's absence, that is not how a lost mount looks."""
+
+
 class Stores:
     """Every call raises Unavailable, with words for an operator."""
 
@@ -70,14 +74,17 @@ class Stores:
         raise Unavailable(f"{name} does not answer")
 
     async def _get(self, name: str, batch: str, file: str) -> bytes | None:
+        """None if it is absent, and no bytes if it is damaged."""
+
         def get(store: Store) -> bytes | None:
-            return data if files.is_intact(file, data := store.get(f"{batch}/{file}")) else None
+            data = store.get(f"{batch}/{file}")
+            return data if data is None or files.is_intact(file, data) else b""
 
         data = None
         try:
             return (data := await self._call(name, get))
         finally:
-            if data is None:
+            if not data:
                 self.suspects.setdefault(batch, set()).add(file)
 
     async def get(self, batch: str, file: str, names: Collection[str] | None = None) -> bytes:
@@ -86,10 +93,12 @@ class Stores:
         found: Future[bytes] = Future()
         errors: list[Unavailable] = [] if self.all else [Unavailable(NO_ARCHIVE)]
         progress, asked = Signal(self._tasks), list[Future[None]]()
+        spoilt: list[bool] = []
 
         async def ask(name: str) -> None:
             try:
-                if (data := await self._get(name, batch, file)) is None:
+                if not (data := await self._get(name, batch, file)):
+                    spoilt.append(data is not None)
                     log.warning("an archived file is missing or damaged: %s/%s/%s", name, batch, file)
                 elif not found.done:
                     self._preferred = name
@@ -104,10 +113,11 @@ class Stores:
             await progress.until(lambda: found.done or all(each.done for each in asked), patience_s)
             if found.done:
                 return found.value
-        raise errors[0] if errors else Missing(f"{batch}/{file} is missing or damaged in every archive")
+        kind = Spoilt if sum(spoilt) == len(self.all) else Missing
+        raise errors[0] if errors else kind(f"{batch}/{file} is missing or damaged in every archive")
 
     async def has_intact(self, name: str, batch: str, file: str) -> bool:
-        return await self._get(name, batch, file) is not None
+        return bool(await self._get(name, batch, file))
 
     async def put(
         self, name: str, folder: str, file: str, data: bytes, may_use_reserve: bool = False

@@ -78,7 +78,7 @@ async def _versions(cluster: Cluster, folder: Folder, sound: set[str]) -> dict[s
             for number in (each for each in piece.numbers if each not in absent):
                 data = statuses.get((number, 0))
                 worth = _worth(msgpack.decode(data, type=RunStatus)) if data else _UNKNOWN
-                has_rows = rows_count and index.has_rows and number not in rowless
+                has_rows = rows_count and index.has_rows and number not in rowless and number not in broken
                 own[number] = _Worth(worth.is_finished, worth.last_step, has_rows, number not in broken)
             await cluster.tasks.pause()
     return found
@@ -156,7 +156,7 @@ class Retriever:
         if not folder.indexes.keys() - {seal and seal.index}:
             return False
         if seal and seal.index not in folder.indexes:
-            if folder.error:  # so it may still be there
+            if folder.error or cluster.archive.stores.all.keys() - folder.listings:  # it may still be there
                 return False
             await _adopt(cluster, file := await fullest(cluster, folder), folder.indexes[file], seal)
             return True

@@ -11,7 +11,7 @@ from msgspec import msgpack, structs
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Members, Part, Piece
 from convoy.broker.archive.reader import was_lost
-from convoy.broker.archive.stores import NO_ARCHIVE, Missing
+from convoy.broker.archive.stores import NO_ARCHIVE, Missing, Spoilt
 from convoy.broker.base.replica_placement import majority
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
@@ -332,7 +332,10 @@ class Sealer:
         return {key: data for key, data in members.items() if key[0] not in without}
 
     async def _figures(self, old: Index, number: int) -> Judgement | None:
-        """A run whose files are damaged in every archive has none, and holds up no other."""
+        """A run whose files are damaged in every archive has none, and holds up no other.
+
+        A file that is merely absent may come back, so the batch's rows wait for it.
+        """
         archive, run = self._cluster.archive, f"{old.batch}-{number}"
         try:
             status = msgpack.decode(await archive.member("status", run), type=RunStatus)
@@ -347,6 +350,8 @@ class Sealer:
                 for part in _PARTS_OF_A_RUN:
                     async for _ in archive.members(old, part, number):
                         pass
-            except Missing:
+            except Spoilt:
                 return Judgement(error=f"the files of {run} were damaged when its rows expired", refused=True)
+            except Missing as error:
+                raise Missing(f"{error}, so no rows expire until it is back, or {run} is deleted") from None
             raise
