@@ -66,6 +66,22 @@ def test_a_broken_fmu_is_named_and_the_others_are_offered(tmp_path, fmus):
     assert "lag" not in library.model("my lag (v2) 100%", sha256(fmus["lag2"])).folder
 
 
+@pytest.mark.parametrize("nested", ["model", "other files", "nothing"])
+def test_a_part_of_an_fmu_does_not_pass_for_the_zip_inside_it(nested, tmp_path, fmus):  # bug 3404
+    with zipfile.ZipFile(inner := tmp_path / "inner.zip", "w") as archive:
+        if nested == "other files":
+            archive.writestr("map.csv", "1,2")
+    data = fmus["lag2"] if nested == "model" else inner.read_bytes()
+    with zipfile.ZipFile(outer := tmp_path / "outer.zip", "w") as archive:
+        archive.writestr("resources/inner.zip", data)
+        archive.writestr("modelDescription.xml", " " * 1000)
+    config, whole = host_config(tmp_path), outer.read_bytes()
+    (config.models / "outer.fmu").write_bytes(whole[: whole.index(data) + len(data) + 500])
+    library = asyncio.run(opened(config))
+    assert not offered(library) and not library.refused
+    assert "copy it again" in library.problems["outer"]
+
+
 def test_a_misspelt_policy_is_reported(tmp_path, fmus):
     config = host_config(tmp_path, policy={"lga": Policy(customers=())})
     (config.models / "lag.fmu").write_bytes(fmus["lag2"])

@@ -14,6 +14,7 @@ MOST_BYTES = 8 << 30
 MOST_FILES = 100_000
 MOST_DESCRIPTION_BYTES = 256 << 20
 _UTF8_FLAG = 1 << 11
+_ENTRY = b"PK\x03\x04"  # each begins so
 
 
 def extract(file: BinaryIO, folder: Path) -> None:
@@ -29,10 +30,21 @@ def extract_again(fmu: Path, name: str, target: Path) -> None:
         _extract_one(archive, entry, target)
 
 
+def is_whole(fmu: Path) -> bool:
+    """Whether it is a ZIP archive, and no mere part of one."""
+    with suppress(ValueError), fmu.open("rb") as file, _opened(file):
+        return True
+    return False
+
+
 @contextmanager
 def _opened(file: BinaryIO) -> Iterator[zipfile.ZipFile]:
     try:
         with zipfile.ZipFile(file) as archive:
+            # zipfile reads from the end, and passes over whatever comes before the ZIP that it finds there.
+            file.seek(0)
+            if file.read(len(_ENTRY)) == _ENTRY and all(each.header_offset for each in archive.infolist()):
+                raise zipfile.BadZipFile("it breaks off after a ZIP inside it")
             yield archive
     except (zipfile.BadZipFile, zlib.error, lzma.LZMAError, EOFError, RuntimeError) as error:
         raise ValueError(f"it is not a readable ZIP archive ({error}); export or copy it again") from error

@@ -10,7 +10,6 @@ import os
 import shutil
 import sys
 import tempfile
-import zipfile
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -18,7 +17,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from convoy.errors import ConvoyError, Refused
-from convoy.fmi.package import symbols
+from convoy.fmi.package import archive, symbols
 from convoy.fmi.package.model import Model
 from convoy.fmi.package.platform import platform_id
 from convoy.fmi.probe.describe import unpack
@@ -64,7 +63,7 @@ def prepare(order: Order) -> Answer:
             prepared = _probed(unpack(copy, folder, order.text_bytes, order.wine), order, store)
         except ConvoyError as error:
             problem = str(error).replace(str(copy), copy.name).removeprefix(f"{copy.name}: ")
-            build = sha256 if zipfile.is_zipfile(copy) else ""  # a part of a file could be of any build
+            build = sha256 if archive.is_whole(copy) else ""  # a part of a file could be of any build
             return Answer(build, problem, is_passing=_may_pass(error), reason=_reason(error.__cause__))
         copy.replace(store.fmu(sha256))
         stock = replace(prepared.model.stock, archive=str(store.fmu(sha256)))
