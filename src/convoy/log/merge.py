@@ -283,9 +283,10 @@ class Merge:
         # Without records, a log's members are only its founders, and it may have moved on.
         for each in answer.summaries:
             if each.members and (each.length or each.log == DIRECTORY):
-                if answer.remembered is None and each.length:
-                    self._sets.update(map(frozenset, each.members.sets))
+                if has_merged := answer.remembered is None and each.length:
                     self._positions[each.log] = max(each.position, self._positions.get(each.log, START))
+                if has_merged and each.position >= each.floor:  # a merge leaves an old copy as old as it was
+                    self._sets.update(map(frozenset, each.members.sets))
                 else:
                     self._old_copies[each.log, peer] = each
         last_known = {

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from sim.disk import Image
 from support.front import OPERATOR, Cluster, ring
-from support.restores import cut, reboot
+from support.restores import back_up, cut, reboot
 
 from convoy.broker.base.topology import Topology
 from convoy.broker.cluster.addresses import Addresses
@@ -206,6 +206,26 @@ def test_brokers_serve_again_by_themselves_once_a_rebuilt_site_of_all_founders_i
     for host in cluster.hosts.values():
         host.blocked = set()
     cluster.run(30)
+    assert all(cluster.rows(run, "b1") for run in runs)
+
+
+@pytest.mark.parametrize("late", [["b3"], ["b2", "b3"]])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_site_on_early_backups_catches_up_though_some_of_it_hears_the_others_late(late, seed):  # bug 3191
+    cluster = Cluster(seed)
+    runs, backups = finished(cluster, 1), back_up(cluster)
+    for name in "b4", "b5":
+        cluster.demand(admin.AddBroker(name, f"{name}:443"), who=OPERATOR)
+        cluster.start_machine(name)
+    cluster.demand(admin.SetSites(dict(zip(cluster.machines, "xxxyz", strict=True))), who=OPERATOR)
+    cluster.run(10)
+    runs += finished(cluster, 1)
+    cluster.network.cut(late, ["b4", "b5"])
+    reboot(cluster, list(backups), backups)
+    cluster.run(1.5)
+    cluster.network.heal()
+    cluster.run(30)
+    assert not any(machine.logs.losses for machine in cluster.machines.values())
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
