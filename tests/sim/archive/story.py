@@ -18,7 +18,7 @@ from convoy.wire.messages import requests as rq
 from sim import admission
 from sim.archive.world import ArchivingCluster
 from sim.checker import require
-from sim.operations.story import Operations
+from sim.operations.story import PATIENCE_S, Operations
 
 
 def contents(store, run):
@@ -42,7 +42,38 @@ def has_traces(store, run):
     return any(number == number_of(run) for piece in pieces for number, _ in piece)
 
 
-class Archiving(Operations):
+class ArchiveOperations(Operations):
+    """Its operator claims the archive only when the brokers ask, which they may do once for each cause."""
+
+    claimed_after = (0, 0)  # so many restarts of all machines, and overrides
+
+    def claim_causes(self):
+        cluster = self.cluster
+        return cluster.boot, max(cluster[name].logs.overrides for name in cluster.live())
+
+    def claim_if_asked(self):
+        troubles = [each.archive_trouble or "" for each in self.insist(rq.GetBrokers()).brokers]
+        if asking := [each for each in troubles if "claim-archive" in each]:
+            require(self.claim_causes() != self.claimed_after, f"a claim is asked for in vain: {asking}")
+            self.insist(admin.ClaimArchive())
+            self.claimed_after = self.claim_causes()
+            self.cluster.run(8.0)  # for each broker to look again
+
+    def wait_and_claim(self, condition, what):
+        until_s = self.cluster.now_s + PATIENCE_S
+        while not condition():
+            require(self.cluster.now_s < until_s, f"not within {PATIENCE_S} s: {what}")
+            self.claim_if_asked()
+            self.cluster.run(1.0)
+
+    def await_calm(self):
+        def is_calm():
+            return not any(each.archive_trouble for each in self.insist(rq.GetBrokers()).brokers)
+
+        self.wait_and_claim(is_calm, "calm")
+
+
+class Archiving(ArchiveOperations):
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
         self.trace, self.replicas = trace, 3
@@ -236,10 +267,10 @@ class Archiving(Operations):
             return whole and not any(has_traces(store, run) for run in self.deleted)
 
         self.wait(is_archived, "brokers without logs")
-        if cluster.boot or any(cluster[name].logs.overrides for name in self.names):
-            self.wait(are_whole, "archives that are whole without a claim")
-            self.insist(admin.ClaimArchive())
-        self.wait(lambda: all(map(is_tidy, cluster.stores)), "archives with all that was not deleted, only")
+        self.wait(are_whole, "archives that are whole without a claim")
+        self.wait_and_claim(
+            lambda: all(map(is_tidy, cluster.stores)), "archives with all that was not deleted, only"
+        )
         if self.finished:
             self.wait(lambda: set(self.states(self.finished).values()) == {"finished"}, "the finished runs")
         cluster.run(1.0)
@@ -248,4 +279,4 @@ class Archiving(Operations):
             require(rows == toys.lockstep(self.scenarios[run]), f"{run} has other rows")
         for run in self.deleted:
             require("deleted" in self.ask(rq.GetRows(run)).text, f"{run} was deleted, and is back")
-        self.wait(lambda: not any(each.archive_trouble for each in self.ask(rq.GetBrokers()).brokers), "calm")
+        self.await_calm()

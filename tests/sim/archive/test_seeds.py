@@ -36,3 +36,20 @@ def test_a_planted_bug_is_caught(names, planted, act, words, monkeypatch):
     for name in names.split():
         monkeypatch.setattr(f"convoy.broker.upkeep.{name}", always(planted))
     assert any(words in (failure(Aimed, seed) or "") for seed in range(30))
+
+
+def test_ownership_that_is_lost_for_no_cause_is_caught():
+    def restart():
+        story.finish(story.work())
+        story.check_sound()
+        story.reboot({})
+
+    def disown():
+        for store in story.cluster.stores:
+            store.objects = store.files()
+        story.cluster.run(10)
+
+    story = Archiving(0)
+    story.acts = [restart, disown]
+    assert "asked for in vain" in (failure(lambda seed: story, 0) or "")
+    assert story.claimed_after == (1, 0)

@@ -17,12 +17,13 @@ from convoy.wire.messages import admin
 from convoy.wire.messages import requests as rq
 from convoy.wire.messages.status import ENDED
 from sim import admission
+from sim.archive.story import ArchiveOperations
 from sim.archive.world import ArchivingCluster, FakeStore
 from sim.checker import require
-from sim.operations.story import DAY_S, Operations
+from sim.operations.story import DAY_S
 
 
-class History(Operations):
+class History(ArchiveOperations):
     def __init__(self, seed, trace=False):
         self.random = random = Random(seed)
         self.trace = trace
@@ -80,6 +81,11 @@ class History(Operations):
         self.scenarios |= zip(runs := [run.id for run in accepted.runs], scenarios, strict=True)
         return runs
 
+    def claim_once_asked(self):
+        """Brokers that have moved must ask."""
+        self.claimed_after = None
+        self.wait_and_claim(lambda: self.claimed_after, "the brokers' call for a claim")
+
     # Acts
 
     def back_up(self):
@@ -119,8 +125,9 @@ class History(Operations):
         self.look()
         for store in away:
             store.fault = None
+        self.claimed_after = None
         if has_moved:
-            self.insist(admin.ClaimArchive())
+            self.claim_once_asked()
         cluster.run(10)
 
     def trial(self):
@@ -149,7 +156,7 @@ class History(Operations):
         cluster.place += "x"
         cluster.restore(disks)
         cluster.run(before_s := self.random.choice([0, age_s + 30]))
-        self.insist(admin.ClaimArchive())
+        self.claim_once_asked()
         cluster.run(age_s + 30 - before_s)
         cut(cluster, cluster.hosts, False)
         cluster.accept_loss()
@@ -159,7 +166,9 @@ class History(Operations):
         for store in self.cluster.stores:
             store.objects = store.files()
         self.trial()
-        self.insist(admin.ClaimArchive())
+        self.claimed_after = None
+        self.cluster.run(3)
+        self.await_calm()
 
     def misread(self):
         """Some indexes give read errors while the brokers start."""
@@ -194,11 +203,7 @@ class History(Operations):
         """One of two dies, and is taken out once its successor has the files."""
         cluster = self.cluster
         if len(cluster.stores) == 2:
-            if cluster.boot or any(cluster[name].logs.overrides for name in cluster.live()):
-                self.insist(admin.ClaimArchive())
-            self.wait(
-                lambda: not any(b.archive_trouble for b in self.insist(rq.GetBrokers()).brokers), "calm"
-            )
+            self.await_calm()
             dead, left = self.random.sample(sorted(cluster.archives), 2)
             cluster.archives[dead].fault = "down"
             cluster.use(cluster.archives | {f"{dead}+": FakeStore()})
