@@ -152,6 +152,8 @@ def test_runs_that_seemed_deleted_come_back_as_files_are_copied_in_but_a_deleted
         cluster["b1"].logs.delete(run)
     cluster.run(15)
     cluster.demand(admin.Override([], True), who=OPERATOR)
+    cluster.run(10)
+    cluster.demand(admin.ClaimArchive(accept_loss=True), who=OPERATOR)
     await_archiving(cluster)
     assert [each.id for each in cluster.status()] == runs[2:]
     for key in sorted(objects, reverse=True):

@@ -77,6 +77,8 @@ def test_runs_that_finished_before_a_restore_and_after_it_are_all_kept(away):
     [store] = cluster.stores
     hidden, store.objects, store.fault = store.objects, {}, away
     cluster.accept_loss()
+    if away == "unmounted":
+        cluster.demand(admin.ClaimArchive(accept_loss=True), who=OPERATOR)
     cluster.demand(rq.Cancel(runs[0]))
     cut(cluster, cluster.hosts, False)
     cluster.finish(runs[1:])

@@ -121,3 +121,53 @@ def test_an_override_settles_once_the_dead_archive_is_taken_out():
         cluster.run(5)
     cluster.until(lambda: is_settled(cluster["b1"].broker.cluster))
     cluster.until(lambda: "archive-2" not in trouble(cluster))
+
+
+@pytest.mark.parametrize("archives", [1, 2])
+def test_the_first_broker_writes_nothing_to_its_empty_mount_point(archives):  # bug 3190
+    cluster = ArchivingCluster(archives=archives)
+    cluster.run(15)
+    spoil_mount(cluster, "b1", "empty")
+    cluster.run(15)
+    assert not cluster["b1"].broker.cluster.archive.stores.all["archive-1"].objects
+    assert "archive-1" in trouble(cluster)
+    for _ in range(6):
+        archived(cluster, [ring(1)])
+
+
+@pytest.mark.parametrize("fault", [None, "down"])
+def test_a_broker_whose_file_lists_fewer_archives_leaves_the_work_to_the_others(fault):  # bug 3403
+    cluster = ArchivingCluster(archives=2)
+    cluster["b3"].kill()
+    cluster["b3"].boot()
+    cluster["b3"].broker.cluster.archive.stores.all = {"archive-1": cluster.stores[0]}
+    cluster.stores[1].fault = fault
+    cluster.run(15)
+    cluster.finish(runs := [cluster.submit([ring(1)])[0] for _ in range(9)])
+    cluster.run(20)
+    moved = [run for run in runs if batches(cluster)[batch_of([run])].is_archived]
+    assert moved == ([] if fault else runs)
+    assert cluster.stores[0].files().keys() == cluster.stores[1].files().keys()
+
+
+@pytest.mark.parametrize("older_nights", [0, 1])
+def test_a_claim_gives_up_an_archive_that_all_find_empty_only_if_told_to(older_nights):  # bug 3402
+    cluster = ArchivingCluster()
+    for _ in range(older_nights):
+        archived(cluster, [ring(1)])
+    backups, [store] = back_up(cluster), cluster.stores
+    archived(cluster, [ring(1)])
+    cluster.run(3)  # for the hosts' receipts
+    cluster.restore(backups)
+    store.objects = {}
+    cluster.accept_loss()
+    reply = cluster.ask(admin.ClaimArchive(), who=OPERATOR)
+    cluster.run(10)
+    by_name = rq.GetStatus([], named="ring") if older_nights else rq.GetStatus(["ring"])
+    for answer in map(cluster.ask, [rq.GetStatus(["last"]), by_name]):
+        assert isinstance(answer, rq.Failure) and not answer.refused
+    assert reply.refused and "--accept-loss" in reply.text and not store.objects
+    cluster.demand(admin.ClaimArchive(accept_loss=True), who=OPERATOR)
+    cluster.run(10)
+    assert "there is no run" in cluster.refusal(rq.GetStatus(["b0000000000"]))
+    archived(cluster, [ring(1)])

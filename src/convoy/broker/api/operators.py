@@ -53,7 +53,7 @@ class _Holding(Struct, array_like=True):
 class OperatorRequests:
     """Lists and changes the brokers and the cluster's settings."""
 
-    claim_archive: Callable[[], Awaitable[str]]  # the broker sets it
+    claim_archive: Callable[[bool], Awaitable[str]]  # the broker sets it
 
     def __init__(self, cluster: Cluster, tickets: Tickets, startup_check: StartupCheck) -> None:
         self._startup_check = startup_check
@@ -149,7 +149,7 @@ class OperatorRequests:
             case admin.SetRetention():
                 return self._set_retention(request.days, request.rows_days)
             case admin.ClaimArchive():
-                return Proposal(None, await self.claim_archive())
+                return Proposal(None, await self.claim_archive(request.accept_loss))
             case admin.SetShare():
                 check_name(request.company, "company")
                 if not 1e-3 <= request.share <= 1e3:

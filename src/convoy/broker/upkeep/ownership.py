@@ -31,8 +31,9 @@ PERIOD_S = 0.25  # so soon after a `keep`, a backup from before it is shut out
 _LOOK_S = 2.0
 _BID_S = 7.0  # in which an owner that is still running refuses a bid
 _REST_S = 20.0  # of a broker that could not write a mark
+_SIGHTING = 10_000  # what one takes off a handicap, which outweighs all else in it
 
-_Right = Literal["owner", "unmarked", "heir", "stranger", "empty", "unclaimed", "unwritable"]
+_Right = Literal["owner", "unmarked", "heir", "stranger", "empty", "unmounted", "unclaimed", "unwritable"]
 _CLAIM = "`convoy broker claim-archive`"
 _SUSPENDED = (
     "Open invitations are void, and the retention, if there is one, is suspended until `convoy broker "
@@ -46,7 +47,9 @@ _TROUBLES: dict[_Right, str] = {
     "heir": "is only read until the brokers have taken it over, in a few seconds",
     "stranger": "is only read, as these brokers were restored or moved, or are of another cluster than its "
     f"owner. If they are now the real ones, and not on trial, run {_CLAIM}",
-    "empty": f"has none of the archived batches. Mount it or, if it is lost for good, run {_CLAIM}",
+    "empty": "is empty, as under a missing mount. Mount it or, if it is new or lost for good, run "
+    "`convoy broker claim-archive --accept-loss`",
+    "unmounted": "has no mark here, and other brokers see more of the archives. Check its mount",
     "unclaimed": "is only read, as it names no owner, as after an upgrade. If these brokers "
     f"are the real ones, and not on trial, run {_CLAIM}",
     "unwritable": "is only read until it takes its owner's mark",
@@ -109,8 +112,18 @@ class Ownership:
 
     @property
     def handicap(self) -> int:
-        """How badly this broker reaches the archives. Not seeing one is worse than not writing to it."""
-        return 2 * self._unseen + (self._cluster.tasks.now_s < self._rests_until_s)
+        """How badly this broker reaches the archives. It only serves to compare brokers.
+
+        Sightings count most: one for each archive that answers, and one for its mark. Next come the archives
+        in its file, as a batch must reach them all, and last whether it could write.
+        """
+        named, rests = len(self._stores.all), self._cluster.tasks.now_s < self._rests_until_s
+        return rests - 2 * named - _SIGHTING * (2 * named - self._unseen)
+
+    def _others_see_more(self) -> bool:
+        """By a sighting or more. An archive with no mark may then be this machine's empty mount point."""
+        others = (beat for name, beat in self._cluster.peers.beats.items() if name != self._cluster.name)
+        return any(self.handicap - beat.archive_handicap > _SIGHTING / 2 for beat in others)
 
     def ablest(self) -> list[str]:
         """The brokers to which the archives' work falls: those that are best placed to do it."""
@@ -141,20 +154,16 @@ class Ownership:
                 with suppress(Unavailable):
                     await self._keep(name, right, listing)
 
-    async def claim(self) -> str:
+    async def claim(self, accept_loss: bool) -> str:
         """On an operator's word. Gives the answer."""
         if not any(beat.has_archive for beat in self._cluster.peers.beats.values()):
             raise Refused("there is no archive to claim; set `archive` in broker.toml")
-        undone, found = "", await self._look()
-        others = (b for n, b in self._cluster.peers.beats.items() if n != self._cluster.name)
-        sees_less = any(beat.has_archive and beat.archive_handicap // 2 < self._unseen for beat in others)
-        if sees_less and not all(self.access.readable.values()):  # that may be an empty mount point
-            raise Unavailable(f"other brokers see more of the archives than {self._cluster.name} does")
+        undone, found = "", await self._claimable(accept_loss)
         if any(right != "owner" for right, _ in found.values()):
             await self._cluster.directory_log.propose(Vouched(self._cluster.directory.version))
             undone = f".\n{_SUSPENDED}"
         await boots.record(self._cluster)
-        for name, (right, listing) in (await self._look()).items():
+        for name, (right, listing) in (await self._claimable(accept_loss)).items():
             if right != "owner":
                 await self._mark(name, listing, takes_over=True)
             if self.era:
@@ -164,6 +173,15 @@ class Ownership:
         rest = f". Repeat this once the rest is back: {access.trouble}" if access.trouble else ""
         return f"these brokers, and no others, may now change {listed(access.owned)}{rest}{undone}"
 
+    async def _claimable(self, accept_loss: bool) -> dict[str, tuple[_Right, set[str]]]:
+        found = await self._look()
+        rights = {right for right, _ in found.values()}
+        if "unmounted" in rights:
+            raise Unavailable(f"other brokers see more of the archives than {self._cluster.name} does")
+        if "empty" in rights and not accept_loss:  # with a mark, it would count as read
+            raise Refused(self.access.trouble)
+        return found
+
     async def _look(self) -> dict[str, tuple[_Right, set[str]]]:
         listings, troubles = await self._stores.roll_call()
         await self._cluster.directory_log.catch_up()  # with every entry that those marks can name
@@ -171,13 +189,16 @@ class Ownership:
             raise Unavailable("the brokers have yet to settle an override")
         rights = {name: self._right(listing) for name, listing in listings.items()}
         unmarked = [name for name, right in rights.items() if right == "unmarked"]
-        if "stranger" in rights.values() and "owner" not in rights.values():
+        self._note_sightings(listings)
+        if self._others_see_more():
+            rights.update((name, "unmounted") for name in unmarked)
+        elif "stranger" in rights.values() and "owner" not in rights.values():
             rights.update((name, "stranger") for name in unmarked)
         elif unmarked and len(unmarked) == len(rights):
             rights = await self._begin(listings, troubles)
+            self._note_sightings(listings)
         troubles += (f"{name} {_TROUBLES[right]}" for name, right in rights.items() if right in _TROUBLES)
         tops = {name: found[-1] for name, listing in listings.items() if (found := marks.among(listing))}
-        self._unseen = 2 * len(self._stores.all) - len(listings) - len(tops)
         bid, claim = marks.bid(self.era), marks.claim(self.era)
         open_to_us = [name for name, right in rights.items() if right not in _TROUBLES]
         inherited = [name for name in open_to_us if bid in listings[name] and claim not in listings[name]]
@@ -194,6 +215,10 @@ class Ownership:
         )
         return {name: (rights[name], listing) for name, listing in listings.items()}
 
+    def _note_sightings(self, listings: dict[str, set[str]]) -> None:
+        marked = sum(bool(marks.among(listing)) for listing in listings.values())
+        self._unseen = 2 * len(self._stores.all) - len(listings) - marked
+
     async def _begin(self, listings: dict[str, set[str]], troubles: list[str]) -> dict[str, _Right]:
         """Where no archive has a mark. Only new ones are taken, and get theirs before any batch."""
         rights: dict[str, _Right] = dict.fromkeys(listings, "unwritable")
@@ -205,7 +230,7 @@ class Ownership:
                 new.append(name)
             except Unavailable as error:
                 troubles.append(str(error))
-        if self._cluster.directory.seals:  # as under a missing mount
+        if self._cluster.directory.seals or self._cluster.directory.may_lack_batches:
             return dict.fromkeys(listings, "empty")
         if not boots.are_originals(self._cluster):  # the real ones may have yet to mark it
             return dict.fromkeys(listings, "unclaimed")

@@ -278,9 +278,14 @@ def retention(
 
 
 @app.command()
-def claim_archive(profile: Profile = None) -> None:
+def claim_archive(
+    accept_loss: Annotated[
+        bool, typer.Option("--accept-loss", help="Go on with an empty archive, as it is new or lost.")
+    ] = False,
+    profile: Profile = None,
+) -> None:
     """Let these brokers, and no others, change the archive. Never do this to a restore that is on trial."""
-    _order(profile, admin.ClaimArchive())
+    _order(profile, admin.ClaimArchive(accept_loss))
 
 
 @app.command()

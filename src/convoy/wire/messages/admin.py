@@ -58,6 +58,8 @@ class SetRetention(Change):
 class ClaimArchive(Change):
     """Make this cluster the one that may change its archives. Reply: Done."""
 
+    accept_loss: bool = False  # even if they are all empty
+
 
 class SetShare(Change):
     """Give a company a weight in admission, in place of 1. Reply: Done."""
