@@ -3,6 +3,7 @@
 from itertools import product
 
 import pytest
+from broker.archive.test_failing_archives import expire_rows
 from sim.archive.world import ArchivingCluster
 from support.archives import archived, await_archiving, damage
 from support.front import ring
@@ -12,6 +13,7 @@ from convoy.broker.runs.reading import Reader
 from convoy.broker.upkeep import sealing
 from convoy.master import runlog
 from convoy.wire.messages.saved_inputs import AskInputs
+from convoy.wire.messages.verdicts import Judgement
 from convoy.wire.trust.identity import Identity
 
 
@@ -60,3 +62,10 @@ def test_nor_is_one_whose_exchange_is_damaged():
     [run] = archived(cluster := ArchivingCluster(), [ring(50)])
     damage(cluster.stores[0], "exchange")
     assert "damaged file" in ask(cluster, run).problem
+
+
+def test_an_exchange_expires_with_the_rows():  # bug 3382
+    archived(cluster := ArchivingCluster(), [ring(50)])
+    assert any("exchange" in key for key in cluster.stores[0].objects)
+    expire_rows(cluster, lambda case: Judgement())
+    cluster.until(lambda: not any("exchange" in key for key in cluster.stores[0].objects))

@@ -19,13 +19,14 @@ STEP = """R[2] += h * (R[1] - R[2]);
     if (m->s.k == R[3]) return 3;
     if (m->s.k == -R[3]) abort();
     if (m->s.k == 9 && R[3] > 1000 && getenv("HOME")[1] == 'p') return R[3] > 2000 ? abort(), 3 : 3;"""
+LEAVE = "if (!R[3] || R[1] == 42) return 3;"
 WIRES = [("other.y", "a.u", "factor = 3\ndelay_steps = 2"), ("a.y", "b.u"), ("b.y", "other.u")]
 
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):
     lab = Lab(tmp_path_factory.mktemp("replay"))
-    code = source([U, Y, GAIN], 3, top="void (*tell)();", step=STEP, leave="if (!R[3]) return 3;")
+    code = source([U, Y, GAIN], 3, top="void (*tell)();", step=STEP, leave=LEAVE)
     code = code.replace(
         "bool events) {", "bool events, bool b, void *c, long d, void *e, void *log) { tell = logs ? log : 0;"
     )
@@ -81,6 +82,11 @@ def test_so_does_one_that_only_a_runner_shows(lab, gain, ending):  # bug 2425
 def test_a_failure_before_row_0_comes_again_from_the_parameters(lab):
     status, said = host(lab, "replay", reference(ended(lab, 0)))
     assert status == 1 and "never began" in said and "a failed at step 0" in said
+
+
+def test_one_that_its_inputs_caused_is_not_called_absent(lab):  # bug 3383
+    status, said = host(lab, "replay", reference(ended(lab, 0.5, [("other.y", "a.u", "offset = 42")])))
+    assert status == 1 and "own inputs may have caused it" in said
 
 
 def test_it_says_so_if_the_failed_steps_inputs_were_never_saved(lab):

@@ -50,7 +50,7 @@ def values(lab, run, unit="a"):
 
 
 def test_no_run_or_reference_asks_the_solver_that_a_killed_probe_has_left(lab):
-    """It has shed the mark by which a host would find and end it."""
+    """Its own host would end it at its next start, so another host of that machine does the run."""
     gate, seen = lab.write("gate", ""), lab.folder / "seen"
     stay = f"""if (!access("{gate}", F_OK)) {{
         daemon(0, 0), alarm(300), setrlimit(RLIMIT_LOCKS, &(struct rlimit){{-1, -1}}); {note_pid(seen)}
@@ -63,7 +63,8 @@ def test_no_run_or_reference_asks_the_solver_that_a_killed_probe_has_left(lab):
         for (close(l); !access("{gate}", F_OK);) usleep(9999);"""
     lab.fmu("other", [Y])
     lab.shares_folder = True
-    lab.up(more=OWN)
+    lab.up(hosts=2, more=OWN)
+    lab.fleet("kill", "s-2")
     lab.fmu("m", [Y, GAIN], top=f"#include <sys/resource.h>\n{PARTS}", leave=start, step=ASK)
     solver = noted(seen)
     try:
@@ -77,7 +78,7 @@ def test_no_run_or_reference_asks_the_solver_that_a_killed_probe_has_left(lab):
                     act(each)
         psutil.wait_procs(doomed, 5)
         release(lab)
-        startup.start(lab.dir, Node("s-1", "host", "s"))  # `fleet start` would end what is left by itself
+        startup.start(lab.dir, Node("s-2", "host", "s"))  # `fleet start` would end what is left by itself
         until(lambda: not lab.convoy("models", "s/m").returncode)
         assert (
             set(lab.run({"a": SEVEN})["a.y"][1:]) == set(lab.reference("--network", "own")["a.y"][1:]) == {7}

@@ -81,6 +81,8 @@ class Tidier:
         """Whether it holds what has been given up, so that no later index can name it."""
         if (kind := files.kind_of(file)) is None:
             return _is_draft(file)
+        if kind == "exchange" and rows_too:
+            return True
         if kind == "index":
             other = folder.indexes.get(file)
             return bool(other and ((rows_too and other.has_rows) or not deleted.issubset(other.without)))

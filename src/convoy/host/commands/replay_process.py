@@ -60,6 +60,8 @@ def _replay(folder: Path, progress_fd: int) -> tuple[str, int]:
     problems = [f"The rows differ from the saved ones, first at step {step}" for step in differing[:1]]
     if problems := problems + [str(group.failure)] * bool(group.failure):
         return ". ".join(problems), 1 if group.failure else ONLY_DIFFERS
+    if not first.beginning:
+        return "No model failed on those, so the run's own inputs may have caused it", ONLY_DIFFERS
     if group.step < named_step:
         raise ConvoyError(f"Step {named_step} was not reached: the saved inputs end at step {group.step}")
     return f"No model failed in {group.step:,} steps, and no row differs from the saved ones", 0

@@ -310,3 +310,9 @@ def test_a_sum_of_singles_may_fall_into_a_binary_rate(tmp_path):
 def test_a_doubtful_time_is_refused_with_its_line(tmp_path):
     with pytest.raises(Refused, match="line 5"):
         fed(tmp_path, [0, 1, 2, 3.000001, 4], 1, 4)
+
+
+@pytest.mark.parametrize(("hz", "repeats"), [(29.97, 1), (30_000 / 1001, 1), (59.94, 1), (128, 2), (1024, 2)])
+def test_a_video_rate_or_a_binary_staircase_needs_no_line(tmp_path, hz, repeats):  # bug 3381
+    times_s = np.arange(2000).repeat(repeats)[repeats - 1 : -1] / hz
+    assert fed(tmp_path, times_s.tolist(), 0.01, 150) == due(times_s, 0.01, 150)

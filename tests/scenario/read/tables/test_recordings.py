@@ -257,3 +257,15 @@ def test_a_workspace_may_hold_an_object(tmp_path):  # bug 2069
     with pytest.raises(Refused, match="time_unit"):
         read(path)
     assert read(path, time_unit="min") == {0: 1, 120: 3}
+
+
+@pytest.mark.parametrize("fragment_bytes", [20, 1 << 20])
+def test_a_blocks_padding_is_not_taken_for_records(tmp_path, fragment_bytes):  # bug 3380
+    virtual = {"flags": Signal.Flags.virtual_master, "virtual_master_conversion": {"a": 1.0, "b": 0.0}}
+    small = Signal(np.full(53, 20, "u2"), np.arange(53.0), name="v", **virtual)
+    path = record(tmp_path, small, write_fragment_size=fragment_bytes)
+    assert list(read(path).values()) == [20] * 53
+    struct.pack_into("<Q", data := bytearray(path.read_bytes()), data.index(b"##CG") + 80, 0)
+    struct.pack_into("<Q", data, data.rindex(b"##DT") + 8, 24)
+    with pytest.raises(Refused, match="padding"):
+        read(unfinalised(path, data, 0x15))

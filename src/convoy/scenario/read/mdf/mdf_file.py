@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from asammdf import MDF
+from asammdf.blocks import v4_constants
 from asammdf.blocks.mdf_v3 import MDF3
 from asammdf.blocks.mdf_v4 import MDF4
 
@@ -43,7 +44,25 @@ def opened(path: Path) -> Iterator[Any]:
             file.write(bytes([flags]))
         file.seek(0)
         # To sort a bus's frames, the library would compute formulas while it opens the file.
-        yield stack.enter_context(MDF(file, process_bus_logging=False))
+        mdf = stack.enter_context(MDF(file, process_bus_logging=False))
+        if (
+            head.startswith(b"UnFinMF")
+            and head[_FLAGS_AT] & _LAST_LENGTH
+            and head[_FLAGS_AT] & _RECORD_COUNTS
+        ):
+            _refuse_tiny_records(mdf)
+        yield mdf
+
+
+def _refuse_tiny_records(mdf: Any) -> None:
+    """The zeros that pad a block would pass for records. Where those hold their times, time goes back."""
+    for group in mdf.groups:
+        has_times = any(each.channel_type == v4_constants.CHANNEL_TYPE_MASTER for each in group.channels)
+        if group.channels and not has_times and 0 < group.channel_group.samples_byte_nr < mdf_lists.ALIGNMENT:
+            raise Refused(
+                "its logger has not finalised it, and its last records cannot be told from padding; "
+                "have the logger's tool finalise it"
+            )
 
 
 def _left_to_repair(file: IO[bytes], flags: int) -> int:

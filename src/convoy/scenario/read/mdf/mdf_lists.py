@@ -13,7 +13,7 @@ from convoy.errors import Refused
 
 HEADER_AT = 64
 _HEAD = struct.Struct("<4s4xQQ")
-_ALIGNMENT = 8
+ALIGNMENT = 8
 _RECORDS = (b"##DT", b"##DZ")
 
 
@@ -38,7 +38,7 @@ def finish(file: Any, lacks_last_length: bool) -> None:
         for at in places:
             _require(at in unlisted and unlisted.pop(at).kind in _RECORDS)
             kind, size_bytes, room_bytes, _ = blocks[at]
-            if not 0 <= room_bytes - size_bytes < _ALIGNMENT:
+            if not 0 <= room_bytes - size_bytes < ALIGNMENT:
                 _require(lacks_last_length and at == places[-1] and kind == b"##DT")
                 file.seek(at)
                 file.write(_HEAD.pack(kind, room_bytes, 0))

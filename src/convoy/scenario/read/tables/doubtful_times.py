@@ -26,6 +26,7 @@ _COARSE_GRID_S = 2.0**-13  # of singles from 1,024 s on
 _EVEN_ROWS = 48  # on a grid of 1,024 Hz, a clock of 1,000 Hz skips a place in every 42 rows
 _MOST_DRIFT = 1 / 32  # of a period
 _OTHER_HZ = (120, 400)  # these have the ticks of the round rates that 1,000 Hz lacks
+_VIDEO_HZ = (59.94, 60 / 1.001)
 _TERMS = 10  # that a sum may have taken for each row
 _FINEST_S = 1e-15  # rounding to less changes nothing that a run could show
 
@@ -50,7 +51,7 @@ def read(
 
 def _doubt(rows_s: _Floats, meant_s: _Floats, unit_s: float) -> Rounding | None:
     """Unless the times themselves show that no clock's ticks could have been rounded to them."""
-    written_s = np.unique(rows_s)
+    written_s, repeats = np.unique(rows_s, return_counts=True)
     if len(written_s) < 2 or not np.abs(written_s).max() < 1e9:
         return None
     if (np.abs(meant_s - meant_s.round(3)) <= meant_times.harmless_s(meant_s)).all():
@@ -60,7 +61,8 @@ def _doubt(rows_s: _Floats, meant_s: _Floats, unit_s: float) -> Rounding | None:
     if grid_s > _COARSEST_GRID_S:  # shifted singles keep the grid of their old place
         grid_s = 0
     doubts = [*_drifts(meant_s, slack_s, grid_s)]
-    if len(written_s) < MOST * len(rows_s) and np.median(np.diff(written_s)) < 1.5 * grid_s:
+    is_merged = len(written_s) < MOST * len(rows_s) and (repeats[1:-1] != 2).any()  # or it is a staircase
+    if is_merged and np.median(np.diff(written_s)) < 1.5 * grid_s:
         doubts.append(Rounding(grid_s, grid_s))  # a grid that is coarser than the period merges times
     elif _is_even(written_s, min(2 * slack_s.max(), grid_s / 8)):
         grid_s = 0
@@ -100,14 +102,14 @@ def _drifts(times_s: _Floats, slack_s: _Floats, grid_s: float) -> Iterator[Round
 
 
 def _keeps_time(times_s: _Floats, slack_s: _Floats, rate_hz: int) -> bool:
-    """Whether they tick at this rate, or at a binary one beside it, such as 102.4 Hz."""
+    """Whether they tick at this rate, at a binary one beside it, such as 102.4 Hz, or at a camera's."""
     binary_hz = [2.0 ** round(np.log2(rate_hz * each)) / each for each in (1, 10, 100)]
     first_s = abs(times_s[0])
     may_have_strayed = abs(_off_s(times_s, rate_hz)[0]) <= first_s * rate_hz * np.spacing(np.float32(first_s))
     start_s = np.rint(times_s[0] * rate_hz) / rate_hz if may_have_strayed else times_s[0]
     return any(
         meant_times.mostly(np.abs(_off_s(times_s - start_s, each)) <= slack_s + slack_s[0])
-        for each in (rate_hz, *binary_hz)
+        for each in (rate_hz, *binary_hz, *_VIDEO_HZ)
     )
 
 
