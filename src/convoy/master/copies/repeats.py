@@ -143,12 +143,8 @@ class Repeats:
         copy = slot.second
         if not copy or copy.moved or copy.from_snapshot or copy.host.load.draining:
             return None
-        is_parked = copy.stream.sent > slot.marks.stage.released
-        return (
-            copy
-            if copy.host.reachable and (is_parked or (copy.stream.attached and copy.is_connected))
-            else None
-        )
+        is_ready = _is_parked(copy) or (copy.stream.attached and copy.is_connected)
+        return copy if copy.host.reachable and is_ready else None
 
     def starting(self, slot: Slot) -> Copy | None:
         """The second copy, if it only has to begin its turn before it can stand in."""
@@ -354,7 +350,7 @@ class Repeats:
         elif not exact.is_complete and self._should_part(copy):
             slot.repeating.line += not copy.is_pure  # from an image it could audit nothing
             self._roster.release(copy)
-        elif copy.stream.sent > slot.marks.stage.released:  # it is parked
+        elif _is_parked(copy):
             if exact.is_complete:
                 self._roster.release(copy)
         elif not copy.is_connected and host.connected and copy.worked_step <= max(exact.saved_step, 0):
@@ -469,6 +465,10 @@ class Repeats:
 def reached_step(slot: Slot) -> int:
     """How far the group's second computation has come."""
     return slot.second.stream.done if slot.second else slot.marks.repeated
+
+
+def _is_parked(copy: Copy) -> bool:
+    return copy.stream.sent > copy.slot.marks.stage.released
 
 
 def _is_level(slot: Slot) -> bool:
