@@ -9,7 +9,7 @@ Since [2450](2450-the-preload-broke-programs.md), no program that a model starts
 
 **Open.** A spell of some milliseconds that another process ends, a request for more than is free, quotas, other errors, and pauses. The second computation then differs, unless it meets the same trouble in the same step.
 
-**Tests.** `test_full_disks.py`, and `test_trouble_fleet.py`, where those marked `MISSED` are expected to fail. The Windows model's passed when tried, but is a race. Any further attempt must pass `test_a_program_does_as_it_would_elsewhere`.
+**Tests.** `test_full_disks.py`, and `test_trouble_fleet.py`, where those marked `MISSED` are expected to fail. The Windows model's was a race while the model freed the disk in its next step. Now only the next copy frees it. Any further attempt must pass `test_a_program_does_as_it_would_elsewhere`.
 
 ## A tracer, which we took out again
 
@@ -47,12 +47,12 @@ This cannot change what a program sees. A worker already looks after each block,
 | 10 ms | 40 | 1.4 % |
 | 100 ms | 6 | 0.1 % |
 
-So each instance that has a process of its own now has such a thread, in workers, probes and the reference. It looks at its own folder, its shared paths and what is mounted in them, 16 in all.
+So each instance that has a process of its own now has such a thread, in workers, probes and the reference. It looks at its own folder, its shared paths and what is mounted in them.
 It waits for as long as a writer of 4 GB/s would need to fill the fullest, from 1 to 100 ms. The instance also looks before each answer, and before its model deletes, renames or truncates a file through libc.
 That last look is for the worst case: a model whose program fills the disk, and which then tidies up, does so in both computations.
 
 A full disk counts only if something under that path has changed since the model was loaded. Otherwise a model that reads tables from a disk that stays full would stall for good.
-Only 1,000 entries are looked at. A larger tree counts if its disk has filled since the instance began. The older rule for the host's `data`, which needs 1 MiB free at each answer, stands.
+Bugs 3360, 3362, 3363, 3366 and 3492 have since refined these rules. The older rule for the host's `data`, which needs 1 MiB free at each answer, stands.
 
 Measured on a fleet with 3 crowded cores, and 3 MiB free in `data`:
 
@@ -65,7 +65,7 @@ Measured on a fleet with 3 crowded cores, and 3 MiB free in `data`:
 All those runs finished, before too, so the first two rows show only what is seen. Our guess from the prototype, that a look each millisecond sees every such spell, was wrong on crowded cores.
 
 **Cost.** A thread for each such instance, and a `statfs` of each path for each look, which on NFS is a round trip. A shared path that hangs now holds up the answers of a model that does not use it.
-A model that only reads a full shared folder stalls while others keep changing that folder. A failed attempt to create the first file changes nothing, and is missed.
+A model whose program only reads a full shared folder stalls while others keep changing that folder. A failed attempt to create the first file changes nothing, and is missed.
 
 ## Pauses
 

@@ -15,12 +15,12 @@ We took that out before any release, as two calls are not one:
 
 1. A blocking transfer came back short, and not at a stream's end or a message's.
 2. The model did not go on from the byte at which it stopped. So one that loops on the count, as POSIX asks and stdio does, loses nothing.
-3. The process has been paused since that call began. A thread waits for no signal in `sigtimedwait`, which only a pause ends. A handler for SIGCONT would interrupt the model's waits, and its programs would inherit a blocked one.
+3. The process was paused during that call ([3361](3361-pauses-stalled-sound-models.md)). A thread waits for no signal in `sigtimedwait`, which only a pause ends. A handler for SIGCONT would interrupt the model's waits, and its programs would inherit a blocked one.
 
 Ending every paused copy that holds a pipe or socket would be simpler, but would stall sound models on a host that is throttled by pauses.
 Under `fleet slow` for 20 s, a model that pipes 4 MiB through stdio in each step took 1,319 steps, with no rebuild.
 
-**Cost.** A sleeping thread for each instance that has a process of its own, and a replay for each cut. A model that ignores the count, or copies the rest elsewhere before it goes on, stalls while pauses keep cutting it.
+**Cost.** A sleeping thread for each instance that has a process of its own, and a replay for each cut. A model that ignores the count, or receives the rest elsewhere, stalls while pauses keep cutting it ([3490](3490-every-copy-is-cut.md)).
 
 **Not covered,** by reading, and counted under [2141](2141-calls-without-libc-are-not-watched.md): programs, Wine, `sendfile` and `splice`, and a stop that is taken back before the process has had a core on which to stop.
 

@@ -57,10 +57,16 @@ def watch_pauses() -> None:
     """Starts a thread that counts this process's pauses, for `watch_trouble`. Raises OSError."""
 
 def watch_disks(paths: bytes, /) -> None:
-    """Starts a thread that looks at the disks of the first 16. Each ends with a NUL. Raises OSError."""
+    """Starts a thread that looks at their disks. Each ends with a NUL. Raises OSError."""
 
-def take_full_disks() -> int:
-    """A bit for each of those that is full, or was seen so since this was last asked."""
+def take_full_disk(index: int, /) -> bool:
+    """Whether that one of those is full, or was seen so since this was last asked."""
+
+def may_have_had_child() -> bool:
+    """Since `watch_disks`."""
+
+def libc_writes() -> int:
+    """How many writes `watch_trouble` has seen succeed."""
 
 def is_disk_full(path: bytes, /) -> bool: ...
 def watch_addresses() -> None:

@@ -5,6 +5,7 @@ Each test has a process of its own, for its mounts.
 
 import os
 import re
+import subprocess
 import time
 from pathlib import Path
 
@@ -40,13 +41,14 @@ def watch(own, *shared):
             pass
         until(lambda: sleeps() > first + 2)
 
+    await_look.sleeps = sleeps
     return await_look
 
 
 def change(file):
-    """Files' times come from a coarse clock."""
+    """By a program. Files' times come from a coarse clock."""
     now_ns = time.time_ns()
-    until(lambda: file.touch() or file.stat().st_ctime_ns > now_ns)
+    until(lambda: subprocess.check_call(["touch", file]) or file.stat().st_ctime_ns > now_ns)
 
 
 @pytest.mark.parametrize("is_own", [True, False], ids=["its own", "mounted in a shared path"])
@@ -77,15 +79,46 @@ def test_none_counts_for_an_instance_that_has_only_printed_since_it_was_loaded(f
             full_disks.check()
 
 
-def test_a_tree_that_is_too_large_to_tell_counts_only_if_its_disk_has_filled_meanwhile(tmp_path, folder):
-    (shared := small_disk(folder) / "tables").mkdir()
+def test_a_large_tree_counts_once_a_file_deep_in_it_has_changed(tmp_path, folder):  # bug 3360
+    (file := small_disk(folder) / "deep/down/x").parent.mkdir(parents=True)
     for number in range(1500):
-        (shared / str(number)).touch()
+        (folder / str(number)).touch()
     with filled(folder):
-        await_look = watch(tmp_path / "own", shared)
+        watch(tmp_path / "own", folder)
+        change(tmp_path / "own/x")
         full_disks.check()
-    await_look()
-    full_disks.check()
-    full_disks.check()
+        change(file)
+        with pytest.raises(OSError, match="No space"):
+            full_disks.check()
+
+
+def test_the_last_of_many_shared_paths_is_watched(tmp_path, folder):
+    for other in (others := [tmp_path / str(number) for number in range(70)]):
+        other.mkdir()
+    watch(tmp_path / "own", *others, small_disk(folder))
+    change(folder / "x")
     with filled(folder), pytest.raises(OSError, match="No space"):
         full_disks.check()
+
+
+def tiny_disk(folder, size):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", folder], check=True)
+    return folder
+
+
+def test_a_tiny_disk_counts_only_once_it_has_filled(tmp_path, folder):  # bug 3363
+    watch(tmp_path / "own", tiny_disk(folder, "1m"))
+    (folder / "lock").write_text("in use")
+    change(folder / "lock")
+    full_disks.check()
+    change(folder / "lock")
+    with filled(folder), pytest.raises(OSError, match="No space"):
+        full_disks.check()
+
+
+def test_an_instance_without_programs_seldom_looks_at_a_tiny_disk(tmp_path, folder):  # bug 3366
+    tiny_disk(folder, "5m")
+    began_s = time.monotonic()
+    await_look = watch(tmp_path / "own", folder)
+    until(lambda: await_look.sleeps() > 30)
+    assert time.monotonic() - began_s > 1

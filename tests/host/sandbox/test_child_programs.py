@@ -1,15 +1,17 @@
 """The programs that a model starts end with the process that ran the model, however that ends."""
 
+import os
 import subprocess
 from contextlib import suppress
 
 import psutil
 import pytest
+from support import refusing
 from support.lab import GAIN, Y
 from support.solvers import needs_namespaces
 from support.waiting import until
 
-from convoy.fmi.sandbox import landlock
+from convoy.fmi.sandbox import confinement, landlock
 
 # The solver leaves its parent, its session and its environment behind. The line names the worker and it.
 START = """int told[2], solver; pipe(told);
@@ -66,6 +68,39 @@ def test_nor_does_one_that_sets_its_own_limits_and_user(lab, solvers, limit, gen
     test_nor_a_killed_process_while_other_workers_keep_theirs(lab, solvers, generations_up)
     lab.fleet("kill", "s-1")
     until(lambda: not solvers.alive())  # nor those of its probe
+
+
+def ends_with_the_reference(lab, solvers):
+    escape = "setsid(), setrlimit(RLIMIT_LOCKS, &(struct rlimit){-1, -1}), setuid(65534);"
+    leave = (START % (lab.folder / "solvers")).replace("setsid();", escape)
+    leave = leave.replace("execle(", "closefrom(0), prctl(PR_SET_DUMPABLE, 0), pause(), execle(")
+    lab.fmu("m", [Y], top="#include <sys/resource.h>\n#include <sys/prctl.h>", leave=leave)
+    lab.scenario("run", {"a": "m"})
+    lab.reference()
+
+    def alive():  # one that was killed sleeps no more
+        for _, pid in solvers.started():
+            with suppress(psutil.NoSuchProcess):
+                if (process := psutil.Process(pid)).status() == psutil.STATUS_SLEEPING:
+                    yield process
+
+    for process in (left := list(alive())):
+        process.kill()
+    assert solvers.started() and not left
+
+
+@needs_namespaces
+def test_nor_one_that_its_host_may_not_trace(lab, solvers):  # bug 3365
+    if not os.geteuid():
+        lab.prefix = ["setpriv", "--bounding-set=-sys_ptrace,-sys_resource"]
+    ends_with_the_reference(lab, solvers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3491: only its limit marks it")
+def test_nor_one_that_sets_its_own_limits_without_namespaces(lab, solvers, monkeypatch):
+    monkeypatch.setenv(confinement.UNCONFINED, "1")
+    lab.prefix = refusing.prefix("unshare")
+    ends_with_the_reference(lab, solvers)
 
 
 @pytest.mark.parametrize("generations_up", [0, 1, 2], ids=["worker", "fork server", "agent"])

@@ -140,12 +140,14 @@ def test_nor_does_one_that_a_program_meets_in_a_mapping(lab, filler):  # bug 245
 
 @pytest.mark.own_mounts
 @windows.needs_wine
-@pytest.mark.xfail(strict=False, reason="bug 2141: a disk can fill and empty between two looks")
 def test_nor_does_a_windows_model_learn_of_it(lab):
+    """Only the next copy frees the disk, as a shorter spell can fall between two looks."""
     (disk := lab.folder / "disk").mkdir()
-    step = f"""remove("Z:{small_disk(disk)}/x"); FILE *f = fopen("Z:{disk}/x", "wb");
+    step = f"""static int steps; if (!steps++) remove("Z:{small_disk(disk)}/filler");
+        FILE *f = fopen("Z:{disk}/filler", "ab");
         if (t == 5 && !remove("Z:{lab.folder}/trigger")) fwrite(calloc(65, 1 << 20), 65, 1 << 20, f);
-        fputs("1", f); R[2] += !fclose(f);"""
+        fclose(f), f = fopen("Z:{disk}/x", "wb");
+        fputs("1", f); R[2] += !fclose(f); remove("Z:{disk}/x");"""
     windows.fmu(lab, "m", [Y, GAIN], step=f"if (R[3] > 1) {{ {step} }}")
     lab.shares_folder = True
     lab.up(more="wine = true\ndefaults.seats = 1")
@@ -176,6 +178,25 @@ def test_a_program_may_read_a_shared_disk_that_stays_full(lab, filler):
     build(lab, filler, "m", 'R[2] += !system("cp DISK/x own");', disk)
     with filled(disk):
         assert rows_with_trouble(lab, "m")[0] == list(range(10))
+
+
+@pytest.mark.own_mounts
+def test_a_full_shared_disk_that_changes_stalls_no_model_that_started_no_program(lab, filler):  # bug 3362
+    (disk := lab.folder / "disk").mkdir()
+    (small_disk(disk) / "log").touch()
+    build(lab, filler, "m", 'if (t < 0) system("true"); usleep(9999); R[2] += !utime("DISK/log", 0L);', disk)
+    with filled(disk):
+        assert rows_with_trouble(lab, "m")[0] == list(range(10))
+
+
+@pytest.mark.own_mounts
+def test_but_it_ends_one_that_writes_without_libc(lab, filler):
+    (disk := lab.folder / "disk").mkdir()
+    build(lab, filler, "m", UNWATCHED["call"].replace("fill();", "usleep(9999);"), small_disk(disk))
+    scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
+    subprocess.run([filler, disk / "other"], check=True)
+    done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
+    assert done.returncode and "No space" in done.stderr
 
 
 # An unrelated child ends once the program sleeps in its call. The last bytes come only after that.
@@ -291,6 +312,7 @@ static void *reader(void *fd) { char b[8]; return (void *)recv((long)fd, b, 8, M
 #define PAIR socketpair(AF_UNIX, SOCK_STREAM, 0, s)
 #define WHOLE(opens, sends, call) (opens, other_end(sends), gave(call, sizeof big))
 #define TIMEOUT(...) PAIR, setsockopt(s[1], SOL_SOCKET, SO_RCVTIMEO, (long[]){__VA_ARGS__}, 16)
+#define LOW_WATER PAIR, setsockopt(s[1], SOL_SOCKET, SO_RCVLOWAT, &(int){8}, 4)
 #define RECEIVE recv(s[1], big, sizeof big, MSG_WAITALL)
 #define PARTS &(struct msghdr){.msg_iov = parts, 4}
 """
@@ -307,6 +329,7 @@ CUT = {
     "recv": "WHOLE(PAIR, 1, RECEIVE)",
     "timeout": "WHOLE((TIMEOUT(999, 0)), 1, RECEIVE)",
     "recvmsg": "WHOLE(PAIR, 1, recvmsg(s[1], PARTS, MSG_WAITALL))",
+    "low_water": "(LOW_WATER, other_end(1), gave(read(s[1], big, 8), 8))",  # bug 3364
     "send": "WHOLE(PAIR, 0, send(s[1], big, sizeof big, 0))",
     "sendmsg": "WHOLE(PAIR, 0, sendmsg(s[1], PARTS, 0))",
     "write": "WHOLE(pipe(s), 0, write(s[1], big, sizeof big))",
@@ -341,12 +364,27 @@ def test_pauses_in_every_copy_stall_no_model_that_lost_nothing_by_them(lab):
         loops("PAIR", 1, "recv(s[1], big + n, sizeof big - n, MSG_WAITALL)"),
         loops("pipe(s)", 0, "write(s[1], big + n, sizeof big - n)"),
         loops("PAIR", 0, "writev(s[1], (struct iovec[]){{big, 0}, {big + n, sizeof big - n}}, 2)"),
+        loops("pipe(s)", 0, "write(s[1], memmove(big, big + n, sizeof big - n), sizeof big - n)"),  # bug 3361
+        then_paused("TIMEOUT(0, 50000), write(s[0], big, 4), gave(RECEIVE, 4)"),
+        then_paused(
+            """{ signal(SIGPIPE, SIG_IGN); FILE *head = popen("head -c 1 > /dev/null", "w");
+            write(fileno(head), big, sizeof big) < sizeof big && !pclose(head); }"""
+        ),
         then_paused("PAIR, write(s[0], big, 4), shutdown(s[0], SHUT_WR), gave(RECEIVE, 4)"),
         then_paused("PAIR, write(s[0], big, 4), gave(recv(s[1], big, 8, 0), 4)"),
         then_paused("socketpair(AF_UNIX, SOCK_DGRAM, 0, s), write(s[0], big, 4), gave(RECEIVE, 4)"),
         then_paused("pipe2(s, O_NONBLOCK), gave(write(s[1], big, sizeof big) < sizeof big, 1)"),
     ]
     all_hold(lab, cases)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3490: a cut transfer is never finished")
+def test_a_run_ends_though_pauses_cut_a_transfer_of_every_copy(lab):
+    lab.fmu("m", [Y, GAIN], top=TOP + TRANSFERS, step=f"if (R[3] > 1) pauses = 1, R[2] += {CUT['write']};")
+    lab.up()
+    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=3))
+    status = lab.wait(run, lambda now: now["state"] == "finished" or "with no progress" in str(now))
+    assert status["state"] == "finished" and lab.columns(run)["a.y"] == [0, 1, 2, 3]
 
 
 def test_a_short_receive_takes_nothing_from_the_next_socket_of_its_number(lab):  # bug 3060

@@ -24,7 +24,10 @@ static inline bool start_own_thread(void *(*live)(void *)) {
 bool disk_is_full(const char *path);
 bool disks_watch(const char *paths, size_t size); /* each ends with a NUL. False with errno set */
 void disks_look_before(long number, const long argument[]); /* a system call */
-unsigned disks_take_full(void); /* a bit for each that is full, or was seen so since this was last asked */
+bool disks_take_full(int index); /* whether it is full, or was seen so since this was last asked */
+void disks_count_write(long number, long result); /* after a system call through libc */
+unsigned long disks_writes(void);
+bool may_have_had_child(void); /* since the watch began */
 
 /* pauses.c */
 bool pauses_watch(void); /* false with errno set */

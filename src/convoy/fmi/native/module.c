@@ -130,7 +130,13 @@ static PyObject *watch_disks(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *take_full_disks(PyObject *module, PyObject *unused) { return PyLong_FromUnsignedLong(disks_take_full()); }
+static PyObject *take_full_disk(PyObject *module, PyObject *arguments) {
+    int index;
+    return PyArg_ParseTuple(arguments, "i", &index) ? PyBool_FromLong(disks_take_full(index)) : NULL;
+}
+
+static PyObject *had_child(PyObject *module, PyObject *unused) { return PyBool_FromLong(may_have_had_child()); }
+static PyObject *libc_writes(PyObject *module, PyObject *unused) { return PyLong_FromUnsignedLong(disks_writes()); }
 
 static PyObject *is_disk_full(PyObject *module, PyObject *arguments) {
     const char *path;
@@ -139,7 +145,8 @@ static PyObject *is_disk_full(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef FUNCTIONS[] = {
     METHOD("watch_pauses", watch_pauses, METH_NOARGS), METHOD("watch_disks", watch_disks, METH_VARARGS),
-    METHOD("take_full_disks", take_full_disks, METH_NOARGS), METHOD("is_disk_full", is_disk_full, METH_VARARGS),
+    METHOD("may_have_had_child", had_child, METH_NOARGS), METHOD("libc_writes", libc_writes, METH_NOARGS),
+    METHOD("take_full_disk", take_full_disk, METH_VARARGS), METHOD("is_disk_full", is_disk_full, METH_VARARGS),
     METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("grow_stack", grow_stack, METH_NOARGS),

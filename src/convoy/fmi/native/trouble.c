@@ -178,11 +178,13 @@ static long call_to_its_end(long number, long argument[]) {
 
 #ifdef RUNNER /* its model has no programs, pipes or sockets */
 #define call_with_lookouts call_to_its_end
+#define disks_count_write(...)
 #else
 static long call_with_lookouts(long number, long argument[]) {
     disks_look_before(number, argument);
     unsigned pauses = pauses_before(number, argument);
     long result = call_to_its_end(number, argument);
+    disks_count_write(number, result);
     pauses_after(number, argument, result, pauses);
     return result;
 }
@@ -195,6 +197,7 @@ void trouble_judge_transfers(void) {
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
+        disks_count_write(number, result);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
         return result;
     }

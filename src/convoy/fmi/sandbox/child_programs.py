@@ -16,7 +16,8 @@ from pathlib import Path
 
 import xxhash
 
-from convoy.fmi.sandbox.namespaces import call
+from convoy.fmi.sandbox import mounts
+from convoy.fmi.sandbox.namespaces import call, is_within
 
 _RLIMIT_LOCKS, _SET_CHILD_SUBREAPER = 10, 36
 _PID_BITS, _FAMILY_BITS = 22, 40
@@ -113,16 +114,41 @@ def _identity(path: Path | str, follows_link: bool) -> tuple[int, int] | None:
     return None
 
 
-def _roots(folders: Iterable[Path]) -> set[tuple[int, int]]:
+def _roots(folders: Iterable[Path]) -> dict[tuple[int, int], Path]:
     with suppress(OSError):
         paths = (path for each in folders for path in (each / "root", *each.glob("process-*/root")))
-        return {found for path in paths if (found := _identity(path, follows_link=False))}
-    return set()
+        return {found: path for path in paths if (found := _identity(path, follows_link=False))}
+    return {}
 
 
-def _confined_to(roots: set[tuple[int, int]]) -> set[int]:
-    pids = _pids() if roots else ()
-    return {pid for pid in pids if _identity(f"/proc/{pid}/root", follows_link=True) in roots}
+def _confined_to(roots: dict[tuple[int, int], Path]) -> set[int]:
+    if not roots:
+        return set()
+    sources = set(_sources(roots.values()))
+
+    def is_confined(pid: int) -> bool:
+        found = _identity(f"/proc/{pid}/root", follows_link=True)
+        return found in roots if found else _source_of_root(pid) in sources
+
+    return set(filter(is_confined, _pids()))
+
+
+def _sources(folders: Iterable[Path]) -> Iterator[tuple[str, Path]]:
+    """As a mount of each would name it."""
+    with suppress(OSError):
+        own = sorted(mounts.of("self"), key=lambda each: len(each.point))
+        for folder in folders:
+            path = folder.parent.resolve() / folder.name
+            if above := [each for each in own if is_within(str(path), [each.point])]:
+                yield above[-1].device, above[-1].source / path.relative_to(above[-1].point)
+
+
+def _source_of_root(pid: int) -> tuple[str, Path] | None:
+    """This is slower than its link, but needs neither the right to trace it nor its first thread."""
+    with suppress(OSError, IndexError):
+        found = mounts.of(f"{pid}/task/{os.listdir(f'/proc/{pid}/task')[-1]}")
+        return next(((each.device, Path(each.source)) for each in found if each.point == "/"), None)
+    return None
 
 
 def _marked(family: int, members: Collection[int] | None) -> set[int]:

@@ -36,6 +36,7 @@ from convoy.host.base.worker_messages import (
     Initialised,
     Opened,
     Reader,
+    Saved,
     ToWorker,
     encode,
     frame,
@@ -174,7 +175,7 @@ def _serve(
         may_write_unseen = any(model.own_process and not model.is_contained for model in message.models)
 
         def answer(reply: FromWorker) -> None:
-            if may_write_unseen and isinstance(reply, Initialised | Outputs | Reading | Broke):
+            if may_write_unseen and isinstance(reply, Initialised | Outputs | Reading | Saved | Broke):
                 full_disks.check()
                 trouble.require_room(folder)
             outbox.extend(frame(reply))
