@@ -77,13 +77,15 @@ def inspect(fleet, clients):
         time.sleep(1)
 
 
-def look_into_archives(fleet, record, listed, known):
+def look_into_archives(fleet, record, listed, known, was_overridden):
     """Gives them 40 s to hold just the runs that are listed."""
     deadline = now() + 40
     while True:
         damaged, sound = map(fleet.archived, ARCHIVES)
         if (listed <= set(sound) and {*damaged, *sound} & known <= listed) or now() > deadline:
             return record.add("archives", t0=now(), damaged=damaged, sound=sound)
+        if was_overridden:  # nothing else here may call for a claim
+            fleet.claim_archives_if_asked()
         time.sleep(1)
 
 
@@ -128,8 +130,11 @@ def make_record(plan, seed, seconds, folder):
             listed = clients.list_all(None, "closer").get("runs", ())
             for run in listed if plan.restores_images else ():
                 clients.status(None, "closer", [run[0]], full=True)
+            for at in range(0, len(listed), 50) if plan.large_batches else ():  # for their moves
+                clients.status(None, "closer", [run[0] for run in listed[at : at + 50]], full=True)
             if plan.archives:
-                look_into_archives(fleet, record, {run[0] for run in listed}, clients.runs.keys())
+                ids = {run[0] for run in listed}
+                look_into_archives(fleet, record, ids, clients.runs.keys(), nemesis.has_overridden)
                 nemesis.forget_caches()
                 inspect(fleet, clients)
             for index, run in enumerate(listed):

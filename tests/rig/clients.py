@@ -14,6 +14,7 @@ from convoy import Client
 from convoy.client.api.submitting import load_scenarios
 from convoy.errors import ConvoyError, Refused, Unavailable
 from convoy.scenario.model.rules import Rules
+from rig import excuses
 from rig.fleet import ENDED, matrix, sha
 from rig.odd import SWAPPED
 
@@ -149,6 +150,7 @@ class Clients:
                         for r in run.recoveries
                     ],
                     "moves": len(run.moves),
+                    "moved": excuses.moved_units(run),
                     "moves from snapshots": sum(r.is_restore for r in run.moves),
                     "reused": any(loop.reused_steps for loop in run.loops),
                     "finished after": [

@@ -19,11 +19,12 @@ def pauses_of(ops, run):
     return sorted(spans)
 
 
-def most_starts(starts, copies, pauses, faults):
+def most_starts(starts, copies, pauses, faults, moves=0):
     """Of one unit: two, as it is computed twice, and one for each copy that a pause or a fault ended.
 
     `copies` are the unit's in the audit logs. A start that they lack was a copy of unknown host and end.
     `faults` are those of its supplier's hosts. A broker's loss ends no copy.
+    Each of the `moves` that status lists ended a copy too. That may be one that a fault, as a drain, excuses.
     """
 
     def was_ended(host, started, ended):
@@ -33,7 +34,21 @@ def most_starts(starts, copies, pauses, faults):
     known = sum(was_ended(each["host"], each["started"], each["ended"]) for each in copies)
     unknown = sum(was_ended(None, t, max(starts)) for t in starts)
     excused = known + min(unknown, max(len(starts) - len(copies), 0))
-    return 2 + (excused if faults else min(excused, 2 * len(pauses)))
+    return 2 + max(moves, excused if faults else min(excused, 2 * len(pauses)))
+
+
+def moved_units(status):
+    """A unit for each listed move that took a further start.
+
+    An audit or a stand-in is the second computation, and an image has been started already.
+    """
+    moved, latest = [], {}
+    for each in sorted(status.moves + status.recoveries, key=lambda each: each.number):
+        is_audit = each.unit in latest and latest[each.unit].needs_audit and not each.is_restore
+        if each in status.moves and not (each.stood_in or is_audit or each.from_image):
+            moved.append(each.unit)
+        latest[each.unit] = each
+    return moved
 
 
 def is_spent(pause, sightings, shown):

@@ -63,6 +63,7 @@ def flip(paths, rng, count):
 
 class Nemesis:
     def __init__(self, fleet, clients, record, plan, seed):
+        self.has_overridden = False
         self.fleet, self.clients, self.record, self.plan, self.seed = fleet, clients, record, plan, seed
         self.members, self.minority = clients.members, plan.replicas // 2
         self.hosts = {}
@@ -334,6 +335,7 @@ class Nemesis:
         """As the manual says: `--without-hosts` only after that refusal. The lost brokers must be dead."""
         began, done = now(), self.fleet.admin("override", *words, "--accept-loss")
         text = " ".join((done.stdout + done.stderr).split())
+        self.has_overridden = True  # even one that gave no answer may have held
         lacks_hosts = bool(done.returncode) and "add --without-hosts" in text
         self.record.add(
             "override", t0=began, t1=now(), status=done.returncode, text=text[-600:], lacks_hosts=lacks_hosts

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import http.client
+import io
 import itertools
 import json
 import os
@@ -152,6 +153,11 @@ class Fleet:
     def admin(self, *words, timeout=60):
         return self.convoy("broker", *words, "--profile", self.operator, timeout=timeout)
 
+    def claim_archives_if_asked(self):
+        said = self.admin("list")
+        if "claim-archive" in said.stdout + said.stderr:
+            self.admin("claim-archive")
+
     def reopen(self):
         """As each supplier must after an accepted loss, on whichever of its hosts is up."""
         hosts, deadline_s = [self.nodes[name] for name in self.named("host")], time.monotonic() + 300
@@ -197,11 +203,13 @@ class Fleet:
             link.close()
 
     def profile_of(self, brokers, direct=False, who="customer", person="profile"):
-        """A profile with credentials of its own that names only these brokers. `direct` reaches a cut
-        broker too."""
+        """A profile that names only these brokers. `direct` reaches a cut broker too. A person's profiles
+        share one folder of credentials, as a renewal would void any copy."""
         base = tomllib.loads((self.dir / f"{person}.toml").read_text())
         path = self.folder / "profiles" / f"{who}-{'-'.join(brokers)}-{direct}" / "profile.toml"
-        shutil.copytree(self.dir / base["credentials"], path.parent / "credentials", dirs_exist_ok=True)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with contextlib.suppress(FileExistsError):
+            (path.parent / "credentials").symlink_to(self.dir / base["credentials"])
         lines = ['credentials = "credentials"', f'proxy = "{"" if direct else base["proxy"]}"', "[brokers]"]
         path.write_text("\n".join(lines + [f'{name} = "{self.nodes[name]["address"]}"' for name in brokers]))
         return path
@@ -285,8 +293,9 @@ class Fleet:
         """The runs of which an archive has any part, in files that match their names."""
         runs = set()
         for path in (self.folder / archive).glob("*/*-*"):
-            with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(path) as file:
-                if sha(path.read_bytes()) in path.name:
+            with contextlib.suppress(OSError, zipfile.BadZipFile):
+                if sha(data := path.read_bytes()) in path.name:
+                    file = zipfile.ZipFile(io.BytesIO(data))
                     runs |= {f"{path.parent.name}-{int(name.split('/')[0])}" for name in file.namelist()}
         return sorted(runs)
 

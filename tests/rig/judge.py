@@ -494,6 +494,7 @@ class Judge:
         copies = defaultdict(list)
         for copy in (copy for event in self.ops["audit"] for copy in event["copies"]):
             copies[copy["run"]] += [copy] * ("marked" in copy["models"])
+        details = {run: each for e in self.ops["status"] for run, each in e.get("details", {}).items()}
         faults = [
             f
             for f in self.faults
@@ -514,7 +515,8 @@ class Judge:
             ]
             self.counts["runs that waited without a log"] += bool(waits)
             self.counts["such runs that finished"] += bool(waits and ends and ends[0][2] == "finished")
-            most = excuses.most_starts(starts, copies[run], excuses.pauses_of(self.ops, run), faults)
+            moves = details.get(run, {}).get("moved", []).count("marked")
+            most = excuses.most_starts(starts, copies[run], excuses.pauses_of(self.ops, run), faults, moves)
             if ends and (
                 any(t > ends[0][1] + 2 * SETTLE_S for t in starts)
                 or (ends[0][2] == "finished" and not starts)

@@ -1,9 +1,11 @@
 """What the rig's judge lets a pause or a fault explain, and which records show nothing."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 
+from convoy.checker.events import Rebuild
 from rig import excuses
 from rig.judge import Judge
 
@@ -19,6 +21,22 @@ def copies(*spans):
 def test_only_a_copy_that_was_cut_short_may_be_started_again(pauses, hit, most):
     faults = [{"began": 1.5, "ended": 1.6, "nodes": [hit]}] if hit else []
     assert excuses.most_starts([1, 4, 6], copies((1, 2), (4, 5), (6, 7)), pauses, faults) == most
+
+
+@pytest.mark.parametrize("faults", [[], [{"began": 1.5, "ended": 1.6, "nodes": ["osprey-1"]}]])
+def test_a_listed_move_excuses_one_start_even_if_a_fault_caused_it(faults):  # bug 3420
+    assert excuses.most_starts([1, 4, 6], copies((1, 2), (4, 5), (6, 7)), [], faults, moves=1) == 3
+
+
+def test_audits_stand_ins_and_images_excuse_no_start():  # bug 3420
+    moves = [
+        Rebuild("audited", 0, 30, number=2),
+        Rebuild("stood in", 10, 30, number=3, stood_in=True),
+        Rebuild("image", 10, 30, number=4, from_image=True),
+        Rebuild("moved", 0, 30, number=5),
+    ]
+    shown = SimpleNamespace(moves=moves, recoveries=[Rebuild("audited", 10, 20, number=1)])
+    assert excuses.moved_units(shown) == ["moved"]
 
 
 def judge_of(tmp_path, events):
