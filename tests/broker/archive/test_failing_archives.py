@@ -9,6 +9,7 @@ from support.archives import DAY_S, archived, batches, damage, trouble
 from support.front import OPERATOR, batch_of, ring
 from support.restores import reboot
 
+from convoy.broker.archive import files
 from convoy.broker.base.tasks import Future
 from convoy.scenario.model.definition import Original
 from convoy.wire.messages import admin
@@ -177,7 +178,8 @@ def test_reruns_that_wait_for_a_hanging_archive_hold_up_no_other(monkeypatch):
 
 def judge_by_the_files(cluster):
     def answer(case):
-        has_rows = any("/rows-" in key for store in cluster.stores for key in store.objects)
+        stored = (each for store in cluster.stores for each in store.objects.items())
+        has_rows = any("/rows-" in key and files.is_intact(key, data) for key, data in stored)
         (judged := Future()).set(Judgement(step_s=7.0) if has_rows else Judgement(error="it cannot be read"))
         return judged
 

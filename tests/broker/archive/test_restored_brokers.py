@@ -43,10 +43,10 @@ def as_first_written(store):
         store.objects[f"{index['batch']}/index-{hashlib.sha256(data).hexdigest()}.json"] = data
 
 
-def restored_under_way(cluster, count=3, meanwhile=lambda: None):
+def restored_under_way(cluster, count=3, meanwhile=lambda: None, scenario=None):
     """The archive has the last run cancelled and the others finished. The hosts are left cut off."""
     cut(cluster, cluster.hosts)
-    runs = cluster.submit([ring()] * count)
+    runs = cluster.submit([scenario or ring()] * count)
     cluster.run(1)
     backups = back_up(cluster)
     cluster.demand(rq.Cancel(runs[-1]))

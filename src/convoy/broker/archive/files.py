@@ -73,6 +73,11 @@ def is_intact(file: str, data: bytes | None) -> bool:
     return data is not None and hashlib.sha256(data).hexdigest() in file
 
 
+def is_cut_short(data: bytes) -> bool:
+    """Whether it is a ZIP without its end, as during a copy. Some copies begin as a file of zeros."""
+    return b"PK\x03\x04".startswith(data[:4].rstrip(b"\0")) and not data[-22:].startswith(b"PK\x05\x06")
+
+
 def pack_index(index: Index) -> tuple[str, bytes]:
     data = msgspec.json.encode(index)
     return f"index-{hashlib.sha256(data).hexdigest()}.json", data

@@ -32,7 +32,7 @@ class Missing(Unavailable):
 
 
 class Spoilt(Missing):
-    """Each has it, with other bytes. Unlike a file's absence, that is not how a lost mount looks."""
+    """Each has it, with other bytes. That is not how a lost mount looks, or a copy under way."""
 
 
 class Stores:
@@ -74,11 +74,13 @@ class Stores:
         raise Unavailable(f"{name} does not answer")
 
     async def _get(self, name: str, batch: str, file: str) -> bytes | None:
-        """None if it is absent, and no bytes if it is damaged."""
+        """None if it is absent or may still be arriving, and no bytes if it is damaged."""
 
         def get(store: Store) -> bytes | None:
             data = store.get(f"{batch}/{file}")
-            return data if data is None or files.is_intact(file, data) else b""
+            if data is None or files.is_intact(file, data):
+                return data
+            return None if files.is_cut_short(data) else b""
 
         data = None
         try:

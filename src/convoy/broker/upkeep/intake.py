@@ -8,7 +8,7 @@ from msgspec import Raw, msgpack
 
 from convoy.broker.archive.files import Index
 from convoy.broker.archive.folder import Folder, look_into
-from convoy.broker.archive.stores import Missing
+from convoy.broker.archive.stores import Spoilt
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.directory.batches import Batch, Details, Slot
@@ -115,7 +115,7 @@ class Intake:
         submitted_at, priority = index.ended_at, 0
         archive = self._cluster.archive
         for number in range(1, runs + 1):
-            with suppress(Missing):
+            with suppress(Spoilt):
                 async for _, data in archive.members(index, "status", number, folder.listings):
                     status = msgpack.decode(data, type=RunStatus)
                     submitted_at, priority = status.submitted_at or submitted_at, status.priority

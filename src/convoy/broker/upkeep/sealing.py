@@ -210,12 +210,21 @@ class Sealer:
         return await writer.finish()
 
     async def _table(self, batch: Batch, number: int, sources: list[Index]) -> bytes:
+        """Raises Refused only if no copy can come back."""
+        absence = None
         for source in sources:
-            with suppress(Missing):
+            try:
                 members = self._cluster.archive.members(source, "table", batch.runs + 1 + number)
                 if found := [data async for _, data in members]:
                     return found[0]
-        return msgpack.encode(await self._tables.numbers(batch.id, number))
+            except Spoilt:
+                continue
+            except Missing as error:
+                absence = error
+        try:
+            return msgpack.encode(await self._tables.numbers(batch.id, number))
+        except Refused as refusal:
+            raise absence or refusal from None
 
     async def _copy_run(self, writer: _Writer, index: Index, source: Index, number: int) -> None:
         for part in _PARTS_OF_A_RUN:
@@ -223,7 +232,7 @@ class Sealer:
                 await writer.add(part, key, data)
                 if part == "figures":
                     index.rowless.append(number)
-        with suppress(Missing):  # only a supplier's replay needs it
+        with suppress(Spoilt):  # only a supplier's replay needs it
             async for key, data in self._cluster.archive.members(source, "exchange", number):
                 await writer.add("exchange", key, data)
 
