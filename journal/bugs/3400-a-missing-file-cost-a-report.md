@@ -12,6 +12,6 @@
 
 **Rejected.** Checking the archive's mark after the read misses a 404 and a mount that is back by then. Any waiting time can be outlasted.
 
-**Left.** A file that somebody is copying into every archive at that very moment still looks spoilt.
+**Left.** A file that somebody is copying into every archive at that very moment still looked spoilt (3407).
 
 **Test.** `test_rows_that_are_missing_for_a_while_do_not_expire_without_their_figures`, and the next.
