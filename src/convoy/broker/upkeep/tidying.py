@@ -48,7 +48,8 @@ class Tidier:
         needed = folder.indexes[sealed].files() | {sealed}
         await self.free(folder, rows_too)
         suspects = self._stores.suspects.pop(folder.batch, set())
-        complete = [name for name in names if await self._mend(folder, name, needed, suspects)]
+        lost: set[str] = set()
+        complete = [name for name in names if await self._mend(folder, name, needed, suspects, lost)]
         if not folder.has_unread_index:  # which may need them
             deleted = deleted_numbers(self._cluster, folder.batch).intersection(
                 folder.indexes[sealed].without
@@ -56,7 +57,8 @@ class Tidier:
             if not folder.indexes[sealed].has_rows:  # any rows that are left have only lost their index
                 await self.free_unindexed(folder)
                 needed |= _rows(folder)
-            strays = sorted(folder.present() - needed)
+            kinds = set(map(files.kind_of, lost))  # an old file of these may be some run's last sound copy
+            strays = sorted(f for f in folder.present() - needed if files.kind_of(f) not in kinds)
             void = {file for file in strays if await self._is_void(folder, file, deleted, rows_too)}
             left = folder.present() - void
             void.update(
@@ -66,8 +68,10 @@ class Tidier:
         if folder.error:
             raise folder.error
 
-    async def _mend(self, folder: Folder, name: str, needed: set[str], suspects: set[str]) -> bool:
-        """Whether the archive now has all of the files that any has."""
+    async def _mend(
+        self, folder: Folder, name: str, needed: set[str], suspects: set[str], lost: set[str]
+    ) -> bool:
+        """Whether the archive now has all of the files that any has. The others are added to `lost`."""
         absent, is_complete = needed - folder.listings[name], True
         for file in sorted(absent | (needed & suspects), key=lambda f: (files.kind_of(f) == "index", f)):
             try:
@@ -75,6 +79,8 @@ class Tidier:
             except Unavailable as error:
                 folder.error = error
                 is_complete &= file not in absent or isinstance(error, Missing)
+                if isinstance(error, Missing):
+                    lost.add(file)
         return is_complete
 
     async def _is_void(self, folder: Folder, file: str, deleted: set[int], rows_too: bool) -> bool:
