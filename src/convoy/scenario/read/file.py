@@ -3,7 +3,7 @@
 import struct
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -222,6 +222,7 @@ class _Vehicle:
         with at(str(path)):
             self._units, file.connections = tuning.changed(self._units, file.connections, file.tuning)
         self.file_labels: dict[Path, str] = {}  # of the tables that a sweep chooses
+        self._own_units: dict[str, dict[str, str | None]] = {}  # by table and column
         self._effective_patterns: set[str] = set()
         self._checked: dict[str, Scenario] = {}  # by all that a case sets but parameters
         wired: dict[str, dict[str, None]] = {name: {} for name in file.tables}
@@ -333,11 +334,29 @@ class _Vehicle:
                     if key.kind == "file"
                 },
                 events=file.events,
+                vehicle_units={
+                    f"{name}.{column}": own
+                    for name, table in tables.items()
+                    for column, unit in zip(table.columns, table.column_units, strict=True)
+                    if unit and (own := self._units_of(name).get(column)) and own != unit
+                },
             )
             validation.check(scenario)
             for name in entries:
                 _require_from_start(name, tables[name], scenario.stop_s)
         return scenario
+
+    def _units_of(self, name: str) -> dict[str, str | None]:
+        """Of the constants or of a table's columns, as the vehicle gives them without its sweep."""
+        if name not in self._own_units:
+            units = self._own_units[name] = {}
+            if name in self._file.tables:
+                with suppress(Refused):  # a file that every case replaces may be a placeholder
+                    table = self._table(name, self._file.tables[name])
+                    units.update(zip(table.columns, table.column_units, strict=True))
+            else:
+                units.update((key, table_file.unit_of_constant(each)) for key, each in self.constants.items())
+        return self._own_units[name]
 
     def require_one_unit(self, cases: list[Scenario]) -> None:
         """A connection that does not convert is right for only one unit of the column that it reads."""

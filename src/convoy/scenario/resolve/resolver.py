@@ -22,6 +22,7 @@ from convoy.scenario.resolve import (
     resolutions,
     stop_conditions,
     timing,
+    vehicle_units,
     wiring,
 )
 from convoy.scenario.resolve.assignment import Assigned, assign
@@ -54,6 +55,7 @@ def resolve_all(
             plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
             if scenario.read_as is None:  # a rerun repeats what was accepted
                 implied.require_one(plans[-1])
+                vehicle_units.require_kept(scenario, plans[-1], catalogue)
     return plans
 
 
