@@ -37,8 +37,7 @@ def come_back_with(host, platform):
     host.start()
 
 
-@pytest.mark.parametrize(("absent_s", "platform"), [(PATIENCE_S - 20, "first"), (PATIENCE_S + 30, "another")])
-def test_reruns_wait_five_minutes_for_their_platform(absent_s, platform):  # bug 279
+def stranded_reruns():
     cluster = Cluster(hosts=0)
     for supplier in SUPPLIERS:
         cluster.start_host(f"{supplier}-1", replace(toys.interface(supplier), platform="first"))
@@ -48,11 +47,43 @@ def test_reruns_wait_five_minutes_for_their_platform(absent_s, platform):  # bug
     rerun = replace(ring(3), original=Original(first.id, "finished", 3))
     runs = cluster.submit([replace(rerun, name=f"r{number}") for number in range(4)])
     come_back_with(host, "another")
-    cluster.run(absent_s)
-    come_back_with(host, "first")
-    assert {each.state for each in cluster.finish(runs)} == {"finished"}
+    return cluster, runs
+
+
+def platforms_at_birch(cluster, runs):
     groups = [group for run in runs for group in cluster.demand(rq.GetJob(run)).job.plan.groups]
-    assert {group.spec.units[0].platform for group in groups if group.supplier == "birch"} == {platform}
+    return {group.spec.units[0].platform for group in groups if group.supplier == "birch"}
+
+
+@pytest.mark.parametrize(("absent_s", "platform"), [(PATIENCE_S - 20, "first"), (PATIENCE_S + 30, "another")])
+def test_reruns_wait_five_minutes_for_their_platform(absent_s, platform):  # bug 279
+    cluster, runs = stranded_reruns()
+    cluster.run(absent_s)
+    come_back_with(cluster.hosts["birch-1"], "first")
+    assert {each.state for each in cluster.finish(runs)} == {"finished"}
+    assert platforms_at_birch(cluster, runs) == {platform}
+
+
+def test_a_rerun_that_got_another_platform_fails_if_its_bits_differ(monkeypatch):
+    cluster, runs = stranded_reruns()
+    step = toys.Toy.step
+    monkeypatch.setattr(toys.Toy, "step", lambda toy, k: step(toy, k + 1))
+    cluster.run(PATIENCE_S + 30)
+    for status in cluster.finish(runs):
+        assert status.state == "failed" and "u0.x differs at step 1." in status.error
+    assert platforms_at_birch(cluster, runs) == {"another"}
+
+
+def test_two_absences_of_a_platform_are_counted_apart():  # bug 3444
+    cluster, runs = stranded_reruns()
+    cluster.hosts["ash-1"].kill()  # so that they cannot begin in between
+    for platform, lasts_s in ("another", PATIENCE_S - 30), ("first", 10), ("another", 60), ("first", 0):
+        come_back_with(cluster.hosts["birch-1"], platform)
+        cluster.run(lasts_s)
+        assert platforms_at_birch(cluster, runs) == {"first"}
+    cluster.hosts["ash-1"].start()
+    assert {each.state for each in cluster.finish(runs)} == {"finished"}
+    assert platforms_at_birch(cluster, runs) == {"first"}
 
 
 def test_a_later_wave_of_reruns_does_not_wait_afresh():

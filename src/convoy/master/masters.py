@@ -13,7 +13,6 @@ from convoy.master.placement.admission import Admission, Applicant
 from convoy.master.placement.host import REST_S, Host
 from convoy.master.placement.hosts import Hosts
 from convoy.master.placement.needs import Wait
-from convoy.master.placement.refusals import Refusals
 from convoy.master.placement.seat_owners import SeatOwners
 from convoy.master.run import Run
 from convoy.master.runlog import RunLog, Unreadable
@@ -69,7 +68,7 @@ class Masters:
         self._clock = self._around.clock
         self._copies: dict[str, Copy] = {}
         self._standings = Standings()
-        self._absences = Refusals()  # of the platforms that reruns wait for
+        self._absences = repinning.Absences()
         self._admission = Admission(self.shares)
         self._numbers: dict[str, tuple[int, Iterator[int]]] = {}  # with their epoch, of runs set aside
         self._ticks = self._pulses = 0
@@ -93,6 +92,7 @@ class Masters:
             self._pulse_s = now_s
             self._pulse_all(now_s)
             self.on_pulse()
+            self._absences.review(self.hosts, now_s)
             for run in list(self._runs.values()) if self.hosts.rations_any else ():
                 self._guard(run.job.id, run.review_seats)
             self.forget_hosts(self.hosts.long_gone())

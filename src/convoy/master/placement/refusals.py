@@ -16,7 +16,7 @@ _Key = tuple[str, str, str]  # a batch, a supplier and a model
 
 
 @dataclass(slots=True)
-class _Count:
+class Count:
     first_s: float
     last_s: float
 
@@ -32,14 +32,14 @@ class Refusals:
     """One broker's counts. A refusal counts for each of the group's models, as any may be its cause."""
 
     def __init__(self) -> None:
-        self._counts: dict[_Key, _Count] = {}
+        self._counts: dict[_Key, Count] = {}
         self._next_turn_s: dict[str, float] = {}  # by supplier
 
     def is_final(self, batch: str, group: Group, now_s: float) -> bool:
         """Notes that all hosts have refused the group. True once its run should fail."""
         self._counts = {key: count for key, count in self._counts.items() if count.stands(now_s)}
         for key in _keys(batch, group):
-            self._counts.setdefault(key, _Count(now_s, now_s))
+            self._counts.setdefault(key, Count(now_s, now_s))
         return not self.keep_counting(batch, group, now_s)
 
     def keep_counting(self, batch: str, group: Group, now_s: float) -> bool:

@@ -1,14 +1,34 @@
 """New platforms for a run that has not begun, once no host would take it on those that it has."""
 
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
 
 from convoy.master.placement.host import Host
 from convoy.master.placement.hosts import Hosts
-from convoy.master.placement.refusals import Refusals
+from convoy.master.placement.refusals import PATIENCE_S, Count
 from convoy.scenario.model.plan import Group
 from convoy.wire.formats.records import Job
+
+
+class Absences:
+    """How long the platforms that reruns wait for have been gone. A batch's runs share the count."""
+
+    def __init__(self) -> None:
+        self._counts: dict[Hashable, tuple[Group, Count]] = {}
+
+    def is_final(self, batch: str, group: Group, now_s: float) -> bool:
+        """Notes that no host has the group's platforms. True once it should get others."""
+        platforms = frozenset((unit.model, unit.platform) for unit in group.spec.units)
+        _, count = self._counts.setdefault((batch, group.supplier, platforms), (group, Count(now_s, now_s)))
+        count.last_s = now_s
+        return now_s - count.first_s >= PATIENCE_S
+
+    def review(self, hosts: Hosts, now_s: float) -> None:
+        """Ends the counts of platforms that are back, or that no run waits for."""
+        for key, (group, count) in list(self._counts.items()):
+            if not count.stands(now_s) or hosts.would_take(group):
+                del self._counts[key]
 
 
 def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, Group]]:
@@ -23,7 +43,7 @@ def alternatives(job: Job, group: Group, hosts: Hosts) -> Iterator[tuple[Host, G
             yield host, moved
 
 
-def repinned(job: Job, hosts: Hosts, absences: Refusals, now_s: float) -> Job | None:
+def repinned(job: Job, hosts: Hosts, absences: Absences, now_s: float) -> Job | None:
     """None if there is no need, or no host that would do. Its builds stay.
 
     Other bits would fail a rerun, so that first waits for as long as it would for a closed model.
