@@ -124,6 +124,28 @@ def test_a_submission_goes_to_the_next_broker_with_the_same_key_and_ticket(clust
     assert {request.ticket for request in first.messages} == {second.messages[0].ticket} != {None}
 
 
+def test_brokers_that_keep_failing_do_not_keep_a_sound_one_from_being_asked(cluster, monkeypatch):  # bug 3442
+    monkeypatch.setattr("convoy.client.link.session._RETRY_S", 0)  # as if each rested while another failed
+    for _ in range(3):
+        cluster.broker(lambda *_: requests.Failure("no majority", refused=False))
+    cluster.absent(silent=False)
+    cluster.broker(statuses(status_of()))
+    assert cluster.client(timeout_s=20).status() == [status_of()]
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 3442: they are asked one at a time")
+def test_many_cut_off_brokers_in_a_row_do_not_use_up_the_timeout(cluster, monkeypatch):
+    def fail_slowly(broker, link, request):
+        failure = requests.Failure("no majority", refused=False, id=request.id)
+        asyncio.get_running_loop().call_later(0.3, link.send, failure)
+
+    monkeypatch.setattr("convoy.client.link.session._DIAL_STAGGER_S", 60)
+    for _ in range(4):
+        cluster.broker(fail_slowly)
+    cluster.broker(statuses(status_of()))
+    assert cluster.client(timeout_s=1).status() == [status_of()]
+
+
 def test_a_void_ticket_is_replaced(cluster):
     replies = [requests.Void(), requests.Done("deleted")]
     broker = cluster.broker(lambda *_: replies.pop(0))

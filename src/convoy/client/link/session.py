@@ -198,21 +198,29 @@ class _Brokers:
                 raise self._no_answer(now() - began_s, failures)
             if not working:
                 self._refuse_if_denied(began_s)
-                self._try_another(request, resting_until_s, now())
+                self._try_another(request, resting_until_s, began_s, now())
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_LOOK_S):
                     await self._news.wait()
 
-    def _try_another(self, request: Request, resting_until_s: dict[_Broker, float], now_s: float) -> None:
+    def _try_another(
+        self, request: Request, resting_until_s: dict[_Broker, float], began_s: float, now_s: float
+    ) -> None:
+        """No broker is asked again until all have been dialled, and dialling goes on even then."""
+        idle = [broker for broker in self._brokers if not (broker.link or broker.dialling)]
+        may_repeat = all(broker.dialled_s >= began_s for broker in idle)
         for broker in self._brokers:
-            if broker.link and broker.alive and resting_until_s.get(broker, 0.0) <= now_s:
+            is_new = broker not in resting_until_s
+            if broker.link and broker.alive and (is_new or (may_repeat and resting_until_s[broker] <= now_s)):
                 broker.link.send(request)
                 broker.replies[request.id] = None
-                return
+                if is_new:
+                    return
+                break
         dialled_s = [broker.dialled_s for broker in self._brokers if broker.dialling]
         if dialled_s and now_s - max(dialled_s) < _DIAL_STAGGER_S * min(len(dialled_s), _MOST_STAGGERS):
             return
-        if idle := [broker for broker in self._brokers if not (broker.link or broker.dialling)]:
+        if idle:
             broker = min(idle, key=lambda each: each.dialled_s)
             if now_s - broker.dialled_s >= _RETRY_S:
                 broker.start_dialling(self._credentials, self._route)
