@@ -159,6 +159,7 @@ class Broker:
         self._pinning = pins.Pinning(cluster, self._hosts, shell.to_host)
         self._host_lists = HostLists(cluster, self._hosts, shell.to_host)
         self._balancer = Balancer(cluster, held)
+        self._cut_off = cut_off.CutOff(cluster, held, self._balancer)
         self.slowness = slowness.Slowness(cluster, Random(seed))
         self._seats = SeatRequests(cluster)
         self._removal = BrokerRemoval(cluster)
@@ -194,7 +195,7 @@ class Broker:
         self._tasks.repeat(5.0, self._record_terms)  # a host may be cut off from the directory's master
         self._tasks.repeat(PERIOD_S, self._balancer.spread)
         self._tasks.repeat(PERIOD_S, self._balancer.rereplication.mend)
-        self._tasks.repeat(cut_off.PERIOD_S, cut_off.CutOff(self.cluster, self.held, self._balancer).review)
+        self._tasks.repeat(cut_off.PERIOD_S, self._cut_off.review)
         self._tasks.repeat(PERIOD_S, self._removal.settle)
         self._tasks.repeat(2.0, self._take_stock)
         self._tasks.repeat(0.25, self.held.share_room)
@@ -296,7 +297,7 @@ class Broker:
     def _beat(self) -> None:
         free_bytes, failing, lacks_room = self._shell.disk_state()
         state: State = "up" if self._logs.caught_up() else "starting"
-        if self.held.stands_back:
+        if self._cut_off.is_certain:
             state = "cut off"
         if failing or self._dispatcher.stopping:
             state = "disk failed" if failing else "stopping"

@@ -26,7 +26,7 @@ from convoy.wire.messages.peers import Beat, BriefBeat, PeerMessage, State
 from convoy.wire.messages.receipts import Receipt, Receipts
 from convoy.wire.messages.requests import MAX_OPEN_REQUESTS, Failure, Given, Reply, Rows, SharedTable, Shown
 from convoy.wire.messages.seating import Ledger
-from convoy.wire.messages.stepping import Attached, Failed, ForCopy, FromHost, Reading, Strays
+from convoy.wire.messages.stepping import Attached, Declined, Failed, ForCopy, FromHost, Reading, Strays
 from convoy.wire.trust.identity import Identity
 
 log = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ _OVER_BUDGET = f"the open requests of these credentials would take over {PARTY_R
 INBOX_BYTES = 256 << 20  # of all hosts' messages
 _DECODED_BYTES = 256  # what a message takes beyond its bytes
 # Their lists can take many times their bytes once decoded, so they wait encoded.
-_GROWING = frozenset({Offer, Interfaces, Receipts, Ledger, Strays, Reading, Attached, Failed})
+_GROWING = frozenset({Declined, Offer, Interfaces, Receipts, Ledger, Strays, Reading, Attached, Failed})
 _Arrival = tuple[Link, FromHost | bytes, int]  # with the bytes that it counts as
 _decode_from_host = msgpack.Decoder(FromHost).decode
 

@@ -4,6 +4,7 @@ import pytest
 from support.front import Cluster, ring
 
 from convoy.log.model import DIRECTORY
+from convoy.wire.formats.records import Kind
 from convoy.wire.messages import requests as rq
 
 
@@ -80,13 +81,14 @@ def test_a_run_that_nobody_can_take_waits_for_the_link():
 
 
 @pytest.mark.parametrize("dead", [1, 3])
-def test_brokers_whose_master_is_dead_keep_their_runs(dead):
+def test_brokers_whose_master_is_dead_are_not_cut_off(dead):
     cluster, _, _, master, *others = running(brokers=5)
     for name in [master, *others][:dead]:
         cluster[name].kill()
     for _ in range(40):
         cluster.run(0.25)
-        assert not any(cluster[name].broker.held.stands_back for name in others[dead - 1 :])
+        assert all(cluster[name].broker.state == "up" for name in others[dead - 1 :])
+        assert dead > 1 or not any(cluster[name].broker.held.stands_back for name in others)
 
 
 def test_a_master_that_misses_the_only_willing_host_hands_its_runs_over():  # bug 3143
@@ -99,3 +101,18 @@ def test_a_master_that_misses_the_only_willing_host_hands_its_runs_over():  # bu
     runs = cluster.submit([ring(20)] * 6)
     cluster.until(lambda: cluster.masters()["b2"])
     cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"finished"}, 30)
+
+
+def test_an_island_with_a_runs_majority_does_not_step_past_a_pause():  # bug 3443
+    cluster, runs, batch, master, *others = running(brokers=5)
+    leader, run = next((name, run) for name in others for run in cluster[name].broker.held.led)
+    island = [leader, min({*cluster[leader].logs.members(run)} - {leader, master})]
+    cluster.network.cut(island, cluster.machines.keys() - island)
+    cluster.demand(rq.Pause(batch), master)
+    cluster.run(15)
+    saved = cluster[leader].logs.last_mark(run, Kind.ROWS)
+    cluster.run(3)
+    assert cluster[leader].logs.last_mark(run, Kind.ROWS) == saved
+    cluster.network.heal()
+    cluster.demand(rq.Pause(batch, resumes=True), master)
+    cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"running"})

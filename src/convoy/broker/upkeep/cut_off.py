@@ -1,4 +1,4 @@
-"""Tells whether this broker cannot follow the directory while others can. See journal/bugs/3140.
+"""Keeps a broker that cannot follow the directory from leading runs. See journal/bugs/3140.
 
 One failed link can part it from the directory's master, and still leave it a majority for every run. It would
 then miss pauses, cancellations and revocations, so it leads no run meanwhile.
@@ -15,13 +15,14 @@ log = logging.getLogger(__name__)
 
 PERIOD_S = 0.25
 _LASTING_S = 3.0  # by then the others have missed a dead master too
-_HANDING_OVER_S = 2.0
+_BLIND_S = 10.0  # longer than any election. Its master may be beyond a cut that no peer reaches across
 
 
 class CutOff:
     """Call `review` every PERIOD_S."""
 
     def __init__(self, cluster: Cluster, held: LocalRuns, balancer: Balancer) -> None:
+        self.is_certain = False  # that others follow a master which it cannot reach
         self._cluster = cluster
         self._held = held
         self._balancer = balancer
@@ -29,16 +30,18 @@ class CutOff:
 
     async def review(self) -> None:
         cluster, held, now_s = self._cluster, self._held, self._cluster.tasks.now_s
-        followed = {beat.directory_master for beat in cluster.peers.beats.values() if beat.directory_master}
-        if cluster.logs.master(DIRECTORY) or not (missed := followed.difference(cluster.logs.alive())):
+        if cluster.logs.master(DIRECTORY):
             self._since_s = None
-            held.stand_back(False)
         elif self._since_s is None:
             self._since_s = now_s
-        elif now_s - self._since_s >= _LASTING_S:
-            if not held.stands_back:
-                log.warning("this broker cannot reach %s, so it hands its runs over", min(missed))
-            held.stand_back(True)
+        lacking_s = 0.0 if self._since_s is None else now_s - self._since_s
+        followed = {beat.directory_master for beat in cluster.peers.beats.values() if beat.directory_master}
+        missed = followed.difference(cluster.logs.alive()) if lacking_s >= _LASTING_S else None
+        if missed and not self.is_certain:
+            log.warning("this broker cannot reach %s, so it hands its runs over", min(missed))
+        self.is_certain = bool(missed)
+        held.stand_back(self.is_certain or lacking_s >= _BLIND_S)
+        if self.is_certain:
             self._balancer.hand_over_all(cluster.peers.willing())
-            for run in list(held.led) if now_s - self._since_s >= _LASTING_S + _HANDING_OVER_S else ():
-                cluster.logs.resign(run)
+        for run in list(held.led) if lacking_s >= _BLIND_S else ():
+            cluster.logs.resign(run)
