@@ -19,6 +19,7 @@ class Folder:
     indexes: dict[str, Index] = field(default_factory=dict)  # by file: those that are intact somewhere
     error: Unavailable | None = None  # why there may be more than this
     has_unread_index: bool = False
+    broken_index: str = ""  # one that is listed, and intact nowhere: it may still be arriving
 
     def present(self) -> set[str]:
         return set[str]().union(*self.listings.values())
@@ -39,7 +40,7 @@ async def look_into(archive: Archive, batch: str, names: Collection[str]) -> Fol
         try:
             folder.indexes[file] = await archive.load(batch, file, folder.holders(file))
         except Missing:
-            continue
+            folder.broken_index = file
         except Unavailable as error:
             folder.error, folder.has_unread_index = error, True
     return folder

@@ -182,6 +182,9 @@ class Retriever:
             return False
         # Logs that lack nothing are dropped only for files that every archive has been shown to hold.
         as_it_is = [file for file, own in versions.items() if own == best != held and not from_logs][:1]
+        tables = {piece.file for file in as_it_is for piece in folder.indexes[file].pieces.get("table", ())}
+        if not seal and not tables <= sound:  # a log may have their last sound copy
+            as_it_is = []
         if not as_it_is and (folder.error or access.trouble):
             raise folder.error or Unavailable(access.trouble)
         if damaged := await self._damaged(folder, as_it_is or others, sound):

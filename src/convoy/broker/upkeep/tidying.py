@@ -64,6 +64,11 @@ class Tidier:
             void.update(
                 f for f in strays if f in folder.indexes and _is_earlier_step(folder, f, sealed, left)
             )
+            if void and folder.broken_index:
+                raise Missing(
+                    f"{folder.batch}/{folder.broken_index} is incomplete or damaged, "
+                    "so the batch's old files stay until it is put back or removed"
+                )
             await self._delete(folder, void, complete)
         if folder.error:
             raise folder.error
