@@ -135,6 +135,18 @@ def test_the_first_broker_writes_nothing_to_its_empty_mount_point(archives):  # 
         archived(cluster, [ring(1)])
 
 
+@pytest.mark.xfail(strict=True, reason="bug 3501: an empty folder counts for more than a dead mount")
+def test_no_broker_writes_to_its_empty_mount_point_while_the_archive_is_down_for_the_others():
+    cluster = ArchivingCluster(archives=2)
+    archived(cluster, [ring(1)])
+    cluster.stores[0].fault = "down"
+    cluster.run(15)
+    reboot(cluster, ["b3"])
+    spoil_mount(cluster, "b3", "empty")
+    cluster.run(15)
+    assert not cluster["b3"].broker.cluster.archive.stores.all["archive-1"].objects
+
+
 @pytest.mark.parametrize("fault", [None, "down"])
 def test_a_broker_whose_file_lists_fewer_archives_leaves_the_work_to_the_others(fault):  # bug 3403
     cluster = ArchivingCluster(archives=2)

@@ -209,9 +209,7 @@ def test_brokers_serve_again_by_themselves_once_a_rebuilt_site_of_all_founders_i
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
-@pytest.mark.parametrize("late", [["b3"], ["b2", "b3"]])
-@pytest.mark.parametrize("seed", range(3))
-def test_a_site_on_early_backups_catches_up_though_some_of_it_hears_the_others_late(late, seed):  # bug 3191
+def with_backups_from_before_two_sites(seed):
     cluster = Cluster(seed)
     runs, backups = finished(cluster, 1), back_up(cluster)
     for name in "b4", "b5":
@@ -220,9 +218,31 @@ def test_a_site_on_early_backups_catches_up_though_some_of_it_hears_the_others_l
     cluster.demand(admin.SetSites(dict(zip(cluster.machines, "xxxyz", strict=True))), who=OPERATOR)
     cluster.run(10)
     runs += finished(cluster, 1)
+    return cluster, runs, backups
+
+
+@pytest.mark.parametrize("late", [["b3"], ["b2", "b3"]])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_site_on_early_backups_catches_up_though_some_of_it_hears_the_others_late(late, seed):  # bug 3191
+    cluster, runs, backups = with_backups_from_before_two_sites(seed)
     cluster.network.cut(late, ["b4", "b5"])
     reboot(cluster, list(backups), backups)
     cluster.run(1.5)
+    cluster.network.heal()
+    cluster.run(30)
+    assert not any(machine.logs.losses for machine in cluster.machines.values())
+    assert all(cluster.rows(run, "b1") for run in runs)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3500: a loss is noted while the brokers that have it all wait")
+@pytest.mark.parametrize("seed", range(3))
+def test_a_site_on_early_backups_notes_no_loss_while_it_puts_off_the_others_calls(seed):
+    cluster, runs, backups = with_backups_from_before_two_sites(seed)
+    founders = list(backups)
+    cluster.network.cut(founders, ["b4", "b5"])  # stands for the refusals, as simulated calls pass no screen
+    reboot(cluster, founders, backups)
+    checks = [cluster[name].broker.twins._startup_check for name in founders]
+    cluster.until(lambda: sum(check.puts_off_caller() for check in checks) < len(checks))
     cluster.network.heal()
     cluster.run(30)
     assert not any(machine.logs.losses for machine in cluster.machines.values())
