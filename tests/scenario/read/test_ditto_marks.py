@@ -30,3 +30,28 @@ def test_ditto_marks_swallow_no_row(tmp_path, text, separator, newline):  # bug 
 @pytest.mark.parametrize("note", ['""""', '"dry,\nwarm, calm, flat"', '"\ndry, warm\n"', '", , ,"'])
 def test_notes_that_a_spreadsheet_has_quoted_are_read(tmp_path, note):
     assert names(tmp_path, f"name,a.p,note\na,1,dry\nb,2,{note}\nc,3,{note}\n") == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("separator", [",", ";", "\t", ", "])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        'b,",",2',
+        'b,",2,"',
+        'b," but cold,",2',
+        'b,",rim 17",2',
+        'b,2," but cold,\nc,3,",',
+        'b,2,"\nc,3,",Bob',
+        'b,2,wet,"\nc,3,"',
+        'b,2,"\nc,3,rim 17",Bob',
+        '" again,2\n",3',
+    ],
+)
+def test_ditto_marks_in_short_rows_or_beside_words(tmp_path, rows, separator):  # bugs 3460 and 3461
+    with pytest.raises(Refused, match=r"line 3: .*ditto"):
+        names(tmp_path, f"name,a.p,note,who\na,1,dry,Ann\n{rows}\n".replace(",", separator))
+
+
+@pytest.mark.parametrize("note", ['""""', '"dry, warm"', '"dry, warm, calm\n"', '"dry,\nwarm, calm, flat"'])
+def test_a_short_row_may_have_a_quoted_note(tmp_path, note):
+    assert names(tmp_path, f"name,a.p,note,who\na,1,{note}\nb,2,{note}\n") == ["a", "b"]

@@ -277,6 +277,7 @@ def holds_number(row: Row) -> bool:
 
 def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[Row]:
     line = start + 1  # where the next row starts
+    widest = 0
     reader = csv.reader(lines[start:], delimiter=separator, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
@@ -284,10 +285,17 @@ def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[
                 raise Refused(
                     f"{path}: line {line}: a quote that stands alone joins the lines up to "
                     f"{start + reader.line_num} into one row; if it is a ditto mark, write the value out, "
-                    "and otherwise begin the cell with its text"
+                    "and otherwise begin and end the cell with its text"
+                )
+            if len(cells) < widest and _swallows_cell(cells, separator):
+                raise Refused(
+                    f"{path}: line {line}: a quote that stands alone joins several cells into one; if it is "
+                    f"a ditto mark, write the value out, and otherwise give the row all its {widest} cells"
                 )
             stripped = [cell.strip() for cell in cells]
             if any(stripped):
+                if len(cells) > widest and not COMMENT.match(stripped[0]):
+                    widest = len(cells)
                 yield Row(line, stripped)
             line = start + reader.line_num + 1
     except csv.Error as error:
@@ -295,8 +303,19 @@ def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[
 
 
 def _swallows_row(cells: list[str], separator: str) -> bool:
-    """Whether a cell's opening quote could be a cell itself, and a whole row's separators follow it."""
-    return any(
-        cell.lstrip(" ").startswith((separator, "\r", "\n")) and cell.count(separator) >= len(cells) - 1
-        for cell in cells
-    )
+    """Whether the quotes around a cell of several lines could be ditto marks in two rows.
+
+    The closing one would begin a cell. Or the opening one stands alone, and a row up to its column follows.
+    """
+    for place, cell in enumerate(cells):
+        holds_row = cell.count(separator) >= min(max(place, 1), len(cells) - 1)
+        opens = holds_row and cell.startswith((separator, " ", "\r", "\n"))
+        if ("\r" in cell or "\n" in cell) and (opens or cell.rstrip(" ").endswith(separator)):
+            return True
+    return False
+
+
+def _swallows_cell(cells: list[str], separator: str) -> bool:
+    """Whether either quote around a cell could be a cell itself."""
+    texts = (cell.strip(" ") for cell in cells)
+    return any(text.startswith(separator) or text.endswith(separator) for text in texts)
