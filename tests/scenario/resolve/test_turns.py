@@ -27,3 +27,14 @@ def test_a_turn_of_two_pi_is_no_frequency_by_any_name(unit, factor):  # bug 3343
 
 def test_a_count_per_minute_is_a_frequency():
     assert conversion(per_second("1/min", 1 / 60), per_second("Hz", 1.0)) == (1 / 60, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("unit", "factor"), [("rev/s", 6.283), ("krpm", 104.7), ("deg/sec", 0.01745), ("rad/sec", 1.0)]
+)
+def test_speeds_without_a_radian_convert_to_each_other_and_not_to_hertz(unit, factor):  # bug 3462
+    speed, hertz = per_second(unit, factor), per_second("Hz", 1.0)
+    for pair in (speed, hertz), (hertz, speed):
+        with pytest.raises(Refused, match="different quantities"):
+            conversion(*pair)
+    assert conversion(per_second("1/min", 0.1047), speed) == pytest.approx((0.1047 / factor, 0))

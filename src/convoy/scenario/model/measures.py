@@ -222,8 +222,8 @@ def defined(variable: Variable) -> BaseUnit:
         base = None
     if (base := base or named) is None or base.factor == 0 or not math.isfinite(base.factor + base.offset):
         raise Refused(f"nothing defines the unit {quoted(variable.unit)}")
-    if not named and base.exponents == COMMON["Hz"].exponents and _is_near(base.factor, COMMON["rpm"].factor):
-        named = COMMON["rpm"]  # as "1/min" may be: the factor has a turn's 2 pi in it
+    if not named and base.exponents == COMMON["Hz"].exponents and _counts_radians(unit, base.factor):
+        named = replace(COMMON["rad/s"], factor=base.factor)
     if named is None or (base.exponents[:-1] != named.exponents[:-1] and base != COMMON["1"]):
         return base  # its name means another quantity here, as "g" may an acceleration
     radians = base.exponents[-1] - named.exponents[-1]
@@ -235,6 +235,13 @@ def defined(variable: Variable) -> BaseUnit:
         if _is_near(base.factor, named.factor) and "hz" not in unit.casefold():
             return base if base.exponents[-1] else replace(base, exponents=named.exponents)
     raise Refused(_contradiction(unit, "BaseUnit"))
+
+
+def _counts_radians(unit: str, factor: float) -> bool:
+    """Whether a rate is named after them, or is 2 pi times a power of ten per second, minute or hour."""
+    powers = (math.log10(abs(factor)) - math.log10(math.tau / seconds) for seconds in (1, 60, 3600))
+    has_turn = any(_is_near(10 ** math.remainder(power, 1), 1) for power in powers)
+    return has_turn or re.match(r"(?i)[mk]?rad(ians?)?(?![a-z])", bare(unit)) is not None
 
 
 def likely(variable: Variable) -> BaseUnit | None:
