@@ -43,7 +43,7 @@ def read(source: Path) -> str:
 def write(source: Path, text: str, folder: Path, tables: Collection[str], ending: str) -> Path:
     """`text` is what the source held when it was loaded. Its paths lead to the same files from the folder."""
     document, tables = tomlkit.parse(text), {name.casefold() for name in tables}
-    before = _grid_files(document, tables)
+    before = [str(files[place]) for files, place in _grid_paths(document, tables)]
     for holder, key in _paths(document, tables):
         name = (
             str(holder[key]).replace("\\", "/") if isinstance(key, int) else str(holder[key])
@@ -51,10 +51,13 @@ def write(source: Path, text: str, folder: Path, tables: Collection[str], ending
         if not os.path.isabs(os.path.expanduser(name)):
             file = source.parent / name
             holder[key] = os.path.relpath(file.parent.resolve() / file.name, folder.resolve())
-    if named_by_path(before):
+    if named_by_path(before) or "named_as" in document.get("sweep", {}):
         earlier, names = document["sweep"].pop("named_as", {}), tomlkit.inline_table()
-        for old, new in zip(before, _grid_files(document, tables), strict=True):
-            names[new] = str(earlier.get(old, old))
+        for old, (files, place) in zip(before, _grid_paths(document, tables), strict=True):
+            name = str(earlier.get(old, old))
+            while names.get(str(files[place]), name) != name:  # each spelling of a file needs its own key
+                files[place] = f"./{files[place]}"
+            names[str(files[place])] = name
         document["sweep"]["named_as"] = names
     with atomic(folder / source.name) as scratch:
         scratch.write_text(f"{tomlkit.dumps(document).rstrip()}\n\n{ending}", encoding="utf-8")
@@ -70,9 +73,9 @@ def table(tuning: Tuning, comments: Sequence[str]) -> str:
     return "\n".join(lines) + "\n"
 
 
-def _grid_files(document: Mapping[str, Any], tables: Collection[str]) -> list[str]:
+def _grid_paths(document: Mapping[str, Any], tables: Collection[str]) -> Iterator[tuple[Any, str | int]]:
     only_grid = {"sweep": {"grid": document.get("sweep", {}).get("grid", {})}}
-    return [str(files[place]) for files, place in _paths(only_grid, tables)]
+    return _paths(only_grid, tables)
 
 
 def _paths(document: MutableMapping[str, Any], tables: Collection[str]) -> Iterator[tuple[Any, str | int]]:
