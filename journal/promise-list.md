@@ -51,7 +51,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | --- | --- | --- | --- | --- |
 | G1 | `saved_step` is never lower than in an earlier answer, from whichever broker. | AE: held. AB, AC: held |  | Held. 251 is fixed: its tests pass (L). Records (A to N) and script 8 (H). No record broke it at R or S |
 | G2 | A broker that cannot prove `saved_step` shows `null` and `stalled`, and `waiting_for` names the brokers that it lacks. | AE: held. AB, AC: held |  | Held. Records (A to I, L, M, N); script 117 (B). In two records at J a stalled run named nobody for a moment, which is fixed (469). No record broke it at R or S. In a halt, runs without a log named nobody (V), which is fixed (1200) |
-| G3 | Every row of a partial result has the bits of a run with no fault. | AE: **broken by 2809**. AB, AC: held. **Reported broken:** 2453, 2456 | 20, 2141, 2456, 2809 | Broken: 20. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
+| G3 | Every row of a partial result has the bits of a run with no fault. | AE: **broken by 2809**. AB, AC: held. **Reported broken:** 2453, 2456 | 20, 2141, 2456 | Broken: 20. Since 20's fix a model that does not repeat itself fails its run, but the manual admits its wrong saved rows. 464 is fixed. Held in records (A to N). Namespaces fixed 241, 475, by the project's own tests only. No record broke it at R or S |
 | G4 | A result holds the rows up to any `saved_step` shown before, or up to `confirmed_step` where that was shown. | AE: held. AB, AC: held. At AA, 2024 broke it | 20 | Held. As G1 |
 | G5 | A run that was shown `finished`, `failed` or `cancelled` keeps that state and its `saved_step`. | AE: held. AB, AC: held |  | Held. As G1 |
 | G6 | A batch is stored whole or not at all, and at most once, however often its request is repeated. | AE: held. AB, AC: held |  | Held. Records (A to N); chaos (C, D, E). No record broke it at R or S |
@@ -59,7 +59,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | G8 | Once a change is granted, no broker denies it: a batch exists, a deleted run is gone, a cancelled run ends. | AE: **broken by 3140, 3141**. AB, AC: held | 2348, 2780 | Held. As G1, and scripts 6 (H) |
 | G9 | An unanswered change never takes effect after a later request about the same batch, key or setting was answered. | AE: held. AB, AC: held | 2036 (limit) | Held. Records `endings` (B) and `late` (G, M); directed (G), for the retention through paused brokers. An operator's request did not void a customer's at O, which is fixed: script 710 passes |
 | G10 | A run that `cancel` shows as `stalled` ends when its brokers return; its saved rows stay. | AE: **broken by 3140**. AB, AC: held |  | Held. Records (A to N); script 7 (A). No record broke it at R or S |
-| G11 | No fault of a node, link, disk or vault fails a run. | AE: **broken by 2809**. AB, AC: held. **Reported broken:** 2453, 2456 | 158, 2141, 2283, 2456, 2809 | Broken: 158. Test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
+| G11 | No fault of a node, link, disk or vault fails a run. | AE: **broken by 2809**. AB, AC: held. **Reported broken:** 2453, 2456 | 158, 2141, 2283, 2456 | Broken: 158. Test 158: a licence that is refused for over 10 minutes. Held in records (A to N), and scripts 7, 107 and 108 (H). Two more failures at J are fixed (524, 529). Namespaces fixed 629, by the project's own tests only. No record broke it at R or S |
 | G12 | Only the units on a lost host or worker are rebuilt; a broker's loss rebuilds none. | AE: held. AB, AC: held. At AA it broke, with the marks of 712 |  | Broken: 712. Held in records (A to N) and scripts 111 and 112 (A, B, C). The manual admits two cases in which more is rebuilt. Test 712, and record `endings` (O): a takeover beside a lost host, in a run that will fail. Records `power` and `images-loops` (U) have that pattern too. Namespaces fixed 463, by the project's own tests only. No record broke it at R or S. An accepted loss rebuilt every unit in records `campaign-restores` (V) and `write-off` (W): 1201, which is fixed. Three write-offs (Y) rebuilt no sound unit. A pause now rebuilds its batch's units, as the manual says. Twice (Y, Z), a takeover listed as rebuilt a unit whose own step had already failed |
 | G13 | The same `--key` gives the same batch back, or a refusal if scenarios or options differ. | AE: held. AB, AC: held. At AA, 2028 broke it |  | Held. Records (A to N). A key from before the upgrade is refused, with that reason (496). No record broke it at R or S |
 | G14 | `last` is the asker's own newest batch, from whichever broker. | AE: held. AB, AC: held |  | Held. Records (A to N); scripts 6 and 58 (B). No record broke it at R or S |
@@ -94,10 +94,10 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F8 | A broker whose disk is full, fails or hangs passes for dead, and catches up by itself afterwards. | AE: held. AC: held in part. AB: held, for failing disks |  | Held. Records `full` (G, J, M) and `io` (G, J, M, N) |
 | F9 | `delete` works on full disks, also on the runs that they stalled; a batch that would not fit is refused. | AE: held |  | Held. Records `full` (G, J, M), by the checker's rules; directed (G), for `delete` on full disks |
 | F10 | If only the master is cut off from a supplier, its runs name that supplier and have another master within 10 s. | AE: **broken by 3143**. AB: held, by "others go on" only. `waiting_for` [names the master](strict-checks.md#promises) |  | Held in part. Directed (G): another master after 5.2 to 7.4 s. `waiting_for` names the master, and not the supplier |
-| F11 | One-way and partial cuts cost time only. | AE: **broken by 3140, 3141**. AB, AC: held |  | Held. Records `links` and `seats-links` (G, J, M, N) |
+| F11 | One-way and partial cuts cost time only. | AE: **broken by 3140, 3141**. AB, AC: held | 3442 | Held. Records `links` and `seats-links` (G, J, M, N) |
 | F12 | When a worker dies, or a host restarts or is silent for 4 s, its units are rebuilt, and a host that wakes cannot disturb them. | AE: held. AB, AC: held | 2454 | Held. 567 and 651 are fixed by [the record of seats](seats.md#one-record), by the project's own tests only. Held in records (A to N). At G an agent that froze in a dial lost four units, which is fixed (429). With seats, a rebuild on an emptied host [can wait 15 s](#what-the-checks-found) (L). That was 567 |
 | F13 | A stopped worker or a hung model is rebuilt after `hang_timeout_s`; only a second hang in that step fails the run. | AC: held. Directed: a stopped worker was rebuilt with the right rows; a second hang failed the run |  | Held. Directed (G): a second hang fails the run. A worker that was stopped between calls took 70 s at G, which is fixed (423) |
-| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | AE: **broken by 3142**. AC: **broken** by 2345, in record `site-night`. In `slow`, a run stood while its own slow model started. AB: held in records. At AA, scripts **broke** it by 2202 and 2203; 2203 has a fix | 118, 901, 2345, 2530, 2782 | Broken: 118. Their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only. One start stalled for a moment at S: 901 |
+| F14 | While one supplier, host or run is in trouble, other runs go on, and new ones are accepted. | AE: **broken by 3142**. AC: **broken** by 2345, in record `site-night`. In `slow`, a run stood while its own slow model started. AB: held in records. At AA, scripts **broke** it by 2202 and 2203; 2203 has a fix | 118, 901, 2345, 2530, 2782, 3361, 3362, 3490 | Broken: 118. Their tests. 111, 526, 530, 601 and 654 are fixed. In records `slow` (H, J, L, M, N) runs stood while their own slow model started, and the others went on. For nine other records at J and from L to N, see [below](#what-the-checks-found). 727 was shown at O, and is fixed. Namespaces fixed 476, by the project's own tests only. One start stalled for a moment at S: 901 |
 | F15 | A model that cannot be instantiated or replayed for a while, as with a busy licence server, stalls its run with the reason and does not fail it. | AE: held. AB, AC: held | 158, 2427 | Broken: 158. Test 158. Held in records `seats` and `slow`, and script 107 (H) |
 | F16 | A model that is slow to start runs, and faults during its start cost time only. | AC: held. Directed: host and master killed in a 10 s start; record `slow` |  | Held. Records `slow` (B, J, L, M, N); scripts 111 (A, C) |
 | F17 | A vault that is down, emptied or damaged costs a longer replay only. | AE: held. AB, AC: held |  | Held. Records, with folder vaults; directed (G), with an S3 mock that is down, hangs, damages and is emptied |
@@ -112,7 +112,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F26 | A run keeps its build and platform, also when the supplier replaces the file and hosts are emptied. | AE: held. AB, AC: held | 279, 352 | Broken: 279, 352. By their fixes, once no host has a run's platform, it gets another if it has not begun, and so does its second computation if it has all its rows. Otherwise a run kept its build and platform in records (A to N). A check as root could take the vault from the agents (O), which is fixed (713) |
 | F27 | No broker removes a store from before an accepted loss, and a run that only such a store holds is copied from it. | not checked |  | Held. `sim.operations` and tests on a fleet, by the project's own tests only |
 | F40 | With three or more sites, none holds a majority of any log, and repair gives none a majority until an operator retires a lost one. With two, each holds a replica. | AE: held. AC: held by its effects only. Record `site-night` |  | Held. `sim.sites`, and `tests/broker/upkeep/test_sites.py`, by the code's author. Records `site-night` (R) and `sites` (S), for three sites and by its effects only |
-| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | AE: held. AC: held. Record `site-night` (two sites lost in turn) |  | Held. `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows. Records `teams` (Z), with 24 brokers: 4.5 s at worst |
+| F41 | With any one of three sites gone, every result is readable, submissions work, and runs save again within 10 s. | AE: held. AC: held. Record `site-night` (two sites lost in turn) | 3500 | Held. `sim.sites` and [`bench sites`](sites.md), by the code's author. Record `site-night` (R): each site was lost in turn with its disks, 107 results were read meanwhile, and runs saved again 2.3 s after the kill at worst. Directed, with resting links and seats: each of three sites of 12 brokers was lost with its disks, runs saved again in 1 s, and 23 of 23 had the reference's rows. Records `teams` (Z), with 24 brokers: 4.5 s at worst |
 | F42 | The cluster survives every loss that `broker list` says it does, also while logs move. | AC: held in part. Directed: three machines, no sites or moving logs |  | Held in part. `sim.sites`, for sites; an independent test found [941](bugs/941-a-leaving-site-was-not-judged.md), now fixed |
 | F43 | A large cluster takes a log's replicas from one team, and F40 and F41 hold all the same. | AE: held |  | Held. Records `teams` and `teams-campaign` (Z), with 24 brokers in three sites. 20 seeds of `sim.sites` with its sizes raised to 24 brokers, drawn from (8, 8, 8) to (20, 2, 2) |
 | F60 | A contained model that hangs, crashes or exits neither holds up nor ends another copy of its driver. A driver's own loss costs only the rebuilding of its copies. | AC: held. Directed: a hang, a crash and an exit beside four sound runs, none rebuilt; record `drivers` |  | Held. `tests/host/workers/test_driver.py`, by the project's own tests only. A tester killed drivers on a fleet, and the rows were exact. Records `drivers`, `stopped-drivers` and `runners` (V): no run failed, and 13 runners' deaths cost 4 rebuilt units |
@@ -128,7 +128,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 
 | Id | Promise | Latest result | Open bugs | Up to Z |
 | --- | --- | --- | --- | --- |
-| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | AE: held. AB, AC: held. **Reported broken:** 2450 (fixed) | 1644, 2221 | Held. 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
+| R1 | Rows are those of the plain loop in scenarios.md, with `delay_steps` and `sample_steps`, and values keep their FMI type. | AE: held. AB, AC: held. **Reported broken:** 2450 (fixed) | 1644 | Held. 961 is fixed, and 481, 488, 625, 700, 821, 960 and the rest of 487 are now refusals, by the project's own tests only. Held in records (A to N). More was shown at M, in how a model's libraries, folders and programs are set up. Namespaces fixed 343, 626, 701, by the project's own tests only. No record broke it at R or S. 821 then held in a directed test, as root and as an ordinary user, which found 1283 |
 | R2 | With a `resolution`, an input gets `rint(x / r) * r + 0.0`, with or without scouts and faults; results stay unrounded. | AE: held. AB, AC: held |  | Held. Records `endings` (B, M, N). No record broke it at R or S |
 | R3 | `factor`, `offset`, `convert`, `map`, constants and `keep` give the documented values, also in a replay. | AE: held. AB, AC: held |  | Held. Directed (G), through a replay; scripts 47 to 49 (A, B) |
 | R4 | A table's column feeds its value at k * step; a shared table gives the same bits, through faults and deletions of other runs. | AE: held. AB, AC: held | 1662, 3022, 3026 | Broken: the rest of 1662 and of 1930. 804 and the rest of 294 are now refused, also in a directed test of 50 tables and 92 variants. So, since then, are a row of sums with no label, and times that follow their values. 147, 213, 375, 508 and 716 are closed by R20. Held in records `tables` (B, C, H, J, M, N) and scripts 36 to 45 (A, B, C). 507, 580, 642, 648 to 650 and 680 to 682 are fixed since M. So are 711, 717 and 718, which were shown at O. No record broke it at R or S. Another 25 tables and 123 variants found 1660 and 1662, which are fixed. 1,251 generated files against 0.5.0 and 89 variants found 1930, which is fixed but for adjoining tables of one length whose second times are headed like a quantity. A summary under just three samples can still be fed too (1662) |
@@ -144,7 +144,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R14 | `passed` is given only to a finished run whose every check passed; `report` and `--wait` exit with 1 otherwise. | AE: held. AB, AC: held |  | Held in part. As R13. Held in records (B, C, M, N) and script 6 (B) |
 | R15 | `report --checks` judges the saved rows as exactly, and notes are only a cache: lost or stale ones change no verdict. | AE: held. AB, AC: held |  | Held. Records (B, C, M, N); script 30 (B). No record broke it at R or S |
 | R16 | `compare` says `identical` only for equal bits, and `--exit-code` follows the tolerances. | AE: held. AB, AC: held |  | Held. Scripts 31 to 34 (A, K). An empty id passed for `last` at J, which is fixed (501) |
-| R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | AC: held in part. Directed: `check` and `submit` refused the same six scenarios | 2070 | Held in part. Script 114 (H), and script 50 (A, B) |
+| R17 | What a host or the brokers cannot run as written (limits, units, wiring) is refused, and `check` refuses what `submit` does. | AC: held in part. Directed: `check` and `submit` refused the same six scenarios |  | Held in part. Script 114 (H), and script 50 (A, B) |
 | R18 | Every export, manifest and comparison of a run that has not finished says so. | AC: held in part. Directed: a failed run's CSV, manifest and comparison |  | Held in part. Its author's tests, in `tests/client`. Records (R, S), for the manifests of tables in Python only |
 | R19 | A unit's count of warnings, and their first step, are those of an undisturbed run and of `convoy reference`. Their text stays with its owner. | AE: held. AC: held in records. Directed: the expected 428 warnings from step 7, through a kill and a restore from an image. AB: held. At AA, 2025 and probably 2037 broke it | 2285 | Held in part. Directed (Z): through three kills of hosts and one of its master, a loop counted 4,186 warnings from step 700, as the reference did. Their text is in its author's `test_warning_count.py` and `test_unsound_models_fleet.py` only |
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | AC: held in part. Directed: a constant without a unit |  | Held in part. `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
@@ -153,9 +153,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. One whose only excesses are within the twins' scatter goes to `DIR/within-scatter`, and any other to `DIR/refused`. Each lists its excesses, and can be submitted as it is. A refused one is marked so, and what last bits alone move too far in those stretches is named. | not checked | 1220 (limit) | Held in part. `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#what-it-wrote-for-unseen-families). Another tester ran seven small tunings. The one confirmed had the errors that the reference shows, and the six refused exited with 1 and wrote nothing to DIR itself. None ended within scatter. By its code at Z, only `--json` names what last bits move too far and the tuning does not |
 | R24 | Two units of measure that differ need `convert` or a `factor`, or are refused. Except if one end declares none. | AC: held in part. Directed: mV to V is refused |  |  |
 | R25 | A parameter outside its range is refused, and a connected one fails the run. Code wins over a sweep, a sweep over its vehicle, an element over its array. | AC: held in part. Directed: a parameter refused; a connected one failed at the right step |  |  |
-| R26 | A sweep runs every case at every grid point. An empty cell keeps the vehicle's value, and names stay when cases are added. | AC: held in part. Directed: a grid of three |  |  |
+| R26 | A sweep runs every case at every grid point. An empty cell keeps the vehicle's value, and names stay when cases are added. | AC: held in part. Directed: a grid of three | 3169 |  |
 | R27 | A sheet that could be read in two ways is refused, with the line and the remedy. | not checked | 1662, 3022, 3026, 3029 |  |
-| R28 | An MDF channel has its own unit, conversion and times. Gaps are bridged up to `max_gap`. Without `extend`, a column must start by 0, and a linear one must last. | not checked | 499 |  |
+| R28 | An MDF channel has its own unit, conversion and times. Gaps are bridged up to `max_gap`. Without `extend`, a column must start by 0, and a linear one must last. | not checked |  |  |
 | R29 | SSP import keeps wiring, units, bindings' order and steps, lists what it leaves out, and refuses what is ambiguous or leads out of the package. Its FMUs are never run or uploaded. | not checked | 2071 |  |
 | R30 | `--from` and `--to` include both ends, and `--every N` takes the steps that N divides. CSV keeps every bit, and holds no text that a spreadsheet would run. | AE: held. AB, AC: held |  |  |
 | R31 | An export replaces no other run's file unless it is like-named, and marks a file that it could not renew `.stale`. One table of mixed types, shapes, units or items is refused. | AC: held in part. Directed: a foreign file was not replaced |  |  |
@@ -163,7 +163,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R33 | A model uses its own symbols. If a name could be the host's, it is refused or its run fails. | AC: held in part. Directed: a model's own `error()` |  |  |
 | R34 | A step that a model's fixed step or clocks forbid is refused, unless `any_step`. Events, early returns and Pending are served. Text beyond `text_bytes` fails the run. | AC: held in part. Directed: a fixed internal step |  |  |
 | R35 | A model that calls an unlisted address or socket file is not offered, or fails its run. Except with `network = "own"` or `"host"`. | AC: held in part. Directed: the run failed, and the server was not reached. It named the wrong step (2060, since fixed) | 821 |  |
-| R36 | When an instance ends, its folder is deleted and its programs are killed. | AC: held. Directed: a `setsid` program and its file were gone | 2424 |  |
+| R36 | When an instance ends, its folder is deleted and its programs are killed. | AC: held. Directed: a `setsid` program and its file were gone | 3491 |  |
 
 ## Scouts, snapshots and seats
 
@@ -224,7 +224,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | T23 | Without credentials or a token, only `/health` and the certificate are given. A flood from one address keeps out no other. | AC: held in part. Directed: four addresses. No flood |  |  |
 | T24 | An invited party's key never leaves it, its token goes only to a proven broker, a name in use is refused, and no broker holds the root. | AC: held in part. Directed: a name in use |  |  |
 | T25 | A deleted log's pages are wiped, unless the disk is full. Names stay in the directory. | AC: held. Directed: a deleted run's marked parameters left the live brokers' files in 2 s |  |  |
-| T26 | Every start, end, refusal and failure is in the audit log, and `host replay` reproduces a failure unless its run is deleted or archived. | AC: held in part. Directed: starts, ends and a failure were logged, and `host replay` gave that failure | 2425 |  |
+| T26 | Every start, end, refusal and failure is in the audit log, and `host replay` reproduces a failure unless its run is deleted or archived. | AC: held in part. Directed: starts, ends and a failure were logged, and `host replay` gave that failure | 3425 |  |
 | T27 | A host follows no link in the vault, and loads only snapshots signed for that run, group and step by an unrevoked host, and builds with the pinned hash. Except against a writer who can also enrol a host. | not checked |  |  |
 
 ## Upgrades, operating and the archive
@@ -236,9 +236,9 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | U3 | A host that has left, or is short-lived, is not waited for. What it has closed stays closed. | AC: held in part. Directed: a host left, then all brokers rebooted |  | Held. `tests/broker/upkeep/test_leaving_hosts.py`. Directed, with a reboot of the brokers, and a paused host that lapsed and returned. 1280 was found and fixed. Under eight loops, three short-lived hosts ended, four others left, and all brokers rebooted: they served after 2.6 s, and every row was right |
 | U4 | A slow broker gives its runs up and is named; no broker does when all are merely busy. | not checked |  | Held. `tests/broker/upkeep/test_slowness.py`, and [one fleet](a-slow-broker.md). Directed: a stopped broker and a held-up one were named, and their runs had 90% of their pace or more from 15 s on. None was named while all brokers, all suppliers or one supplier crawled. Record `crawl` (V): rows and progress held |
 | U5 | With sites, a new run is led near its slowest loop, up to 8 more than twice other brokers' runs. No run moves for that. | AE: held in part |  | Held. `tests/broker/upkeep/test_slowness.py`, and [a tester's fleets](near-masters.md#on-fleets), through the near site's loss |
-| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | AE: held. AB: held | 2842 | Held. `sim.archive`, `tests/broker/archive`, and [a tester's fleets](archive.md#evidence). 1520 was fixed, by that tester. Records `archive` and `archive-*` (Y), with two folders |
-| U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | AE: held. AB: held |  | Held. As U20 |
-| U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | AE: held. AA: held | 2842 | Held. As U20. A `keep` that came a second late said that the rows were gone |
+| U20 | A batch's logs are dropped only once it is durable in every archive, was read back by most machines, and is recorded. Every answer is then as before. | AE: held. AB: held | 2842, 3422, 3423 | Held. `sim.archive`, `tests/broker/archive`, and [a tester's fleets](archive.md#evidence). 1520 was fixed, by that tester. Records `archive` and `archive-*` (Y), with two folders |
+| U21 | An archive that is down, slow, full or damaged loses no run under way, and gives no wrong row. Deleting reaches it. | AE: held. AB: held | 3501 | Held. As U20 |
+| U22 | The retention takes neither a kept batch nor its rows, and a report outlasts its rows. | AE: held. AA: held | 2842, 3408 | Held. As U20. A `keep` that came a second late said that the rows were gone |
 | U23 | A missing or damaged file is mended from the other archive. After a restore, the files of batches that the backup does not know are left alone. | AE: held in part. AC: held in part. Directed: a damaged file was mended, and rows were right meanwhile |  | Held in part. Mending, by its author's tests in `tests/broker/archive` |
 | U24 | `/health` gives 200 only for `up`. Metrics show failed disks, lost data, archive trouble and expiry. Every operator's change is logged. | AC: held in part. Directed: an operator's change was logged. A broker whose two peers were paused gave 200 `up`, while it could answer no request |  |  |
 | U25 | `convoy deploy` run again keeps the keys, and lets no revoked name back in. A layout that cannot keep the rule of sites is refused. | not checked |  |  |
