@@ -47,9 +47,7 @@ class Blame:
         self._fail_now = fail_now
         self._other_cause = failure.other_cause(job)
         self._reports: dict[Failure, Mishap] = {}  # the failures that a second copy has yet to confirm
-        self._elders: dict[
-            tuple[Slot, int], set[str]
-        ] = {}  # the other copies, when one first failed in a step
+        self._elders: dict[tuple[Slot, int], set[str]] = {}  # the other copies at a step's first failure
         self._rewinds: Counter[Stage] = Counter()
         self._recalled: dict[Slot, int] = {}  # the last step from which its rows were
         for each in differences.condemning():
