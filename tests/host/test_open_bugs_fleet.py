@@ -1,5 +1,6 @@
 """Habits of models that are, or were, hard for hosts. Each has a file in journal/bugs."""
 
+import json
 import socket
 
 import psutil
@@ -11,7 +12,7 @@ from host.sandbox.test_child_programs import solvers as solvers
 from support import windows
 from support.lab import GAIN, U, Y, source
 from support.solvers import needs_namespaces
-from support.waiting import until
+from support.waiting import find, until
 
 from convoy.client.api import Client
 
@@ -115,3 +116,15 @@ def test_a_model_that_never_ends_keeps_its_rows_in_the_reference(lab):  # bug 24
     lab.fmu("m", [Y], step="R[2] += 1;", end="for (;;) pause();")
     lab.scenario("run", {"a": "m"})
     assert lab.reference("--hang-timeout", "10")["a.y"][-1] == 10
+
+
+@still_open("bug 3610: a group's CPU is divided equally")
+def test_usage_gives_a_busy_model_more_cpu_than_an_idle_one_in_its_group(lab):
+    lab.fmu("busy", [U, Y], step="for (volatile int i = 0; i < 9999999; i++);")
+    lab.fmu("idle", [U, Y])
+    lab.up()
+    lab.columns(lab.submit(lab.scenario("run", {"a": "busy", "b": "idle"}, [("a.y", "b.u"), ("b.y", "a.u")])))
+    host = next(find(lab.dir, "s-1/host.toml"))
+    sums = until(lambda: json.loads(lab.convoy("host", "usage", "--json", "--config", host).stdout)["usage"])
+    cpu_s = {each["model"]: each["cpu_s"] for each in sums}
+    assert cpu_s["busy"] > cpu_s["idle"]

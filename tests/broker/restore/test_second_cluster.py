@@ -1,6 +1,7 @@
 """A majority that was written off while it was only cut off. See journal/losses-nobody-can-see.md."""
 
 import pytest
+from broker.upkeep.test_sites import with_a_rebuilt_site_that_is_cut_off
 from support.front import OPERATOR, ring
 from support.restores import with_known_hosts
 
@@ -28,3 +29,10 @@ def test_a_majority_that_is_only_cut_off_swallows_no_batch(out_of_reach):
     cluster.run(20)
     kept = [batch.id for batch in cluster.demand(rq.GetBatches(), "b3").batches]
     assert isinstance(reply, rq.Failure) or reply.batch in kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 760: it looks like their first start")
+def test_rebuilt_founders_that_are_cut_off_call_no_run_unknown():
+    cluster, runs = with_a_rebuilt_site_that_is_cut_off(3)
+    answer = cluster.ask(rq.GetJob(runs[0]), "b1")
+    assert not answer.refused, answer

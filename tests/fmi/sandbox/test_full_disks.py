@@ -122,3 +122,14 @@ def test_an_instance_without_programs_seldom_looks_at_a_tiny_disk(tmp_path, fold
     await_look = watch(tmp_path / "own", folder)
     until(lambda: await_look.sleeps() > 30)
     assert time.monotonic() - began_s > 1
+
+
+@pytest.mark.xfail(strict=True, reason="bug 3362: a change does not show its author")
+def test_a_full_shared_disk_ends_no_instance_whose_program_never_used_it(tmp_path, folder):
+    (log := small_disk(folder) / "log").touch()
+    watch(tmp_path / "own", folder)
+    change(tmp_path / "own/x")
+    now_ns = time.time_ns()
+    with filled(folder):
+        until(lambda: os.utime(log) or log.stat().st_ctime_ns > now_ns)  # as another's failed write does
+        full_disks.check()

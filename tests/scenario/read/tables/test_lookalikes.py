@@ -40,3 +40,9 @@ def test_no_name_excuses_what_stands_and_starts_as_second_times_do(tmp_path, hea
 @pytest.mark.parametrize(("heading", "start"), [("distance [m]", 0), ("distance_m", 0), ("coolant", 7)])
 def test_a_unit_or_another_start_does(tmp_path, heading, start):  # bug 1930
     assert read(tmp_path, f"time,w,{heading},v\n0,5,{start},1\n1,4,10,7\n2,6,25,3")[1] == [1, 7, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1662: a sound table looks alike")
+def test_a_row_with_the_sum_of_three_even_times_and_a_maximum_is_not_fed(tmp_path):
+    with pytest.raises(Refused):
+        read(tmp_path, "time,v\n0,10\n10,90\n20,20\n30,90")
