@@ -10,7 +10,7 @@ The four latest checks, at AA, AB, AC and AE, reached many only in part. They le
 
 - **Latest result** is that of those four checks. "Held" alone means that no rule for it broke in their records. Most rules test only a part of a promise, and at AC nobody counted whether each was exercised. So a row can have held, and still be broken by an open bug.
   "Reported broken" gives the finds of testers who tried the fixes at about AB. Those were not tried again here, and may have been fixed since.
-- **Open bugs** are those of [the known issues](../README.md#known-issues). "Limit" marks one that the manual calls [a limit by design](../docs/known-issues.md), which still counts against the row. No row is counted as broken by 370, 2161 and 2344.
+- **Open bugs** are those of [the known issues](../README.md#known-issues). "Limit" marks one that the manual calls [a limit by design](../docs/known-issues.md), which still counts against the row. No row is counted as broken by 370, 2161, 2344 and 3610.
 - **Up to Z** is the result and evidence from before 7361b0ec's review was known. Bugs that it calls open may be fixed.
 
 | Evidence | Meaning |
@@ -20,7 +20,7 @@ The four latest checks, at AA, AB, AC and AE, reached many only in part. They le
 | chaos | `convoy fleet chaos`, the project's own checker. |
 | directed | A short test of that promise alone, on a fleet. It ran once. |
 | script N | A short script makes the fault of bug N on a fleet, through the commands. Each ran once. For a pass, only its last line was read, which does not always prove that its fault struck. |
-| test N | Bug N's test that is expected to fail does fail. Some of these use a simulator, and no fleet. |
+| test N | In a broken row, bug N's test that is expected to fail does fail. In a row that held, that bug is fixed and its test passes. Some of these use a simulator, and no fleet. |
 | shown at M | Another tester's script broke the promise on a fleet. Its fix, if it has one, came between M and N. |
 | in part | The rest of the promise was not checked. |
 
@@ -104,7 +104,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | F18 | Brokers can be added, removed and replaced under load and faults, with nothing lost. | AE: held. AB, AC: held |  | Held. Records `members` (B, F, J, L, M, N), and scripts 1, 2, 84 (B) and 153 (C). 646 is fixed, and so are 652 and 653, by the project's own tests only. No record broke it at R or S |
 | F19 | A broker that gets SIGTERM hands its runs over, and no unit is rebuilt. | AE: held. AB, AC: held |  | Held. Records (A, B) |
 | F20 | A drained host's units move with no change of result, and it takes no new ones. | AE: held. AB, AC: held |  | Held in part. A stall beyond a lowered `seats` was shown at M, and is fixed: script 647 passes (N). Held in records (A to N). Namespaces fixed 629, by the project's own tests only |
-| F21 | A changed round trip costs time only: no promise depends on clocks or timing. | AE: held. AB, AC: held |  | Held. Records, for round trips; records `clocks` (H, M, N); scripts 4 and 74 (H) |
+| F21 | A changed round trip costs time only: no promise depends on clocks or timing. | AE: held. AB, AC: held | 158, 661 | Held. Records, for round trips; records `clocks` (H, M, N); scripts 4 and 74 (H) |
 | F22 | No node with a sound disk exits or logs an internal error, and no host keeps a unit after the last run. | AE: held. AB, AC: held |  | Held. Records (A to N); chaos (C, D, E); scripts 5, 89 and 100 (A, B). No record broke it at R or S |
 | F23 | A damaged record is never shown, and is repaired from a peer; damaged model files are unpacked again. | AE: held. AB, AC: held |  | Held. Records (A, B) |
 | F24 | After an override, parties that have heard of it refuse the written-off brokers for good. | AE: held |  | Held. Records `write-off` (C, M, N); scripts 9 and 231 (C) |
@@ -150,7 +150,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | R20 | No column's, case's or constant's unit, and no named code, is guessed: it is stated, or refused with the line to add. | AC: held in part. Directed: a constant without a unit |  | Held in part. `tests/scenario/read`, and [a comparison with 0.5.0](stated-inputs.md), both by its author. A tester then found and fixed 800 to 803 and 805 |
 | R21 | Units' own steps, delays of 0, means, widening, events and periodic input clocks give the rows of scenarios.md, with scouts, faults, stops and reruns. Of units that fail in one step, the first to step is named. | AE: held in part |  | Held. [its author's tests, and a tester's own loop](ways-of-coupling.md#how-it-was-checked). Records `coupling`, `images`, `images-loops` and `sites` (S), without widening or clocks |
 | R22 | A sample's values have the stated distributions, are the same for the same seed, and are stored with each run. | AC: held in part. Directed: 64 Sobol draws of a normal, twice the same, with the right mean and sd |  | Held by its author's tests. `tests/scenario/read/test_sampling.py`; `bench campaign` compares rows with those of the reported values |
-| R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. One whose only excesses are within the twins' scatter goes to `DIR/within-scatter`, and any other to `DIR/refused`. Each lists its excesses, and can be submitted as it is. A refused one is marked so, and what last bits alone move too far in those stretches is named. | not checked | 1220 (limit) | Held in part. `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#what-it-wrote-for-unseen-families). Another tester ran seven small tunings. The one confirmed had the errors that the reference shows, and the six refused exited with 1 and wrote nothing to DIR itself. None ended within scatter. By its code at Z, only `--json` names what last bits move too far and the tuning does not |
+| R23 | What `convoy tune` writes keeps outputs, figures and verdicts within the tolerance over the runs and stretches that it reports, and it leaves no pilot behind. It exits with 0 only if those are whole runs, against the untuned runs themselves. One whose only excesses are within the twins' scatter goes to `DIR/within-scatter`, and any other to `DIR/refused`. Each lists its excesses, and can be submitted as it is. A refused one is marked so, and what last bits alone move too far in those stretches is named. | not checked | 1220 | Held in part. `tests/cli/customer/test_tune.py`, seen to fail without its code; three tunings ended by SIGTERM, two of them seen to leave no batch. The tester also changed the code. No `exported` family has had a confirmed tuning, and beyond those stretches it [has been exceeded](tuning.md#what-it-wrote-for-unseen-families). Another tester ran seven small tunings. The one confirmed had the errors that the reference shows, and the six refused exited with 1 and wrote nothing to DIR itself. None ended within scatter. By its code at Z, only `--json` names what last bits move too far and the tuning does not |
 | R24 | Two units of measure that differ need `convert` or a `factor`, or are refused. Except if one end declares none. | AC: held in part. Directed: mV to V is refused |  |  |
 | R25 | A parameter outside its range is refused, and a connected one fails the run. Code wins over a sweep, a sweep over its vehicle, an element over its array. | AC: held in part. Directed: a parameter refused; a connected one failed at the right step |  |  |
 | R26 | A sweep runs every case at every grid point. An empty cell keeps the vehicle's value, and names stay when cases are added. | AC: held in part. Directed: a grid of three | 3169 |  |
@@ -185,7 +185,7 @@ From R on the independent checker is [the rig](../docs/testing.md#the-rig), whic
 | S14 | A run owns its seats through any failure, until it ends, is paused, or has been stalled for 60 s while others wait. | AC: held. Directed: the seat was kept 71 s through a cut and a takeover, and freed by a pause with all brokers killed. What came next was 2600 |  | Held; 1282 by its author's tests. Directed: through 38 kills and cuts of brokers and hosts, lock files showed at most 3 instances for 3 seats, all seats were free afterwards, and 24 runs had the reference's rows. "Is paused" was added with G23a: it is the customer's own wish |
 | S15 | An idle link is nearly silent, and no run learns later of a failure for that. One port serves all brokers of a machine. | AE: held in part |  | Held in part. Directed, for faults and the port: with 12 brokers and 32 s of quiet before each of nine kills and cuts, runs went on within 0.1 s of the time that they took before links rested, or sooner. Three brokers shared a port while one was paused and one killed. No inspecting proxy was tried. Records `resting` (V), with 12 brokers. Since Z, links to the directory's members rest too, and a request [may wait 0.8 s](many-brokers.md#cost) for a silent master. Records `teams` (Z) |
 | S16 | In a runner, an inode number follows its file, a model finds the files that it would find outside one, and the objects that it makes at its start lie in the same order. | not checked |  | Held. `tests/fmi/runner`, and [97 public FMUs](runner.md#making-it-the-default), by its author. A tester's cases for 883 and 885 held, but a listing (1260) and `access` (1261) differed; both are fixed |
-| S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | AE: held in part | 1644, 2426 | Held in part. `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed. A second tried 64 late habits, seven pairs of hosts, and eight runs with kills of hosts and masters. Signals, a removed file and a full disk passed, and are fixed (1640 to 1642). Late addresses differ from the reference (1644). Records `pure` and `shares` (Y): most pure groups were computed once under faults, with exact rows. No run finished whose model read a clock or a lot in one step |
+| S17 | A group finishes on a sample only if nothing but its inputs has reached it, and another host came to the same memory at step 0, and to the same rows and memory in its stretch. No model gets a false clock. | AE: held in part | 1644 | Held in part. `tests/fmi/runner/test_purity.py`, `tests/master/test_samples.py` and fleets, by its author. [What is not shown](pure.md#what-is-not-shown). A tester tried 33 sources on an earlier form, which the locale, cache sizes and the heap passed. A second tried 64 late habits, seven pairs of hosts, and eight runs with kills of hosts and masters. Signals, a removed file and a full disk passed, and are fixed (1640 to 1642). Late addresses differ from the reference (1644). Records `pure` and `shares` (Y): most pure groups were computed once under faults, with exact rows. No run finished whose model read a clock or a lot in one step |
 | S18 | An earlier run's rows change no bit, and reach only the scouts of suppliers that had those inputs in it. With `--cold` none is used, and it may be deleted meanwhile. | AC: held in part. Directed: 8,931 steps reused, none with `--cold` or another parameter; rows exact | 2423 | Held. 1321 is fixed: `tests/master/test_precedents.py`. [About 65 runs on fleets](last-nights-rows.md#checked), after earlier ones of other shapes, had the reference's rows. Records `nights` (V, W): the same names came again, unchanged, changed late and changed wholly, and the earlier batch was deleted meanwhile |
 | S19 | A Windows model keeps every bit through a host's death, with scouts too. No two of its instances share a file, a registry or a named object. | not checked |  | Held. `tests/host/test_windows_models.py`. A tester ran four loops with public FMUs through kills, and 60 instances, [on a fleet](checking-reach.md) |
 | S20 | An output that its owner does not publish may differ from run to run. | AC: held. Directed: an unpublished random output |  | Held by its author's tests. `tests/host/models/test_why_not_on_offer_fleet.py` |

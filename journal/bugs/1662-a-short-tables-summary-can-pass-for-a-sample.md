@@ -14,3 +14,4 @@ Of 600 random tables of 2 to 8 rows with round numbers, 6 were doubted by chance
 Rejected: a tolerance from the digits shown. For whole numbers it takes the pulse 0, 1, 1, 0 for a mean.
 
 **Test.** In `tests/scenario/read/tables/test_blocks_and_times.py` and `test_lookalikes.py`, by this bug's number.
+`test_a_row_with_the_sum_of_three_even_times_and_a_maximum_is_not_fed` shows what remains, and is expected to fail.

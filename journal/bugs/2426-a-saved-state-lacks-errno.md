@@ -6,6 +6,6 @@
 
 **Fix.** A saved state ends with one more part, which has each unit's `errno`. An older state, without it, is restored as before.
 
-The same review notes that `compute_once`, which is off by default, was tried only with all hosts on one machine. No failure is known, so there is nothing to reproduce, and no test.
+The same review notes that `compute_once` had been tried only with all hosts on one machine. It was on for [the nights on separate machines](../../docs/performance.md#the-night-on-separate-machines), whose checked runs equalled the reference, and which found bug 1831. It is now off by default.
 
 **Test.** `test_a_restored_unit_has_the_errno_that_it_left`.

@@ -9,6 +9,6 @@ Found by a tester (a model) of the clients.
 
 **Cost.** A column with no unit is refused, until its heading has one, if such a note or name is about something else.
 
-**Open.** A data validation's prompt is not read, like the text boxes of bug 508. No fix was tried.
+**Since then.** A data validation's prompt is read too (bug 2429).
 
 **Test.** In `tests/scenario/read/tables/test_cell_notes.py`, by this bug's number.

@@ -31,3 +31,4 @@ an operator who wipes the founders to begin anew, and forgets two brokers, gives
 A client that has only read from the second cluster has its receipt, and can still halt the first with it until an override. That client has been told that its runs are unknown.
 
 **Tests.** Those that use `with_a_rebuilt_site_that_is_cut_off` in `tests/broker/upkeep/test_sites.py`. The one in which the operator must choose now uses the second cluster first.
+`test_rebuilt_founders_that_are_cut_off_call_no_run_unknown` in `tests/broker/restore/test_second_cluster.py` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # 821: a model could miss a server unnoticed
 
-**Fixed before 0.6.0.** [Namespaces](../own-namespaces.md) brought it in. Shown on a fleet, where both models finished with 0 in place of 2.
+**Fixed in part.** [Namespaces](../own-namespaces.md) brought it in. Shown on a fleet, where both models finished with 0 in place of 2.
 
 **How it showed.** A model called a server that was not listed, and went on with other results. Nothing was said if that was at a Unix socket, by UDP once another datagram had arrived,
 or by TCP after some 250 refused calls to its own solver.
