@@ -17,7 +17,7 @@ Many of the fixed ones came from earlier fixes, and were in no release. Each has
 | **Not reached:** not reproduced, or not traced | 5 | 901, 2344, 2345, 2347, 2530 |
 | No fault was found | 2 | 2001, 2056 |
 
-1220, 1320, 1440, 1681 and the part of 118 about scouts cost only time, and were left alone on purpose. The argument for 118 covers only its other part.
+Some attempts and arguments are older than 7361b0ec. The rest of 1220, all of 1320, 1440 and 1681, and the part of 118 about scouts cost only time, and were left alone on purpose. The argument for 118 covers only its other part.
 
 ## The review's unnumbered finds
 
@@ -52,14 +52,16 @@ This page's author read the following against their earlier forms, and did not r
 
 | Bug | Change | Verdict |
 | --- | --- | --- |
+| 2022 | Sheets in the tests of labels gained a column that sets something. | As strict. |
 | 2024 | A result has the rows of the status that it asked for, and not of an earlier one. | As strict. |
+| 2040 | A halt's details are read as the operator, and not as a customer. | As strict: both answers are asserted. |
 | 2101 | The brokers' cost is the mean of three seeds, and not one seed's. | The limit and workload are the same. But seed 0 alone breaks that limit, so it is not as strict for one seed. |
 | 2300, 2880 | A wait ends a race in the test. | As strict. The second now also requires the run to finish. |
 | 3022 | Three bounds on refusals rose: 43 to 45, 64 to 67, and 0 to 7. | Looser. That is the price of refusing ambiguous tables, and the bug's file gives it. |
 | 3162 | 75 runs are asked for, and not 90. | As strict: the count is exact, and the page's answers are unchanged. |
-| 3222, 3360 | Tests that expected the bug now expect its absence. | Stricter. |
+| 2363, 2742, 3222, 3360 | Tests that expected the bug now expect its absence. | Stricter. |
 | 3402 | Two tests claim an empty archive first. | As strict. A new test covers the case with no claim. |
 | 3420 | The rig allows a further start for each listed move. | Looser, and rightly so, as a move starts a copy. It takes status's word for the move. |
 | 3421 | The rig shares credentials, and claims archives after an override. | No rule changed. |
 
-No file names a checker for the tests that changed with 370, 760, 1644, 2022, 2027, 2040, 2160, 2263, 2329, 2348, 2363, 2472, 2622, 2742 and 2921. Each of those files says what changed.
+No file names a checker for the tests that changed with 370, 760, 1644, 2027, 2160, 2263, 2329, 2348, 2472, 2622 and 2921. Each of those files says what changed.
