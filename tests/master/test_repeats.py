@@ -334,8 +334,9 @@ def test_a_model_that_may_hold_a_licence_or_a_port_is_trailed_only_by_leave_and_
     assert len(seconds(world)) == early
 
 
-def test_early_copies_give_up_their_licences_before_another_units_error_is_believed():  # bug 2940
-    world = using_the_system(world_of())
+@pytest.mark.parametrize("leaving_s", [0, 5])  # bugs 2940 and 3520
+def test_early_copies_give_up_their_licences_before_another_units_error_is_believed(leaving_s):
+    world, held_until_s = using_the_system(world_of()), []
     scenario = replace(LONG, units={**LONG.units, "late": Unit("birch/toy")})
     scenario = replace(scenario, connections=(*LONG.connections, Wire("u1.x", "late.a")))
 
@@ -343,6 +344,8 @@ def test_early_copies_give_up_their_licences_before_another_units_error_is_belie
         def flaw(what, step):
             copies = [t for host in seconds(world) for t in host.agent.copies.values() if t.burden.second]
             if step == 999 and any(hosted.place.spec.units[0].name == "u1" for hosted in copies):
+                held_until_s.append(world.now_s + leaving_s)
+            if step == 999 and held_until_s and world.now_s <= held_until_s[-1]:
                 group.toys[0].parameters = {**group.toys[0].parameters, "error_at": 1000}
             return False
 

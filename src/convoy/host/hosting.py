@@ -30,8 +30,6 @@ from convoy.wire.messages.stepping import (
     StartPart,
 )
 
-_LEAVING_S = 6.0  # by then an evicted worker has been killed
-
 
 def must_finish_here(place: Reserve) -> bool:
     """Whether a draining host takes it."""
@@ -177,7 +175,7 @@ class Hosting:
             place, _ = self._reservations[start.copy]
             if self.seats.is_counted(place):
                 excess = self.seats.excess(place)
-                if self._is_kept_out(place, excess) and self.shell.now_s() < until_s + _LEAVING_S:
+                if self._is_kept_out(place, excess) and self.shell.now_s() < until_s + seat_times.LEAVING_S:
                     continue
                 if not excess or self.shell.now_s() >= until_s:
                     self._begin_copy(start, excess)

@@ -31,6 +31,7 @@ from convoy.master.surroundings import Surroundings
 from convoy.scenario.model.interface import CELL_BYTES
 from convoy.scenario.model.plan import Group
 from convoy.wire.formats.records import Job
+from convoy.wire.messages.seat_times import LEAVING_S
 from convoy.wire.messages.stepping import Start
 
 _EARLY_FROM_S = SUSPECT_S  # a group that replays sooner than a death is noticed waits for the last row
@@ -96,6 +97,7 @@ class Repeats:
         self._begun_s = self._clock.now_s  # copies that it adopts then may be early...
         self._complete_s = float("inf")  # ...and those that are placed before then are
         self._gathered_s = float("-inf")  # when a copy last came to wait for one
+        self._rivals_gone_s = float("-inf")  # when the copies that gave way will have ended
         self._step, self.moved_s = self.step, self._clock.now_s  # when that last changed
 
     @property
@@ -189,6 +191,8 @@ class Repeats:
             if rival and copy and not copy.host.is_self_contained(group):
                 self._roster.release(copy)
                 slot.repeating.losses = max(slot.repeating.losses, _EARLY_TRIES)
+                self._rivals_gone_s = self._clock.now_s + LEAVING_S
+        to.history.retry_s = max(to.history.retry_s, self._rivals_gone_s)
 
     def tick(self) -> None:
         exact, now_s = self._exact, self._clock.now_s

@@ -9,3 +9,5 @@ ABANDONED_S = 50.0  # ...and its hosts end its copies sooner, so that the seats 
 # Before a host uses a seat:
 OUT_OF_REACH_S = 3.0  # it waits for each broker's count, but for none that has been silent so long
 PATIENCE_S = 3.0  # a rebuilt copy waits so long for a seat that still counts as its lost host's
+
+LEAVING_S = 6.0  # by then a released copy has ended or been killed, so its licences are free
