@@ -11,7 +11,7 @@ from pathlib import Path
 
 import tomli_w
 from support.fleets import Night, convoy
-from support.waiting import until
+from support.waiting import can_restore, until
 
 from convoy.client.api import Client
 from convoy.examples.layout import Scenario, Unit
@@ -33,12 +33,15 @@ def test_a_run_outlives_its_fmu_and_every_disk_that_held_it(tmp_path):
     def in_vault(kind):
         return list((tmp_path / "vault").glob(f"eastwork/{kind}/*/*.whole"))
 
+    def is_restorable(run):
+        return can_restore(tmp_path / "vault", run.id, 1, run.saved_step)
+
     # A step costs 1 ms. A cheap model would take no snapshot, as its replay is quicker than a download.
     example = make("exact", 1, 8000, 1)
     example.scenarios = [Scenario("A costly unit", {"pack": Unit("eastwork", "cells_finest")}, [])]
     with running(tmp_path, example, vault="vault", exact_state=True, recovery_target_s=1e-4) as night:
         batch = night.client.submit(night.scenarios).batch
-        until(lambda: in_vault("snapshots") and in_vault("models"))
+        until(lambda: in_vault("models") and is_restorable(*night.client.status(batch)))
         night.fleet.kill("eastwork")
         fmu = tmp_path / "models" / "eastwork" / "cells_finest.fmu"
         original = fmu.read_bytes()

@@ -15,22 +15,18 @@ import pytest
 import zstandard
 from support.checker import assert_promises_kept, until
 from support.fleets import convoy
+from support.waiting import can_restore
 
 from convoy.checker import machines
 from convoy.fleet.chaos import Options, stage
 from convoy.fmi.run import state as states
-from convoy.vault.series import series_name
 from convoy.wire.messages.access_policy import Terms
-from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 
 LIBRARY, STATE = Random(1).randbytes(20_000), Random(2).randbytes(200)
 
 
 def has_restorable_snapshot(folder, run):
-    """One is in the vault as soon as its step is saved, and so some steps before it may be restored."""
-    names = [series_name(f"{run.id}/{group}") for group in range(len(run.units))]
-    files = [f for name in names for f in folder.glob(f"fleet/vaults/driveline/*/snapshots/{name}/*.whole")]
-    return any(int(file.name.split("-")[0]) + SNAPSHOT_MARGIN_STEPS <= run.saved_step for file in files)
+    return can_restore(folder / "fleet/vaults/driveline", run.id, len(run.units), run.saved_step)
 
 
 def test_a_recovery_from_a_snapshot_leaves_nothing_on_the_brokers(tmp_path):

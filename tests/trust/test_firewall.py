@@ -18,12 +18,10 @@ import pytest
 import zstandard
 from support import fmus
 from support.net import Keys
-from support.waiting import find, until
+from support.waiting import can_restore, find, until
 
-from convoy.vault.series import series_name
 from convoy.wire.formats import blocks
 from convoy.wire.formats.records import Kind
-from convoy.wire.messages.stepping import SNAPSHOT_MARGIN_STEPS
 from convoy.wire.trust.identity import Identity
 
 PLANT, BROKERS = "192.0.2.100", {"a": "192.0.2.1", "b": "192.0.2.2", "c": "192.0.2.3"}
@@ -229,12 +227,8 @@ def test_a_host_serves_from_behind_it_and_no_marker_reaches_a_broker(network, tm
         return json.loads(cloud.convoy("status", "--json"))["runs"]
 
     def has_restorable_snapshot():
-        """One is in the vault as soon as its step is saved, and so some steps before it may be restored."""
         run = status()[0]
-        names = [series_name(f"{run['id']}/{group}") for group in range(len(run["units"]))]
-        files = [file for name in names for file in inside.glob(f"vault/ash/snapshots/{name}/*")]
-        steps = [int(file.name.partition("-")[0]) for file in files if file.suffix in (".whole", ".done")]
-        return steps and min(steps) + SNAPSHOT_MARGIN_STEPS <= run["saved_step"]
+        return can_restore(inside / "vault/ash", run["id"], len(run["units"]), run["saved_step"])
 
     until(lambda: "state" in found_in_vault(inside / "vault"), timeout_s=60)
     until(has_restorable_snapshot, timeout_s=60)
