@@ -1,6 +1,6 @@
 # 3408: Copies of deleted batches stay under a mount
 
-**Open.**
+**Narrowed.**
 
 **Who found it.** A review (by a model) of the fixes of bugs 3400 and 3401. A test on the fake clock confirmed it.
 
@@ -10,6 +10,8 @@
 
 **Cause.** Nothing tells such a folder from an archive that was just added, or given a new disk.
 
-**Why it is open.** No fix was tried in code. Asking for a claim would leave every added or replaced archive unfilled until an operator acts. The directory could record which places have had a mark, so that only those need one, but that is a new stored entry.
+**Fix, for brokers on several machines.** Each machine has its own empty mount point, and the fix of bug 3501 marks no place that most machines do not share. See `test_nothing_is_copied_to_mount_points_that_are_empty_on_every_machine`.
+
+**What remains.** Brokers that are all on one machine share its mount point, which then looks just like a new disk. And `claim-archive` marks whatever its broker sees. A record of the places that have had a mark would cover the first, but an archive that has lost all its files would then stay unfilled until an operator acts, which `lose_files` in `sim.archive` forbids. That was not tried in code.
 
 **Test.** `test_a_deleted_batch_is_not_left_under_a_mount`, expected to fail.

@@ -1,4 +1,4 @@
-# 3422: A deletion lost another run's archived file (narrowed)
+# 3422: A deletion lost another run's archived file
 
 **Who found it.** The rig, in `archive-members` 314005, with 25 s of faults.
 
@@ -8,8 +8,8 @@
 
 **Fix.** While a file is missing or damaged in every archive, the old files of its kind stay.
 
-**Cost.** Those still hold the deleted run's part, until the file is mended or no longer needed.
+Tidying then packs the replacement again from the old file, without the deleted runs, in the order of their deletion. It writes the result only if its SHA-256 is the one in the lost file's name.
 
-**What remains.** Nothing rebuilds the replacement from the old file, so the run still waits for the archive. That has not been tried.
+**Cost.** Until then the old files hold the deleted run's part. A broker whose zlib gives other bytes than the writer's rebuilds only rows, which ZIP does not compress. The old file then stays.
 
-**Tests.** In `tests/broker/archive/test_lost_replacements.py`. The first fails without the fix. The second is expected to fail.
+**Test.** `tests/broker/archive/test_lost_replacements.py`, which fails without the rebuilding.

@@ -1,4 +1,4 @@
-# 3425: Damaged replay data replaces a log's (open)
+# 3425: Damaged replay data replaces a log's
 
 **Who found it.** A review of retrieval. It was shown on the fake clock, and not tried on a fleet.
 
@@ -6,6 +6,10 @@
 
 **Cause.** That file does not count towards a version's worth, and the archived version wins a tie.
 
-**Why it is open.** No fix has been tried in code. Counting the file like the others would give up sound rows for replay data. Taking only the log's `exchange` would pair one computation's initial values with another's rows. It should be safe where both have the same job and rows, which needs a comparison that retrieval lacks.
+**Fix.** If a run's archived `exchange` cannot be read, and its ended log has the same job and the same rows, the batch is gathered anew with the log's exchange. The status and the rows still come from the archive. Counting the file like the others would have given up sound rows for replay data.
 
-**Test.** In `tests/broker/archive/test_versions_with_broken_files.py`, expected to fail.
+**Cost.** Such a run's rows are read from both places, and its batch is written again, which needs every archive.
+
+**Limits.** A log with another job or other rows gives no exchange, as it belongs to another computation. Nor does any if the file is missing, rather than damaged, and another run of it has no such log: the batch would wait for a file that may never come.
+
+**Tests.** `test_damaged_replay_data_does_not_replace_that_of_a_log` fails without the fix. The next shows that other rows get no exchange.

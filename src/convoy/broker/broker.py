@@ -45,6 +45,7 @@ from convoy.broker.upkeep import (
     leaving_hosts,
     ownership,
     pins,
+    reading_back,
     sealing,
     slowness,
 )
@@ -464,7 +465,7 @@ class Broker:
             case peer_wire.ReadUndone():
                 return self._salvage.read(question)
             case peer_wire.ReadBack():
-                return await sealing.read_back(self.cluster, question)
+                return await reading_back.read_back(self.cluster, question)
             case peer_wire.ReadArchived():
                 return await self.cluster.archive.lend(question)
             case peer_wire.FindSeal():

@@ -135,8 +135,7 @@ def test_the_first_broker_writes_nothing_to_its_empty_mount_point(archives):  # 
         archived(cluster, [ring(1)])
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3501: an empty folder counts for more than a dead mount")
-def test_no_broker_writes_to_its_empty_mount_point_while_the_archive_is_down_for_the_others():
+def test_no_broker_writes_to_its_empty_mount_point_while_the_archive_is_down_for_the_others():  # bug 3501
     cluster = ArchivingCluster(archives=2)
     archived(cluster, [ring(1)])
     cluster.stores[0].fault = "down"
@@ -145,6 +144,24 @@ def test_no_broker_writes_to_its_empty_mount_point_while_the_archive_is_down_for
     spoil_mount(cluster, "b3", "empty")
     cluster.run(15)
     assert not cluster["b3"].broker.cluster.archive.stores.all["archive-1"].objects
+    cluster.stores[0].fault = None
+    for _ in range(6):
+        archived(cluster, [ring(1)])
+
+
+def test_nothing_is_copied_to_mount_points_that_are_empty_on_every_machine():  # bug 3408
+    cluster = ArchivingCluster(archives=2)
+    archived(cluster, [ring(1)])
+    for name in cluster.live():
+        spoil_mount(cluster, name, "empty")
+    cluster.finish(cluster.submit([ring(1)]))
+    cluster.run(30)
+    mounts = [cluster[name].broker.cluster.archive.stores for name in cluster.live()]
+    assert not any(each.all["archive-1"].files() for each in mounts)
+    assert "archive-1 has no mark" in trouble(cluster)
+    for each in mounts:
+        each.all = cluster.archives
+    await_archiving(cluster)
 
 
 @pytest.mark.parametrize("fault", [None, "down"])

@@ -21,7 +21,7 @@ def always(value):
 @pytest.mark.parametrize(
     ("names", "planted", "act", "words"),
     [
-        ("sealing.read_back", "", "suffer", "dropped early"),
+        ("reading_back.read_back", "", "suffer", "dropped early"),
         ("removal.find_again retrieval.Retriever.retrieve", False, "forget_seals", "denied"),
         ("retrieval.Retriever.retrieve", False, "go_back_past_deletions", "the finished runs"),
         ("tidying.Tidier._is_void", False, "delete_run", "not deleted, only"),

@@ -16,14 +16,17 @@ from typing import Literal, NamedTuple
 
 from convoy.broker.archive import marks
 from convoy.broker.archive.marks import Mark
+from convoy.broker.base.tasks import Future
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory import batches
 from convoy.broker.directory.entries import Vouched
 from convoy.broker.storage.witness import BOOT_ID
 from convoy.broker.upkeep import boots
+from convoy.broker.upkeep.reading_back import have_read_back
 from convoy.errors import Refused, Unavailable
 from convoy.log.model import DIRECTORY, START, Generation, Position
 from convoy.text import listed
+from convoy.wire.messages.peers import ReadBack
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +36,9 @@ _BID_S = 7.0  # in which an owner that is still running refuses a bid
 _REST_S = 20.0  # of a broker that could not write a mark
 _SIGHTING = 10_000  # what one takes off a handicap, which outweighs all else in it
 
-_Right = Literal["owner", "unmarked", "heir", "stranger", "empty", "unmounted", "unclaimed", "unwritable"]
+_Right = Literal[
+    "owner", "unmarked", "heir", "stranger", "empty", "unmounted", "untried", "unclaimed", "unwritable"
+]
 _CLAIM = "`convoy broker claim-archive`"
 _SUSPENDED = (
     "Open invitations are void, and the retention, if there is one, is suspended until `convoy broker "
@@ -50,6 +55,8 @@ _TROUBLES: dict[_Right, str] = {
     "empty": "is empty, as under a missing mount. Mount it or, if it is new or lost for good, run "
     "`convoy broker claim-archive --accept-loss`",
     "unmounted": "has no mark here, and other brokers see more of the archives. Check its mount",
+    "untried": "has no mark, and gets one once most of the brokers' machines are seen to share it. If this "
+    "lasts, check its mount, and that each broker.toml names it",
     "unclaimed": "is only read, as it names no owner, as after an upgrade. If these brokers "
     f"are the real ones, and not on trial, run {_CLAIM}",
     "unwritable": "is only read until it takes its owner's mark",
@@ -103,6 +110,7 @@ class Ownership:
         self._bids_s: dict[tuple[str, str], float] = {}  # by archive and era: when this broker made it
         self._unseen = 0  # by the last look: the archives that did not answer, plus those that showed no mark
         self._rests_until_s = -math.inf
+        self._trials: dict[str, Future[None]] = {}  # by archive: the last `_try`
 
     @property
     def era(self) -> str:
@@ -197,6 +205,8 @@ class Ownership:
         elif unmarked and len(unmarked) == len(rights):
             rights = await self._begin(listings, troubles)
             self._note_sightings(listings)
+        else:
+            rights.update((name, "untried") for name in unmarked)
         troubles += (f"{name} {_TROUBLES[right]}" for name, right in rights.items() if right in _TROUBLES)
         tops = {name: found[-1] for name, listing in listings.items() if (found := marks.among(listing))}
         bid, claim = marks.bid(self.era), marks.claim(self.era)
@@ -225,7 +235,7 @@ class Ownership:
         new = []
         for name in listings:
             try:
-                if any(batches.split(each) == (each, None) for each in await self._stores.folders(name)):
+                if await self._has_batches(name):
                     return dict.fromkeys(listings, "unclaimed")
                 new.append(name)
             except Unavailable as error:
@@ -241,6 +251,24 @@ class Ownership:
             except Unavailable as error:
                 troubles.append(str(error))
         return rights
+
+    async def _has_batches(self, name: str) -> bool:
+        return any(batches.split(each) == (each, None) for each in await self._stores.folders(name))
+
+    async def _try(self, name: str) -> None:
+        """Gives an archive its first mark, unless it may be one machine's empty mount point."""
+        stores, data = self._stores, self._cluster.name.encode()
+        with suppress(Unavailable):
+            if not await self._has_batches(name):
+                probe = f"probe-{hashlib.sha256(data).hexdigest()}"
+                others = tuple(each for each in stores.all if each != name)
+                await self._put(name, probe, data)
+                try:
+                    await have_read_back(self._cluster, ReadBack(marks.FOLDER, probe, others))
+                finally:
+                    await stores.delete(name, marks.FOLDER, [probe])
+            if (found := (await self._look()).get(name)) and found[0] == "untried":
+                await self._keep(name, "unmarked", found[1])
 
     def _right(self, listing: set[str]) -> _Right:
         if not (found := marks.among(listing)):
@@ -264,6 +292,9 @@ class Ownership:
                 await self._put(name, marks.bid(era))
             elif tasks.now_s >= self._bids_s.setdefault((name, era), tasks.now_s) + _BID_S:
                 await self._mark(name, listing, takes_over=True)
+        elif right == "untried":
+            if name not in self._trials or self._trials[name].done:  # a peer that hangs holds up no mark
+                self._trials[name] = self._cluster.tasks.spawn(self._try(name))
         elif right not in _TROUBLES:
             await self._mark(name, listing)
             if right == "unmarked":
@@ -305,9 +336,9 @@ class Ownership:
         homes = dict.fromkeys([self.home, *by_site.values(), *by_machine.values(), *of_absent, *up])
         return tuple(sorted([home for home in homes if home][: marks.MOST_HOMES]))
 
-    async def _put(self, name: str, file: str) -> None:
+    async def _put(self, name: str, file: str, data: bytes = b"") -> None:
         try:
-            await self._stores.put(name, marks.FOLDER, file, b"", may_use_reserve=True)
+            await self._stores.put(name, marks.FOLDER, file, data, may_use_reserve=True)
         except Unavailable:
             self._rests_until_s = self._cluster.tasks.now_s + _REST_S
             raise

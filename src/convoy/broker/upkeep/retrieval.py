@@ -7,13 +7,13 @@ import logging
 import math
 from collections.abc import Collection
 from contextlib import suppress
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from msgspec import msgpack
 
-from convoy.broker.archive.files import Index, Members, kind_of
+from convoy.broker.archive.files import Index, Key, Members, Part, kind_of
 from convoy.broker.archive.folder import Folder, look_into
-from convoy.broker.archive.stores import Missing
+from convoy.broker.archive.stores import Missing, Spoilt
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.entries import Archived, Cancelled, Deleted, Paused
@@ -86,6 +86,39 @@ async def _versions(cluster: Cluster, folder: Folder, sound: set[str]) -> dict[s
 
 def _whole(versions: _Versions) -> _Versions:
     return {number: worth for number, worth in versions.items() if worth.is_whole}
+
+
+async def may_be_fuller(cluster: Cluster, folder: Folder, file: str, sealed: Index) -> bool:
+    """Whether a file shows that a run, which is not deleted, may have a fuller version than is sealed."""
+    if (other := folder.indexes.get(file)) and other.ended_at != sealed.ended_at:
+        return any(kind_of(each) == "status" for each in other.files() - folder.present())
+    if (kind := kind_of(file)) in (None, "index", "table") or (kind == "exchange" and not sealed.has_rows):
+        return False
+    named = map(Index.files, folder.indexes.values())
+    if kind not in ("status", "rows") and any(file in own and own <= folder.present() for own in named):
+        return False  # its version's statuses and rows say more
+    deleted = deleted_numbers(cluster, folder.batch)
+    pieces = (piece for index in folder.indexes.values() for piece in index.all_pieces())
+    if any(piece.file == file and deleted.issuperset(piece.numbers) for piece in pieces):
+        return False  # so it need not be readable
+    with suppress(Missing):
+        for key, data in (await cluster.archive.load(folder.batch, file, folder.holders(file))).items():
+            if key[0] not in deleted and await _adds_to(cluster, sealed, cast(Part, kind), key, data):
+                return True
+            await cluster.tasks.pause()
+    return False
+
+
+async def _adds_to(cluster: Cluster, sealed: Index, part: Part, key: Key, data: bytes) -> bool:
+    (number, step), held = key, _NOTHING
+    async for _, status in cluster.archive.members(sealed, "status", number):
+        held = _worth(msgpack.decode(status, type=RunStatus))
+    if part == "status":
+        return _worth(msgpack.decode(data, type=RunStatus)) > held
+    if part == "rows":
+        return step > held.last_step or number in sealed.rowless
+    own = cluster.archive.members(sealed, part, number)
+    return not held.is_finished and data not in [each async for _, each in own]
 
 
 async def _repeat_deletions(cluster: Cluster, folder: Folder) -> None:
@@ -183,7 +216,9 @@ class Retriever:
         # Logs that lack nothing are dropped only for files that every archive has been shown to hold.
         as_it_is = [file for file, own in versions.items() if own == best != held and not from_logs][:1]
         tables = {piece.file for file in as_it_is for piece in folder.indexes[file].pieces.get("table", ())}
-        if not seal and not tables <= sound:  # a log may have their last sound copy
+        taken = {number: folder.indexes[file] for number, file in sources.items()}
+        replayable = set() if seal else await self._only_logs_can_replay(folder, taken, held, sound)
+        if replayable or (not seal and not tables <= sound):  # a log may have the last sound copy
             as_it_is = []
         if not as_it_is and (folder.error or access.trouble):
             raise folder.error or Unavailable(access.trouble)
@@ -192,13 +227,36 @@ class Retriever:
         if as_it_is:
             await _adopt(cluster, as_it_is[0], folder.indexes[as_it_is[0]], seal)
             return True
-        taken = {number: folder.indexes[file] for number, file in sources.items()}
         batch = self._directory.undeleted(folder.batch)
         ended_at = cluster.unix_s() if from_logs else max(each.ended_at for each in taken.values())
         index = new_index(cluster, batch, ended_at, access)
         index.without = sorted(set(range(1, batch.runs + 1)).difference(taken, from_logs))
-        await _adopt(cluster, await self._sealer.gather(batch, index, taken), index, seal)
+        await _adopt(cluster, await self._sealer.gather(batch, index, taken, replayable), index, seal)
         return True
+
+    async def _only_logs_can_replay(
+        self, folder: Folder, taken: dict[int, Index], ends: _Versions, sound: set[str]
+    ) -> set[int]:
+        """The runs whose archived exchange cannot be read, and whose log has one that fits in its place.
+
+        There are none if the batch would then wait for a missing file, for the sake of other runs' exchanges.
+        """
+        found: set[int] = set()
+        for index in folder.indexes.values():
+            for piece in (each for each in index.pieces.get("exchange", ()) if each.file not in sound):
+                lacking = [number for number in piece.numbers if taken.get(number) is index]
+                for number in lacking:
+                    if ends.get(number, _NOTHING).last_step >= 0 and await self._sealer.is_as_logged(
+                        index, number
+                    ):
+                        found.add(number)
+                try:
+                    with suppress(Spoilt):
+                        await self._cluster.archive.stores.get(folder.batch, piece.file, folder.listings)
+                except Missing:
+                    if not found.issuperset(lacking):
+                        return set()
+        return found
 
     async def _ends(self, batch: str, archived: _Versions) -> _Versions:
         """Of the logs, once none of them can still come to more than the archives have.

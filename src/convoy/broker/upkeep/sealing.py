@@ -1,7 +1,8 @@
 """Writes a batch's files, each of which most machines must read back from the archives."""
 
+import hashlib
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 from typing import Any
@@ -11,8 +12,7 @@ from msgspec import msgpack, structs
 from convoy.broker.archive import files
 from convoy.broker.archive.files import Index, Key, Members, Part, Piece
 from convoy.broker.archive.reader import was_lost
-from convoy.broker.archive.stores import NO_ARCHIVE, Missing, Spoilt
-from convoy.broker.base.replica_placement import majority
+from convoy.broker.archive.stores import Missing, Spoilt
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.directory.backlog import Stage
 from convoy.broker.directory.batches import Batch
@@ -21,6 +21,7 @@ from convoy.broker.runs.status import Surveyor
 from convoy.broker.runs.table_store import TableStore
 from convoy.broker.runs.verdicts import Verdicts
 from convoy.broker.upkeep.ownership import Access
+from convoy.broker.upkeep.reading_back import have_read_back
 from convoy.errors import Refused, Unavailable
 from convoy.master.runlog import ExchangeRecord
 from convoy.text import listed
@@ -36,7 +37,6 @@ _PIECES_AT_ONCE = 4
 _RUNS_AT_ONCE = 16
 _STATUSES_AT_ONCE = 512
 _PAGE_BYTES = 1 << 20
-_READ_BACK_S = 80.0
 _PARTS_OF_A_RUN: tuple[Part, ...] = "status", "job", "rows", "figures"
 
 
@@ -64,33 +64,6 @@ def new_index(cluster: Cluster, batch: Batch, ended_at: float, access: Access) -
         record=msgpack.encode(batch),
         is_unclaimed=not access.owned,
     )
-
-
-async def read_back(cluster: Cluster, question: ReadBack) -> str:
-    stores = cluster.archive.stores
-    try:
-        for name in (each for each in stores.all if each not in question.skipped):
-            if not await stores.has_intact(name, question.batch, question.file):
-                return f"it finds a new file missing or damaged in {name}, which all must share"
-    except Unavailable as error:
-        return str(error)
-    return "" if stores.all.keys() - question.skipped else NO_ARCHIVE
-
-
-async def _have_read_back(cluster: Cluster, question: ReadBack) -> None:
-    machines, problem = cluster.machines(), "too few machines are up"
-    # One broker speaks for each machine: this one for its own, and a slow one only if there is no other.
-    beats = cluster.peers.beats
-    order = sorted(machines.keys() & beats, key=lambda name: (name != cluster.name, beats[name].slow, name))
-    needed, confirmed = majority(set(machines.values())), set[str]()
-    for name in order:
-        if len(confirmed) < needed and machines[name] not in confirmed:
-            if (answer := await cluster.peers.ask(name, question, str, _READ_BACK_S)) == "":
-                confirmed.add(machines[name])
-            else:
-                problem = f"{name}: {answer or 'no answer'}"
-    if len(confirmed) < needed:
-        raise Unavailable(f"most machines must read it back; {problem}")
 
 
 class _Writer:
@@ -145,7 +118,7 @@ class _Writer:
         for name in self._names:
             await stores.put(name, batch, file, data, may_use_reserve=self._frees_room)
         skipped = tuple(name for name in stores.all if name not in self._names)
-        await _have_read_back(self._cluster, ReadBack(batch, file, skipped))
+        await have_read_back(self._cluster, ReadBack(batch, file, skipped))
 
     async def _begin(self, part: str, members: Members) -> None:
         await self._settle(_PIECES_AT_ONCE - 1)
@@ -184,8 +157,13 @@ class Sealer:
         self._tables = tables
         self._verdicts = verdicts
 
-    async def gather(self, batch: Batch, index: Index, taken: Mapping[int, Index]) -> str:
-        """Into every archive. Each run comes from its log, unless it is `taken` from an earlier index."""
+    async def gather(
+        self, batch: Batch, index: Index, taken: Mapping[int, Index], logged_exchanges: Container[int] = ()
+    ) -> str:
+        """Into every archive. Each run comes from its log, unless it is `taken` from an earlier index.
+
+        The taken runs in `logged_exchanges` still get their log's exchange.
+        """
         archive, tasks = self._cluster.archive, self._cluster.tasks
         for name in archive.stores.all:
             await archive.stores.keep_reserve(name)
@@ -200,7 +178,7 @@ class Sealer:
         for are_taken, group in groupby(numbers, taken.__contains__):
             if are_taken:
                 for number in group:
-                    await self._copy_run(writer, index, taken[number], number)
+                    await self._copy_run(writer, index, taken[number], number, number in logged_exchanges)
                 continue
             async for some in self._ends([f"{batch.id}-{number}" for number in group]):
                 for status, start in [(status, tasks.begin(self._start_of(status))) for status in some]:
@@ -226,15 +204,40 @@ class Sealer:
         except Refused as refusal:
             raise absence or refusal from None
 
-    async def _copy_run(self, writer: _Writer, index: Index, source: Index, number: int) -> None:
+    async def _copy_run(
+        self, writer: _Writer, index: Index, source: Index, number: int, has_logged_exchange: bool
+    ) -> None:
         for part in _PARTS_OF_A_RUN:
             async for key, data in self._cluster.archive.members(source, part, number):
                 await writer.add(part, key, data)
                 if part == "figures":
                     index.rowless.append(number)
+        if has_logged_exchange:
+            for place, data in (await self._exchange(f"{source.batch}-{number}")).items():
+                await writer.add("exchange", (number, place), data)
+            return
         with suppress(Spoilt):  # only a supplier's replay needs it
             async for key, data in self._cluster.archive.members(source, "exchange", number):
                 await writer.add("exchange", key, data)
+
+    async def is_as_logged(self, source: Index, number: int) -> bool:
+        """Whether an archived run has the job and the rows of its ended log. Their blocks may differ."""
+        archive, run = self._cluster.archive, f"{source.batch}-{number}"
+        archived, logged, step = hashlib.sha256(), hashlib.sha256(), 0
+        try:
+            jobs = [data async for _, data in archive.members(source, "job", number)]
+            async for _, block in archive.members(source, "rows", number):
+                archived.update(blocks.unpack(block).rows)
+                await self._cluster.tasks.pause()
+        except Missing:
+            return False
+        while (page := await self._ask(ReadRows(run, step, _PAGE_BYTES), Rows)).blocks:
+            for block in page.blocks:
+                logged.update(blocks.unpack(block).rows)
+                await self._cluster.tasks.pause()
+            step = page.next_step
+        has_same_rows = step > 0 and archived.digest() == logged.digest()
+        return has_same_rows and jobs == [await self._ask(ReadJob(run, True), bytes)]
 
     async def _ends(self, runs: list[str]) -> AsyncIterator[list[RunStatus]]:
         """A few at a time."""

@@ -2,12 +2,15 @@
 
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 
 from convoy.broker.archive import files
+from convoy.broker.archive.files import Index, Members, Piece
 from convoy.broker.archive.folder import Folder
 from convoy.broker.archive.stores import Missing
 from convoy.broker.cluster.context import Cluster
 from convoy.broker.upkeep.ownership import Ownership
+from convoy.broker.upkeep.retrieval import may_be_fuller
 from convoy.broker.upkeep.sealing import deleted_numbers
 from convoy.errors import Unavailable
 
@@ -50,6 +53,11 @@ class Tidier:
         suspects = self._stores.suspects.pop(folder.batch, set())
         lost: set[str] = set()
         complete = [name for name in names if await self._mend(folder, name, needed, suspects, lost)]
+        for piece in (each for each in folder.indexes[sealed].all_pieces() if each.file in lost):
+            if data := await self._rebuild(folder, folder.indexes[sealed], piece):
+                for name in names:
+                    with suppress(Unavailable):  # the next attempt checks and mends each archive
+                        await self._stores.put(name, folder.batch, piece.file, data, may_use_reserve=True)
         if not folder.has_unread_index:  # which may need them
             deleted = deleted_numbers(self._cluster, folder.batch).intersection(
                 folder.indexes[sealed].without
@@ -64,11 +72,8 @@ class Tidier:
             void.update(
                 f for f in strays if f in folder.indexes and _is_earlier_step(folder, f, sealed, left)
             )
-            if void and folder.broken_index:
-                raise Missing(
-                    f"{folder.batch}/{folder.broken_index} is incomplete or damaged, "
-                    "so the batch's old files stay until it is put back or removed"
-                )
+            if void:
+                await self._spare_arrivals(folder, folder.indexes[sealed], strays)
             await self._delete(folder, void, complete)
         if folder.error:
             raise folder.error
@@ -87,6 +92,39 @@ class Tidier:
                 if isinstance(error, Missing):
                     lost.add(file)
         return is_complete
+
+    async def _rebuild(self, folder: Folder, index: Index, piece: Piece) -> bytes | None:
+        """Makes a lost piece again from one that it replaced. Its name shows whether the bytes are right."""
+        part = files.kind_of(piece.file) or ""
+        order = [
+            run + 1 for run in self._cluster.directory.deletions.get(folder.batch, ()) if run is not None
+        ]
+        for file in sorted(f for f in folder.present() - index.files() if files.kind_of(f) == part):
+            with suppress(Unavailable):
+                old: Members = await self._archive.load(folder.batch, file, folder.holders(file))
+                left = {key: data for key, data in old.items() if piece.first <= key <= piece.last}
+                held = {number for number, _ in left}
+                for deleted in [None, *(n for n in order if n in held)]:  # it may predate the last deletions
+                    left = {key: data for key, data in left.items() if key[0] != deleted}
+                    if piece.first in left and piece.last in left:
+                        name, data = await self._stores.offload(partial(files.pack, part, left))
+                        if name == piece.file:
+                            return data
+        return None
+
+    async def _spare_arrivals(self, folder: Folder, sealed: Index, strays: list[str]) -> None:
+        """Raises Missing if another version of the batch may be arriving, as it may need any old file."""
+        if folder.broken_index:
+            raise Missing(
+                f"{folder.batch}/{folder.broken_index} is incomplete or damaged, "
+                "so the batch's old files stay until it is put back or removed"
+            )
+        for file in strays:
+            if await may_be_fuller(self._cluster, folder, file, sealed):
+                raise Missing(
+                    f"{folder.batch}/{file} may be part of a fuller version of a run, so the batch's old "
+                    "files stay until all of that version is copied in, or this file is removed"
+                )
 
     async def _is_void(self, folder: Folder, file: str, deleted: set[int], rows_too: bool) -> bool:
         """Whether it holds what has been given up, so that no later index can name it."""
