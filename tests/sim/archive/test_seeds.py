@@ -53,3 +53,8 @@ def test_ownership_that_is_lost_for_no_cause_is_caught():
     story.acts = [restart, disown]
     assert "asked for in vain" in (failure(lambda seed: story, 0) or "")
     assert story.claimed_after == (1, 0)
+
+
+@pytest.mark.xfail(strict=False, reason="bug 3590, which is a race")
+def test_a_deletion_does_not_wait_for_an_unanswered_read_back():
+    assert not failure(Archiving, 64)
