@@ -1,5 +1,8 @@
 """A ditto mark that was typed into a CSV file opens a quote, and the next one closes it."""
 
+import csv
+import io
+
 import pytest
 
 from convoy.errors import Refused
@@ -55,3 +58,44 @@ def test_ditto_marks_in_short_rows_or_beside_words(tmp_path, rows, separator):  
 @pytest.mark.parametrize("note", ['""""', '"dry, warm"', '"dry, warm, calm\n"', '"dry,\nwarm, calm, flat"'])
 def test_a_short_row_may_have_a_quoted_note(tmp_path, note):
     assert names(tmp_path, f"name,a.p,note,who\na,1,{note}\nb,2,{note}\n") == ["a", "b"]
+
+
+@pytest.mark.parametrize("separator", [",", ";", "\t", ", "])
+@pytest.mark.parametrize(
+    "text",
+    [
+        'name,a.p,note\na,1,x\nb,2,"cold\nc,3,ok\nd,4,wheel 17"\ne,5,x',
+        'name,a.p,note\na,1 K,x\nb,2 K,"cold\nc,3 K,wheel 17"',
+        'name,a.p,note\na,eco,x\nb,sport,"cold\nc,eco,wheel 17"',
+        'name,a.p,note,who\na,1,x,Ann\nb,2,"cold\nc,3,wheel 17",Bob',
+        'name,phase,a.p,rim,w\na,x,1,x,10\nb,"cold,2,x,20\nc,x,3,17",30\nd,x,4,x,40',
+        'name,a.p\na,1\n# phase 2, "urban\nb,2\n# end of urban"\nc,3',
+        'name,a.p\na,eco\n# phase 2, "urban\nb\n# end of urban"',
+        'name,a.p\na,1\n"urban\nb,2\nend of urban"\nc,3',
+        'note,name,a.p\nx,a,1\n"cold,b,2\n",c,3\nx,d,4',
+        'name,phase,rim,a.p,w\na,x,x,1,10\nb,"cold,17",2,20\nc,x,x,3,30',
+        'name,phase,a.p,rim\na,x,1,x\nb,"cold,2,17"\nc,x,3,x',
+    ],
+)
+def test_stray_quotes_that_touch_their_text(tmp_path, text, separator):  # bug 3550
+    with pytest.raises(Refused, match=r"line 3: .*stray quote"):
+        names(tmp_path, text.replace(",", separator))
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+@pytest.mark.parametrize("place", range(4))
+@pytest.mark.parametrize(
+    "note",
+    ["cold\nstart", "cold, wet\nslow, 20 degC", "steps:\n1. start\n2. stop", '17" rim,\n\n2021', "1, 2"],
+)
+def test_a_saved_note_is_read_in_any_column(tmp_path, note, place, quoting):
+    rows = [["name", "a.p", "a.q"], ["a", "1", ""], ["b", "2", "20"], ["c", "3", "30"]]
+    for row, cell in zip(rows, ["the\nnote", "", note, note], strict=True):
+        row.insert(place, cell)
+    csv.writer(text := io.StringIO(), quoting=quoting).writerows(rows)
+    assert names(tmp_path, text.getvalue()) == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("row", ['b,"dry, warm",2', 'b,dry,"2,5"', 'b,dry,"2,5",3'])
+def test_a_short_row_whose_values_fit_only_with_its_quotes_is_read(tmp_path, row):
+    assert names(tmp_path, f"name,note,a.p,a.q,a.r\na,x,1,1,1\n{row}\n") == ["a", "b"]

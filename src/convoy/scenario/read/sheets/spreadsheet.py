@@ -10,8 +10,10 @@ from typing import NamedTuple
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures, toml_file
+from convoy.scenario.model.definition import at
 from convoy.scenario.read.sheets import cell_range, workbook
 from convoy.scenario.read.sheets.cell_range import CellRange
+from convoy.scenario.read.sheets.stray_quotes import Quotes
 from convoy.text import listed, quoted, suggestion
 
 # The comma comes last: where one column leaves a tie, a comma in a value is a decimal mark.
@@ -277,21 +279,16 @@ def holds_number(row: Row) -> bool:
 
 def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[Row]:
     line = start + 1  # where the next row starts
-    widest = 0
+    widest, quotes = 0, Quotes(lines[start:], separator, COMMENT)
     reader = csv.reader(lines[start:], delimiter=separator, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
-            if start + reader.line_num > line and _swallows_row(cells, separator):
-                raise Refused(
-                    f"{path}: line {line}: a quote that stands alone joins the lines up to "
-                    f"{start + reader.line_num} into one row; if it is a ditto mark, write the value out, "
-                    "and otherwise begin and end the cell with its text"
-                )
-            if len(cells) < widest and _swallows_cell(cells, separator):
-                raise Refused(
-                    f"{path}: line {line}: a quote that stands alone joins several cells into one; if it is "
-                    f"a ditto mark, write the value out, and otherwise give the row all its {widest} cells"
-                )
+            if start + reader.line_num > line:
+                with at(f"{path}: line {line}"):
+                    quotes.require_one_row(cells, lines[line - 1 : start + reader.line_num])
+            if len(cells) < widest and '"' in lines[line - 1]:
+                with at(f"{path}: line {line}"):
+                    quotes.require_own_columns(cells, lines[line - 1 : start + reader.line_num], widest)
             stripped = [cell.strip() for cell in cells]
             if any(stripped):
                 if len(cells) > widest and not COMMENT.match(stripped[0]):
@@ -300,22 +297,3 @@ def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[
             line = start + reader.line_num + 1
     except csv.Error as error:
         raise Refused(f"{path}: line {line}: {error}; is a quote missing or misplaced?") from None
-
-
-def _swallows_row(cells: list[str], separator: str) -> bool:
-    """Whether the quotes around a cell of several lines could be ditto marks in two rows.
-
-    The closing one would begin a cell. Or the opening one stands alone, and a row up to its column follows.
-    """
-    for place, cell in enumerate(cells):
-        holds_row = cell.count(separator) >= min(max(place, 1), len(cells) - 1)
-        opens = holds_row and cell.startswith((separator, " ", "\r", "\n"))
-        if ("\r" in cell or "\n" in cell) and (opens or cell.rstrip(" ").endswith(separator)):
-            return True
-    return False
-
-
-def _swallows_cell(cells: list[str], separator: str) -> bool:
-    """Whether either quote around a cell could be a cell itself."""
-    texts = (cell.strip(" ") for cell in cells)
-    return any(text.startswith(separator) or text.endswith(separator) for text in texts)
