@@ -38,3 +38,9 @@ def test_speeds_without_a_radian_convert_to_each_other_and_not_to_hertz(unit, fa
         with pytest.raises(Refused, match="different quantities"):
             conversion(*pair)
     assert conversion(per_second("1/min", 0.1047), speed) == pytest.approx((0.1047 / factor, 0))
+
+
+@pytest.mark.parametrize(("unit", "factor"), [("radps", 1.0), ("radPerSec", 1.0), ("deg/min", 2.909e-4)])
+def test_no_rate_that_is_named_after_an_angle_converts_to_hertz(unit, factor):  # bug 3551
+    with pytest.raises(Refused, match="different quantities"):
+        conversion(per_second(unit, factor), per_second("Hz", 1.0))

@@ -238,10 +238,10 @@ def defined(variable: Variable) -> BaseUnit:
 
 
 def _counts_radians(unit: str, factor: float) -> bool:
-    """Whether a rate is named after them, or is 2 pi times a power of ten per second, minute or hour."""
+    """Whether a rate is named after an angle, or is 2 pi times a power of ten per second, minute or hour."""
     powers = (math.log10(abs(factor)) - math.log10(math.tau / seconds) for seconds in (1, 60, 3600))
     has_turn = any(_is_near(10 ** math.remainder(power, 1), 1) for power in powers)
-    return has_turn or re.match(r"(?i)[mk]?rad(ians?)?(?![a-z])", bare(unit)) is not None
+    return has_turn or re.match(r"(?i)[mk]?(rad|deg|°)", bare(unit)) is not None
 
 
 def likely(variable: Variable) -> BaseUnit | None:
