@@ -14,6 +14,7 @@ pytestmark = pytest.mark.xdist_group("requests")
 
 @pytest.fixture(scope="module")
 def night(tmp_path_factory):
+    """A run that must last until it is cancelled needs `--no-scouts`."""
     with running(tmp_path_factory.mktemp("night"), "demo", runs=1, steps=20_000) as night:
         yield night
 
@@ -45,9 +46,8 @@ def test_two_people_on_one_account_get_two_names_and_each_their_own_last(night, 
     for profile in profiles:
         for _ in range(2):  # a repeat keeps the name
             convoy("join", invitation, "-o", profile)
-        batches.append(
-            json.loads(convoy("submit", *night.scenarios, "--json", profile=profile).stdout)["batch"]
-        )
+        reply = convoy("submit", *night.scenarios, "--no-scouts", "--json", profile=profile).stdout
+        batches.append(json.loads(reply)["batch"])
     lasts = [json.loads(convoy("status", "last", "--json", profile=p).stdout)["runs"][0] for p in profiles]
     assert [run["batch"] for run in lasts] == batches
     assert lasts[0]["submitted_by"] != lasts[1]["submitted_by"]
@@ -61,15 +61,16 @@ def test_two_people_on_one_account_get_two_names_and_each_their_own_last(night, 
 
 def test_a_key_holds_however_the_path_is_spelt(night):
     file, profile = night.scenarios[0], night.fleet.profile
+    key = "--key", "night", "--no-scouts"
     replies = [
-        convoy("submit", path, "--key", "night", "--json", profile=profile, cwd=file.parent).stdout
+        convoy("submit", path, *key, "--json", profile=profile, cwd=file.parent).stdout
         for path in (file, file.name, ".", f"../{file.parent.name}/{file.name}")
     ]
     (batch,) = {json.loads(reply)["batch"] for reply in replies}
-    assert "other options" in night.convoy("submit", file, "--key", "night", "--no-scouts", expect=2).stderr
-    assert night.convoy("submit", file, "--key", "night", "--id").stdout == f"{batch}\n"
+    assert "other options" in night.convoy("submit", file, "--key", "night", expect=2).stderr
+    assert night.convoy("submit", file, *key, "--id").stdout == f"{batch}\n"
     night.client.cancel(batch)
-    assert night.convoy("submit", file, "--key", "night", "--id", "--wait", expect=1).stdout == f"{batch}\n"
+    assert night.convoy("submit", file, *key, "--id", "--wait", expect=1).stdout == f"{batch}\n"
 
 
 def test_the_previous_batch_is_that_of_the_same_submitter(night, tmp_path):
