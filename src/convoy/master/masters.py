@@ -70,6 +70,7 @@ class Masters:
         self._standings = Standings()
         self._absences = repinning.Absences()
         self._admission = Admission(self.shares)
+        self.starts_runs = True  # not while the broker may be missing a pause or a cancellation
         self._numbers: dict[str, tuple[int, Iterator[int]]] = {}  # with their epoch, of runs set aside
         self._ticks = self._pulses = 0
         self._tick_s = self._pulse_s = float("-inf")
@@ -137,7 +138,7 @@ class Masters:
         queued = sum(opening.phase == "waiting" for opening in runs)
         self._clock.credit_bytes = footprint.credit_bytes(len(self._runs) - queued)
         owners = (_owner(run) for run in self._runs.values() if not run.opening)
-        for opening in self._admission.tick(openings, owners, wait_s):
+        for opening in self._admission.tick(openings if self.starts_runs else [], owners, wait_s):
             self._guard(runs[opening].job.id, opening.reserve)
         return running
 

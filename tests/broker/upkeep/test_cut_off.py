@@ -1,7 +1,7 @@
 """One cut link costs a broker's runs only time."""
 
 import pytest
-from support.front import Cluster, ring
+from support.front import Cluster, batch_of, ring
 
 from convoy.log.model import DIRECTORY
 from convoy.wire.formats.records import Kind
@@ -115,4 +115,32 @@ def test_an_island_with_a_runs_majority_does_not_step_past_a_pause():  # bug 344
     assert cluster[leader].logs.last_mark(run, Kind.ROWS) == saved
     cluster.network.heal()
     cluster.demand(rq.Pause(batch, resumes=True), master)
+    cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"running"})
+
+
+UNAWARE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 3533: it has yet to miss the master"
+)
+
+
+@pytest.mark.parametrize("cut_s", [3, pytest.param(0, marks=UNAWARE)])
+def test_an_island_starts_no_run_of_a_paused_batch(cut_s):  # bug 3533
+    cluster = Cluster(brokers=5)
+    host = next(iter(cluster.hosts.values()))
+    host.agent.draining = True
+    cluster.run(1)
+    runs = cluster.submit([ring(100_000)] * 10)
+    cluster.run(3)
+    master = cluster["b1"].logs.master(DIRECTORY)
+    others = sorted(cluster.machines.keys() - cluster[master].logs.members(DIRECTORY))
+    leader, run = next((name, run) for name in others for run in cluster[name].broker.held.led)
+    island = [leader, min({*cluster[leader].logs.members(run)} - {leader, master})]
+    cluster.network.cut(island, cluster.machines.keys() - island)
+    cluster.run(cut_s)
+    cluster.demand(rq.Pause(batch_of(runs)), master)
+    host.agent.draining = False
+    cluster.run(15)
+    assert cluster[leader].logs.last_mark(run, Kind.ROWS) == -1
+    cluster.network.heal()
+    cluster.demand(rq.Pause(batch_of(runs), resumes=True), master)
     cluster.until(lambda: {status.state for status in cluster.status(runs)} == {"running"})

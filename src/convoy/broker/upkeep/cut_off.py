@@ -34,6 +34,7 @@ class CutOff:
             self._since_s = None
         elif self._since_s is None:
             self._since_s = now_s
+        cluster.masters.starts_runs = self._since_s is None
         lacking_s = 0.0 if self._since_s is None else now_s - self._since_s
         followed = {beat.directory_master for beat in cluster.peers.beats.values() if beat.directory_master}
         missed = followed.difference(cluster.logs.alive()) if lacking_s >= _LASTING_S else None
