@@ -138,8 +138,12 @@ class Engine:
         return not (self.is_undone or may_be_leaving or relation in (Relation.UNDONE, Relation.PARTED))
 
     def await_caller(self) -> None:
-        """A broker has been told to dial again, and may hold later copies."""
-        self._merge.listen_on()
+        """A broker that this one does not know may be about to dial, and hold later copies."""
+        self._merge.await_caller()
+
+    def awaits_caller(self) -> bool:
+        """Meanwhile this broker neither stands for election nor searches for lost records."""
+        return self._merge.awaits_caller()
 
     def parted(self) -> dict[str, Origin]:
         """The brokers that are up with a store of a history that has parted from this one's."""

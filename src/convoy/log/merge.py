@@ -17,6 +17,7 @@ from convoy.log.state import LogState
 ASK_AGAIN_S = 1.0
 ASK_SOON_S = 0.1
 LISTEN_S = 3.0  # by then every broker that is up has dialled one that has started
+_CALL_S = 2.0  # twice the longest pause between two tries to dial
 _NONCE_BITS = 32
 _CAME_BACK = " came back with empty or old data, and the others may lag"
 
@@ -58,6 +59,7 @@ class Merge:
         self._newer: dict[str, tuple[Position, Members]] = {}  # where a peer's copy of a log is ahead of ours
         self._prune_at_s = 0.0
         self._listens_until_s: float | None = None
+        self._call_due_s = 0.0
         self._ready: set[tuple[str, frozenset[str]]] = set()  # peers that have recovered for a member set
         self._inquire_at_s: dict[tuple[str, frozenset[str]], float] = {}
 
@@ -103,13 +105,18 @@ class Merge:
             state.all_peers() if state.now_s < until_s else state.peers.alive
         ):
             self._listens_until_s = None
-        return self._listens_until_s is None
+        return self._listens_until_s is None and not self.awaits_caller()
 
     def awaits_later_copies(self) -> bool:
-        """Whether it will note a loss anyway, unless a broker that it has yet to hear has the records."""
-        return bool(self._suspected)
+        """Whether a broker that it has yet to hear may have the records that seem lost."""
+        return bool(self._suspected) or self.awaits_caller()
 
-    def listen_on(self) -> None:
+    def awaits_caller(self) -> bool:
+        """An old disk does not name the brokers that were added later, so no merge waits for those."""
+        return self._ledger.unvouched and self._state.now_s < self._call_due_s
+
+    def await_caller(self) -> None:
+        self._call_due_s = self._state.now_s + _CALL_S
         if self._is_listening():
             self._listens_until_s = self._state.now_s + LISTEN_S
 

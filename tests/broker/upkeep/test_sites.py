@@ -234,19 +234,40 @@ def test_a_site_on_early_backups_catches_up_though_some_of_it_hears_the_others_l
     assert all(cluster.rows(run, "b1") for run in runs)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3500: a loss is noted while the brokers that have it all wait")
-@pytest.mark.parametrize("seed", range(3))
-def test_a_site_on_early_backups_notes_no_loss_while_it_puts_off_the_others_calls(seed):
-    cluster, runs, backups = with_backups_from_before_two_sites(seed)
+def restore_and_put_off_calls(cluster, backups, first_call_s):
+    """A cut stands for the refusals, as simulated calls pass no screen. Callers dial once a second."""
     founders = list(backups)
-    cluster.network.cut(founders, ["b4", "b5"])  # stands for the refusals, as simulated calls pass no screen
+    cluster.network.cut(founders, ["b4", "b5"])
     reboot(cluster, founders, backups)
-    checks = [cluster[name].broker.twins._startup_check for name in founders]
-    cluster.until(lambda: sum(check.puts_off_caller() for check in checks) < len(checks))
+    cluster.run(first_call_s)
+    while sum(cluster[name].broker.twins._startup_check.puts_off_caller() for name in founders):
+        cluster.run(1)
+
+
+@pytest.mark.parametrize("hosts_are_late", [False, True])
+@pytest.mark.parametrize("first_call_s", [0, 1])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_site_on_early_backups_notes_no_loss_while_it_puts_off_the_others_calls(
+    seed, first_call_s, hosts_are_late
+):  # bug 3500
+    cluster, runs, backups = with_backups_from_before_two_sites(seed)
+    for host in cluster.hosts.values():
+        host.blocked = set(backups) if hosts_are_late else set()
+    restore_and_put_off_calls(cluster, backups, first_call_s)
     cluster.network.heal()
+    for host in cluster.hosts.values():
+        host.blocked = set()
     cluster.run(30)
-    assert not any(machine.logs.losses for machine in cluster.machines.values())
+    assert not [loss for machine in cluster.machines.values() for loss in machine.logs.losses]
     assert all(cluster.rows(run, "b1") for run in runs)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_but_it_halts_if_those_never_call_again(seed):
+    cluster, _, backups = with_backups_from_before_two_sites(seed)
+    restore_and_put_off_calls(cluster, backups, 0)
+    cluster.until(lambda: all(cluster[name].logs.losses for name in backups))
+    assert all(cluster[name].logs.is_unvouched for name in backups)
 
 
 def test_a_new_cluster_names_the_founder_that_it_waits_for(monkeypatch):

@@ -57,7 +57,10 @@ class StartupCheck:
         self._quorum_s = math.inf  # when those were first found to be enough
         self._sure_s = self._since_s  # when it started, or was last in no doubt
         self._put_off_s = -math.inf  # when a broker that dialled last was
+        self._awaited_s = -math.inf  # when the logs last waited for a caller
         self._reported = False
+        if self._had_data:
+            logs.await_caller()
 
     @property
     def state(self) -> StartupState:
@@ -82,6 +85,8 @@ class StartupCheck:
             self._in_touch_s = max(self._in_touch_s, now_s - min(quiet_s))  # it would bring any notice
         if self._state == "sure":
             self._sure_s = now_s
+        if self._logs.awaits_caller():
+            self._awaited_s = now_s
         was_absent = paused or now_s - self._in_touch_s > _ABSENCE_S
         if self._state != "unproven" and (was_absent or self._has_rival()):
             self._state, self._since_s, self._quorum_s = "absent", now_s, math.inf
@@ -198,7 +203,8 @@ class StartupCheck:
             self._heard.update(host.name for host in self._hosts_on_call() if host.quiet_s < _STALE_S)
         if 2 * len(known & self._heard) > len(known - (self._abstaining - self._heard)):
             self._quorum_s = min(self._quorum_s, now_s)
-        return now_s > max(self._quorum_s, self._put_off_s) + _DIALLING_S
+        has_searched = now_s > self._awaited_s + _ASKING_S  # for the records that their receipts show
+        return has_searched and now_s > max(self._quorum_s, self._put_off_s) + _DIALLING_S
 
     @property
     def has_most_hosts(self) -> bool:
