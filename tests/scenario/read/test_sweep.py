@@ -160,10 +160,10 @@ def test_a_bad_sweep_is_refused(folder, sweep, cases, message):
 
 
 def test_names_that_differ_only_in_signs_are_told_apart(folder):
-    (folder / "cases.csv").write_text("name,stop\nSOC<20,1\nSOC>20,1\nSOC-20,1\nT<0,1\na/b,1\na:b,1")
+    (folder / "cases.csv").write_text("name,stop\nSOC<20,1\nSOC>20,1\nT<0,1\na/b,1\na:b,1")
     names = [plan.name.removeprefix("night-") for plan in plans(folder, vehicle(CASES))]
-    assert names[:4] == ["SOC-lt-20", "SOC-gt-20", "SOC-20", "T-0"]
-    assert len(set(names)) == 6 and names[4].startswith("a-b-")
+    assert names[:3] == ["SOC-lt-20", "SOC-gt-20", "T-0"]
+    assert len(set(names)) == 5 and names[3].startswith("a-b-")
 
 
 WIRED = wire("pack.voltage", "inverter.dc_voltage") + wire("pack.count", "inverter.count", "factor = 1")
@@ -237,10 +237,20 @@ def test_a_fraction_does_not_pass_as_a_percentage(folder):
         resolve(scenario, model("%"))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3169: a case is renamed when a new one's name clashes with it")
+@pytest.mark.parametrize(
+    "names",
+    [("Ambient 20", "Ambient-20"), ("SOC<20", "soc 20"), ("SOC>20", "SOC<20", "SOC-lt-20"),
+     ("SOC<20", "SOC>20", "SOC-20")],
+)  # fmt: skip
+def test_a_case_that_would_take_the_name_of_another_is_refused(folder, names):  # bug 3169
+    (folder / "cases.csv").write_text("name,stop\n" + "".join(f"{name},1\n" for name in names))
+    assert f'"{names[-2]}" and "{names[-1]}" both give the run name' in refusal(folder, vehicle(CASES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3169: a clash renames both cases")
 def test_a_case_keeps_its_name_beside_a_new_one_that_differs_only_in_signs(folder):
     names = set()
-    for added in "", "Ambient-20,1":
-        (folder / "cases.csv").write_text(f"name,stop\nAmbient 20,1\n{added}")
+    for added in "", "SOC>20,1":
+        (folder / "cases.csv").write_text(f"name,stop\nSOC<20,1\n{added}")
         names.add(plans(folder, vehicle(CASES))[0].name)
     assert len(names) == 1
