@@ -10,4 +10,6 @@
 
 **What remains.** The refusal gives the time, but not its line, as the resolver has no lines. The remedy is a line for the whole table, so nobody needs to find that row. A second property test now draws missing rows, late cuts and short formats.
 
+**A lead, not built.** `Rounding` could carry a bit for each line of the sheet that holds a sample of its column. It is no part of a key's digest.
+
 **Test.** In `tests/scenario/read/tables/test_doubtful_times.py`, by this bug's number.

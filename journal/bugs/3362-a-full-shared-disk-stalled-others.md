@@ -11,5 +11,5 @@
 **Limit.** An instance that has had any child, even one of Convoy's own, still waits while that disk is full and keeps changing. A failed write leaves only a time, and not its author.
 [Tracing the programs](2141-calls-without-libc-are-not-watched.md) changed what they saw, so waiting is the only safe thing.
 
-**Tests.** `test_a_full_shared_disk_that_changes_stalls_no_model_that_started_no_program` and `test_but_it_ends_one_that_writes_without_libc`.
+**Tests.** `test_a_full_shared_disk_that_changes_stalls_no_model_that_started_no_program` and `test_but_it_ends_one_that_writes_without_libc`. For the limit, `test_it_spares_one_whose_program_never_used_that_disk` is expected to fail.
 `test_a_full_shared_disk_ends_no_instance_whose_program_never_used_it` shows the limit, and is expected to fail.

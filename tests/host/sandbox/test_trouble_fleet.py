@@ -199,6 +199,19 @@ def test_but_it_ends_one_that_writes_without_libc(lab, filler):
     assert done.returncode and "No space" in done.stderr
 
 
+@pytest.mark.own_mounts
+@pytest.mark.xfail(strict=True, reason="bug 3362: anyone's change counts as its child's")
+def test_it_spares_one_whose_program_never_used_that_disk(lab, filler):
+    """The reference ends where a host would try again for ever. `utime` stands for another's failed write."""
+    (disk := lab.folder / "disk").mkdir()
+    (small_disk(disk) / "log").touch()
+    build(lab, filler, "m", 'system("true"); usleep(19999); R[2] += !utime("DISK/log", 0L);', disk)
+    scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
+    with filled(disk):
+        done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
+    assert not done.returncode, done.stderr
+
+
 # An unrelated child ends once the program sleeps in its call. The last bytes come only after that.
 RECEIVES = """#include <sys/socket.h>
 int main() {
