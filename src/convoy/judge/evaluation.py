@@ -18,6 +18,7 @@ from convoy.scenario.model.plan import Plan
 from convoy.scenario.model.rules import Check
 from convoy.scenario.resolve import checks
 from convoy.scenario.resolve.checks import Cells, Probe, Watch
+from convoy.scenario.resolve.implied_units import implied_by
 from convoy.scenario.resolve.settings import basis, settings
 from convoy.scenario.semantics.table_sampling import all_rows
 from convoy.wire.messages.verdicts import JUDGE_VERSION, Case, CheckResult, FigureResult, Judgement, Plot
@@ -38,6 +39,8 @@ def judge(case: Case, plan: Plan, blocks: Blocks, notes: Notes) -> Judgement:
     rules = plan.rules if case.rules is None else case.rules
     limits, figures, refusal = checks.resolve_each(plan, rules)
     found = Judgement(plan.step_s, settings(plan), basis=basis(plan), judge=JUDGE_VERSION)
+    if case.rules is not None:
+        found.implied = implied_by(plan, rules)
     if refusal:  # a limit that is broken stays so, whatever is wrong with another rule
         found.error, found.refused = str(refusal), True
     if case.survey:

@@ -295,6 +295,17 @@ def test_a_broker_refuses_limits_in_two_units_for_an_output_with_none(nights):  
     assert done.returncode == 2 and "declares no unit" in done.stderr
 
 
+def test_so_does_a_report_with_later_checks(nights):  # bug 3531
+    files = [
+        nights.scenario(f"in-{unit}", {"a": "pack"}, more=f'[constants]\nmost = "45 {unit}"')
+        for unit in ("degC", "degF")
+    ]
+    later = nights.write("later.toml", '[checks.cool]\nsignal = "a.y"\nminus = "constants.most"\nmax = 0\n')
+    batch = json.loads(nights.convoy("submit", *files, "--wait", "--json").stdout)["batch"]
+    done = nights.convoy("report", batch, "--checks", later)
+    assert done.returncode == 2 and "declares no unit" in done.stderr
+
+
 def test_a_paused_batch_has_no_forecast(nights):  # bug 3167
     with Client(nights.dir / "profile.toml") as client:
         batch = client.submit(nights.scenario("held", {"a": "pack"}, step=1, stop=10**7))

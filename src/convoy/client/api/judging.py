@@ -14,8 +14,9 @@ from convoy.client.api.reading import Reading, patterns_of
 from convoy.client.base.parallel import RUNS_AT_ONCE, in_parallel
 from convoy.client.compare.tolerances import Amounts, Tolerances
 from convoy.errors import Refused, Unavailable
-from convoy.scenario.model.definition import placed
+from convoy.scenario.model.definition import at, placed
 from convoy.scenario.model.rules import Rules
+from convoy.scenario.resolve.implied_units import ImpliedUnits
 from convoy.wire.messages import requests
 from convoy.wire.messages.status import ENDED, RunStatus
 from convoy.wire.messages.verdicts import Judgement
@@ -113,9 +114,13 @@ class Judging(Reading):
             for job in self.jobs([run for run in runs if run.id in found]):
                 if why := tables.difference(job.plan):
                     found[job.id] = replace(found[job.id], checks=[], figures=[], error=why, refused=True)
+        place = "checks" if isinstance(checks, Rules) else str(checks)
         if rules and found and all(each.refused for each in found.values()):
-            place = "checks" if isinstance(checks, Rules) else str(checks)
             raise placed(place, Refused(next(iter(found.values())).error))
+        implied = ImpliedUnits()
+        for run in (each for each in runs if each.id in found):
+            with at(f"{place}: {run.name}"):
+                implied.require_one(found[run.id].implied)
         if plots:
             broken = {id for id, each in found.items() if not all(check.passed for check in each.checks)}
             found |= self.judge([run for run in runs if run.id in broken][:_PLOTTED_RUNS], rules, plots=True)

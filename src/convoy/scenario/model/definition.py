@@ -150,7 +150,7 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     start_order: tuple[str, ...] = ()  # these two are a repeated plan's
     starts_in_turn: bool = False
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
-    vehicle_units: dict[str, str] = {}  # of the columns and constants to which a sweep gives another unit
+    vehicle_units: dict[str, str] = {}  # of columns and constants that a sweep gives another; "" for none
 
 
 @contextmanager

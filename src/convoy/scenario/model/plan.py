@@ -262,6 +262,7 @@ class Stated(Struct, frozen=True, omit_defaults=True):
     events: tuple[Event, ...] = ()
     any_step: tuple[str, ...] = ()  # the units that say so
     guesses: tuple[str, ...] = ()  # each UNIT.INPUT that has a value in `parameters`, but is connected
+    vehicle_units: dict[str, str] = {}  # as the scenario has them
 
 
 class Plan(Struct, frozen=True):

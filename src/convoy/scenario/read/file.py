@@ -3,7 +3,7 @@
 import struct
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -334,26 +334,34 @@ class _Vehicle:
                     if key.kind == "file"
                 },
                 events=file.events,
-                vehicle_units={
-                    f"{name}.{column}": own
-                    for name, table in tables.items()
-                    for column, unit in zip(table.columns, table.column_units, strict=True)
-                    if unit and (own := self._units_of(name).get(column)) and own != unit
-                },
+                vehicle_units=self._changed_units(tables),
             )
             validation.check(scenario)
             for name in entries:
                 _require_from_start(name, tables[name], scenario.stop_s)
         return scenario
 
+    def _changed_units(self, tables: dict[str, Series]) -> dict[str, str]:
+        """See `Scenario.vehicle_units`. A column that the vehicle's file lacks has no unit to keep."""
+        changed = {}
+        for name, table in tables.items():
+            for column, unit in zip(table.columns, table.column_units, strict=True):
+                if not unit or (own := self._units_of(name).get(column, unit)) == unit:
+                    continue
+                if connectors.differ(unit, own) if own else unit not in connectors.NO_UNITS:
+                    changed[f"{name}.{column}"] = own or ""
+        return changed
+
     def _units_of(self, name: str) -> dict[str, str | None]:
         """Of the constants or of a table's columns, as the vehicle gives them without its sweep."""
         if name not in self._own_units:
             units = self._own_units[name] = {}
             if name in self._file.tables:
-                with suppress(Refused):  # a file that every case replaces may be a placeholder
+                try:
                     table = self._table(name, self._file.tables[name])
                     units.update(zip(table.columns, table.column_units, strict=True))
+                except Refused:  # a file that every case replaces need not suit the sweep
+                    units.update(table_file.units(self._file.tables[name], self._columns[name]))
             else:
                 units.update((key, table_file.unit_of_constant(each)) for key, each in self.constants.items())
         return self._own_units[name]
@@ -369,7 +377,6 @@ class _Vehicle:
             ):
                 continue
             seen: dict[tuple[str, str | None], str] = {}  # by the model that it feeds
-            scales_constant = producer not in self._columns and wire.has_factor
             if own := producer not in self._columns and table_file.unit_of_constant(self.constants[column]):
                 seen[self._units[consumer].model, self._units[consumer].version] = own
             place = cases[0].tables[producer].columns.index(column)
@@ -381,11 +388,6 @@ class _Vehicle:
                 )
             for case in cases:
                 if unit := case.tables[producer].column_units[place]:
-                    if scales_constant and not own and unit not in connectors.NO_UNITS:
-                        raise Refused(
-                            f"{case.origin}: {wire.source} is in {quoted(unit)} here; write it in "
-                            f"[{CONSTANTS}] with the unit that its connection's factor or offset is meant for"
-                        )
                     other = seen.setdefault((case.units[consumer].model, case.units[consumer].version), unit)
                     if unit != other and connectors.differ(unit, other):
                         raise Refused(

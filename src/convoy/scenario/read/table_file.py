@@ -1,5 +1,6 @@
 """An input table from a file of any kind, or from a scenario's constants."""
 
+import math
 import os
 import re
 from array import array
@@ -39,14 +40,34 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
 
         sheet, entry = mat_file.read(entry, columns), replace(entry, decimal=".")
     else:
-        sheet = spreadsheet.read(
-            entry.file, table_block.heading_test(entry, columns), entry.sheet, entry.range
-        )
-        is_result = sheet.header.cells[0] == "time" and os.path.isfile(f"{entry.file}.manifest.json")
-        if is_result and not entry.time:
-            entry = replace(entry, time="time", time_unit=entry.time_unit or "s")
+        sheet, entry = _sheet(entry, columns)
     with at(str(entry.file)):
         return sheet_table.read(sheet, entry, columns)
+
+
+def units(entry: TableEntry, columns: tuple[str, ...]) -> dict[str, str | None]:
+    """Of those columns that the file has, though it may lack others or have gaps."""
+    from convoy.scenario.read.tables import sheet_table  # imports numpy
+
+    found: dict[str, str | None] = {}
+    sheet, entry = None, replace(entry, max_gap=math.inf)
+    with suppress(Refused):  # it is missing, or of another kind
+        sheet, entry = _sheet(entry, columns)
+    for name in columns:
+        with suppress(Refused):
+            found[name] = (
+                sheet_table.unit_of(sheet, entry, name) if sheet else read(entry, (name,)).column_units[0]
+            )
+    return found
+
+
+def _sheet(entry: TableEntry, columns: tuple[str, ...]) -> tuple[spreadsheet.Sheet, TableEntry]:
+    """With the entry by which to read it: the times of Convoy's own results are known."""
+    sheet = spreadsheet.read(entry.file, table_block.heading_test(entry, columns), entry.sheet, entry.range)
+    is_result = sheet.header.cells[0] == "time" and os.path.isfile(f"{entry.file}.manifest.json")
+    if is_result and not entry.time:
+        entry = replace(entry, time="time", time_unit=entry.time_unit or "s")
+    return sheet, entry
 
 
 def _is_mdf(path: Path) -> bool:

@@ -23,7 +23,7 @@ from convoy.scenario.quantities.table_columns import (
     require_sampling,
     table_columns,
 )
-from convoy.scenario.resolve import enumerations
+from convoy.scenario.resolve import enumerations, vehicle_units
 from convoy.text import quoted, suggestion
 
 Number = int | float
@@ -240,10 +240,11 @@ def _level(key: str, value: Level | None, variable: Variable) -> Number | None:
         return None if value is None else level(value, variable)
 
 
-def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, Variable]:
+def _probe(rule: Check | Figure, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, Variable]:
     """With a variable that has the unit of its values."""
     with at("signal"):
         cells, variable = _find(rule.signal, columns)
+    vehicle_units.require_limited(plan, rule)
     if rule.minus is None:
         if cells.first >= plan.row_cells:
             require_sampling(plan, rule.signal, variable)
@@ -264,6 +265,8 @@ def _probe(rule: Rule, plan: Plan, columns: dict[str, Column]) -> tuple[Probe, V
             variable = compared(plan, rule.signal, variable, other)
             if not (variable.unit or other.unit):
                 require_alike(rule.signal, variable, other)
+        vehicle_units.require_compared(plan, rule.signal, rule.minus, other)
+        vehicle_units.require_compared(plan, rule.minus, rule.signal, variable)
         if in_table:
             require_sampling(plan, rule.signal, variable, other)
         if other_in_table:

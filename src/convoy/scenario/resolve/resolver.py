@@ -28,7 +28,7 @@ from convoy.scenario.resolve import (
 from convoy.scenario.resolve.assignment import Assigned, assign
 from convoy.scenario.resolve.catalogue import Catalogue, Entry
 from convoy.scenario.resolve.cell_layout import Layout, Member
-from convoy.scenario.resolve.implied_units import ImpliedUnits
+from convoy.scenario.resolve.implied_units import ImpliedUnits, implied_by
 from convoy.text import listed
 
 
@@ -54,8 +54,8 @@ def resolve_all(
         with at(scenario.origin):
             plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
             if scenario.read_as is None:  # a rerun repeats what was accepted
-                implied.require_one(plans[-1])
-                vehicle_units.require_kept(scenario, plans[-1], catalogue)
+                implied.require_one(implied_by(plans[-1], plans[-1].rules))
+                vehicle_units.require_fed(scenario, plans[-1], catalogue)
     return plans
 
 
@@ -216,6 +216,7 @@ def _stated(
         stops=scenario.stops,
         labels=scenario.labels,
         events=scenario.events,
+        vehicle_units={key: own for key, own in scenario.vehicle_units.items() if key in column_units},
         any_step=tuple(name for name, unit in scenario.units.items() if unit.any_step),
     )
     if earlier := scenario.earlier:

@@ -46,6 +46,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         earlier=plan.stated if repeats_earlier else None,
         read_as=None if current_models else plan.stated.column_units,
         events=stated.events,
+        vehicle_units=stated.vehicle_units,
         start_order=() if current_models else tuple(plan.turns()),
         starts_in_turn=plan.starts_in_turn and not current_models,
     )

@@ -5,6 +5,7 @@ from typing import Any
 from msgspec import Struct, field
 
 from convoy.scenario.model.rules import Rules
+from convoy.scenario.resolve.implied_units import Implied
 from convoy.scenario.resolve.settings import Basis
 
 JUDGE_VERSION = 1
@@ -64,3 +65,4 @@ class Judgement(Struct):
     refused: bool = False  # so that asking again will not help
     basis: Basis = field(default_factory=Basis)  # of the settings
     judge: int = 0  # its JUDGE_VERSION, or 0 if it did not say
+    implied: list[Implied] = []  # by rules that were not submitted, so that no broker has compared them

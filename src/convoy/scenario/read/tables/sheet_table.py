@@ -65,6 +65,14 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     return replace(series, mentions=stated_units.mentioned(whole, places)) if series.as_inputs else series
 
 
+def unit_of(sheet: Sheet, entry: TableEntry, name: str) -> str | None:
+    """Of one column, whose values need not be sound."""
+    block = table_block.find(sheet, entry, (name,))
+    (place,) = block.used
+    cells = (row.cells[place] for row in block.rows)
+    return stated_units.after_values(cells, sheet.header.cells[place], block.units[place])[0]
+
+
 def _column(
     sheet: Sheet, place: int, times_s: list[float], unit: str | None, mark: Mark, max_gap_s: float | None
 ) -> Samples:
