@@ -2,14 +2,14 @@
 
 import pytest
 from broker.archive.test_files_that_come_back import take_away
-from broker.archive.test_restored_brokers import ROWS, restored_under_way, states
+from broker.archive.test_restored_brokers import ROWS, judge_by_the_files, restored_under_way, states
 from broker.archive.test_saved_inputs import ask
 from broker.submit.test_shared_tables import case, table
 from sim.archive.story import has_traces
 from sim.archive.world import ArchivingCluster
-from support.archives import await_archiving, damage, trouble
-from support.front import OPERATOR
-from support.restores import cut, reboot
+from support.archives import archived, await_archiving, damage, trouble
+from support.front import OPERATOR, ring
+from support.restores import back_up, cut, reboot
 
 from convoy.broker.upkeep import sealing
 from convoy.wire.formats import blocks
@@ -141,3 +141,64 @@ def test_the_replay_data_of_a_log_is_not_paired_with_other_rows(monkeypatch):
     monkeypatch.setattr(sealing._Writer, "add", add_zeros)
     run = finished_again(cluster := ArchivingCluster(), damage)
     assert "lacks the run's initial values" in ask(cluster, run).problem
+
+
+@pytest.mark.parametrize("part", ["rows", "status", "index", ""])
+def test_files_that_arrive_after_a_batch_was_sealed_again_are_taken_in(part):  # bug 3571
+    runs, earlier = archived_anew(cluster := ArchivingCluster())
+    [store] = cluster.stores
+    store.objects |= {key: data for key, data in earlier.items() if f"/{part}" not in key}
+    reboot(cluster, cluster.live())
+    cluster.run(20)
+    told = trouble(cluster)
+    store.objects |= earlier
+    cluster.run(60)
+    assert states(cluster, runs[:1]) == ["finished"] and cluster.rows(runs[0]) == ROWS
+    assert ("fuller version" in told) == bool(part) and not trouble(cluster)
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_a_version_whose_rows_are_half_copied_is_spared(expires):  # bug 3572
+    runs, earlier = archived_anew(cluster := ArchivingCluster())
+    [store] = cluster.stores
+    late = {key: earlier.pop(key) for key in list(earlier) if "/rows-" in key or "/status-" in key}
+    store.objects |= earlier | {key: data[: len(data) // 2] for key, data in late.items() if "/rows-" in key}
+    if expires:
+        judge_by_the_files(cluster)
+        cluster.demand(admin.SetRetention(365, 5 / 86400), who=OPERATOR)
+    else:
+        cluster.demand(rq.Delete(runs[1]))
+    cluster.run(60)
+    told = trouble(cluster)
+    store.objects |= late
+    cluster.run(60)
+    assert states(cluster, runs[:1]) == ["finished"]
+    assert "fuller version" in told and not trouble(cluster)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 3571: folders are drawn at random")
+def test_a_whole_folder_that_arrives_late_is_soon_found_among_many():
+    runs, earlier = archived_anew(cluster := ArchivingCluster())
+    cluster.finish([run for _ in range(24) for run in cluster.submit([ring(1)])])
+    await_archiving(cluster)
+    cluster.stores[0].objects |= earlier
+    cluster.run(35)
+    assert states(cluster, runs[:1]) == ["finished"]
+
+
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3570: all archives must be listed")
+
+
+@pytest.mark.parametrize("fault", [None, pytest.param("down", marks=WAITS)])
+def test_a_restore_finds_the_later_index_in_one_archive_of_two(fault):
+    cluster = ArchivingCluster(archives=2)
+    runs = archived(cluster, [ring()] * 2)
+    backups = back_up(cluster)
+    cluster.demand(rq.Delete(runs[1]))
+    cluster.run(30)
+    cluster.stores[1].fault = fault
+    cluster.restore(backups)
+    cluster.until(lambda: cluster["b1"].logs.losses)
+    cluster.accept_loss()
+    cluster.run(75)
+    assert states(cluster, runs[:1]) == ["finished"]

@@ -164,7 +164,7 @@ class OperatorRequests:
                 await self.membership.record()
                 return self.membership.revoke(operator, request)
         assert isinstance(request, admin.SetMetricsToken)
-        return Proposal(entries.MetricsToken(token_digest(request.token_sha256)))
+        return Proposal(entries.MetricsToken(token_digest(request.token_sha256), self._cluster.logs.waivers))
 
     # Overrides
 

@@ -292,6 +292,7 @@ class MetricsToken(Entry, frozen=True):
     """The token for /metrics, which replaces the last."""
 
     token_sha256: str
+    waivers: int | None = None  # as in Invited. None from older builds, so that an upgrade voids no token
 
 
 class TokenMade(Entry, frozen=True):

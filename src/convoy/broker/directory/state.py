@@ -84,7 +84,7 @@ class Directory(BatchRecords):
         self.tokens: dict[str, TokenMade] = {}  # by hash
         self.versions: dict[tuple[str, str], str] = {}  # of Convoy, by company and name
         self.adopted: set[str] = set()  # capabilities
-        self.metrics_token_sha256: str | None = None
+        self.metrics_token: MetricsToken | None = None
         self.signed_out: dict[Identity, deque[str]] = {}  # each user's latest dashboard sessions to end
         self.decisions = Decisions()
         self.seats.clear()
@@ -199,7 +199,7 @@ class Directory(BatchRecords):
             case SignedOut():
                 self.signed_out.setdefault(entry.user, deque(maxlen=_SIGN_OUTS)).append(entry.session)
             case MetricsToken():
-                self.metrics_token_sha256 = entry.token_sha256
+                self.metrics_token = entry
 
     def _revoke(self, revocation: Revocation, keeps_closings: bool) -> None:
         self.suppliers.revoke(revocation, self.identities.revoke(revocation), keeps_closings)

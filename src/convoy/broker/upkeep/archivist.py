@@ -114,7 +114,10 @@ class Archivist:
             await self._sample(self._random.choice(own))
 
     async def _sample(self, seal: Archived) -> None:
-        """Reads one file from every archive, which makes it a suspect unless all have it intact."""
+        """Reads one file from every archive, which makes it a suspect unless all have it intact.
+
+        The batch is also tended again if its folder has other files, as they may have been copied in since.
+        """
         try:
             index: Index = await self._archive.load(seal.batch, seal.index)
         except Unavailable:
@@ -124,6 +127,10 @@ class Archivist:
         for name in self._ownership.access.writable:
             with suppress(Unavailable):
                 await self._stores.has_intact(name, seal.batch, file)
+        for name in self._ownership.access.readable:
+            with suppress(Unavailable):
+                if await self._stores.listing(name, seal.batch) - index.files() - {seal.index}:
+                    self._done[seal.batch] = None
 
     def _wanted(self, batch_id: str) -> _Wanted | None:
         if (batch := self._directory.batches.get(batch_id)) is None:  # an override has just undone it

@@ -72,7 +72,7 @@ class Tidier:
             void.update(
                 f for f in strays if f in folder.indexes and _is_earlier_step(folder, f, sealed, left)
             )
-            if void:
+            if void or not folder.broken_index:  # the batch stays due while a fuller version is arriving
                 await self._spare_arrivals(folder, folder.indexes[sealed], strays)
             await self._delete(folder, void, complete)
         if folder.error:
