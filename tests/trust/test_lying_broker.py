@@ -88,7 +88,9 @@ async def host_and_liar(folder):
                 liar.send(Pulse(0.0))
                 liar.offer, liar.host = await liar.heard(Offer), host
                 while len(liar.offer.models) < 2:  # a slow host goes online before it has prepared all
-                    liar.offer = await liar.heard(Offer)
+                    known = {each.interface.name: each for each in liar.offer.models}
+                    liar.offer = offer = await liar.heard(Offer)
+                    offer.models = [known[m.interface.name] if m.sent_ahead else m for m in offer.models]
                 yield liar
                 assert host.poll() is None and not liar.lost
             finally:
