@@ -1,8 +1,9 @@
 """After a restore, the archive has another version of a batch, and one of its files cannot be read."""
 
 import pytest
+from broker.archive.test_failing_archives import judge_by_the_files
 from broker.archive.test_files_that_come_back import take_away
-from broker.archive.test_restored_brokers import ROWS, judge_by_the_files, restored_under_way, states
+from broker.archive.test_restored_brokers import ROWS, restored_under_way, states
 from broker.archive.test_saved_inputs import ask
 from broker.submit.test_shared_tables import case, table
 from sim.archive.story import has_traces
