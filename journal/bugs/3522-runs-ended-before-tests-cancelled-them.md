@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/promises/test_requests_are_decided_once.py`.
+
+**Suspects.** With every fault delayed by 2 s on crowded cores, two more tests lacked the recoveries that they expect, probably as their kills came too late: `test_a_loop_with_windows_models_has_scouts_and_keeps_every_bit_through_a_kill` and `test_they_give_what_fmpy_gives_in_every_format`. Both passed without that delay, and are unchanged.
