@@ -1,12 +1,12 @@
 # The state of each bug since 7361b0ec
 
-This covers the bugs that a review of 7361b0ec listed, and all that were found since: 429 numbers, of which 70 are still in the README's [known issues](../README.md#known-issues).
+This covers the bugs that a review of 7361b0ec listed, and all that were found since: 430 numbers, of which 70 are still in the README's [known issues](../README.md#known-issues).
 Many of the fixed ones came from earlier fixes, and were in no release. Each has a file in [bugs](bugs). That of 2223 also covers 2225, 2226 and 2241, and that of 2728 covers 2945, 2963 and 2982.
 
 | State | Count | Bugs |
 | --- | --- | --- |
 | **Fixed** | 319 | 386, 448, 499, 660, 712, 727, 728, 884, 963, 1480, 1600, 1601, 1620, 1661, 1663, 1710, 1790, 1830, 1831, 1890, 1930, 2002 to 2007, 2010 to 2018, 2020 to 2026, 2028 to 2035, 2037, 2040 to 2043, 2050 to 2054, 2057, 2058, 2060 to 2070, 2100, 2110, 2112, 2113, 2140, 2142, 2160, 2200 to 2204, 2220 to 2227, 2240 to 2246, 2260 to 2262, 2280 to 2282, 2310, 2311, 2320 to 2322, 2324 to 2329, 2340, 2342, 2346, 2360 to 2367, 2380 to 2382, 2400, 2401, 2420, 2422, 2424, 2426, 2428 to 2430, 2450, 2453, 2455, 2470 to 2475, 2490 to 2492, 2540, 2541, 2560 to 2562, 2580 to 2584, 2600, 2622, 2640, 2660 to 2664, 2680 to 2682, 2700, 2701, 2720 to 2727, 2740 to 2748, 2760, 2781, 2800 to 2809, 2840, 2841, 2843, 2860, 2900 to 2904, 2920 to 2924, 2940 to 2944, 2960 to 2962, 2980, 2981, 2983, 2984, 3020, 3021, 3023 to 3025, 3027, 3028, 3040, 3060 to 3065, 3120 to 3122, 3140 to 3142, 3160 to 3168, 3170, 3171, 3173 to 3176, 3190, 3191, 3220 to 3228, 3251, 3253, 3270, 3340 to 3343, 3360, 3363 to 3366, 3380 to 3383, 3400 to 3404, 3406, 3422, 3424, 3440, 3441, 3443, 3444, 3460 to 3463, 3480, 3492, 3501, 3520, 3551, 3500, 3530 to 3532, 3572 |
-| **Fixed,** in a test or a checker | 20 | 2101, 2300, 2457, 2476, 2531, 2728, 2810, 2880, 2945, 2963, 2982, 3066, 3229, 3250, 3252, 3420, 3421, 3521, 3522, 3523 |
+| **Fixed,** in a test or a checker | 21 | 2101, 2300, 2457, 2476, 2531, 2728, 2810, 2880, 2945, 2963, 2982, 3066, 3229, 3250, 3252, 3420, 3421, 3521, 3522, 3523, 3524 |
 | **Narrowed.** The rest is a known issue | 34 | 20, 113, 158, 279, 370, 741, 760, 1220, 1644, 1662, 1711, 1931, 2071, 2141, 2263, 2283, 2284, 2348, 2423, 2452, 2454, 2456, 3022, 3026, 3029, 3169, 3361, 3362, 3408, 3423, 3442, 3533, 3571, 3573 |
 | **Narrowed.** The rest is a [limit](../docs/known-issues.md) | 9 | 2027, 2036, 2055, 2161, 2323, 2421, 2425, 2451, 3550 |
 | **Narrowed.** Only its file notes the rest, which has no test | 7 | 2111, 2264, 2820, 3143, 3405, 3407, 3425 |
@@ -66,4 +66,4 @@ This page's author read the following against their earlier forms, and did not r
 | 3421 | The rig shares credentials, and claims archives after an override. | No rule changed. |
 | 3521 | A test kills its hosts only once the working copy has a snapshot to restore. | As strict: only its wait changed. |
 
-No file names a checker for the tests that changed with 370, 760, 1644, 2027, 2160, 2263, 2329, 2348, 2472, 2622, 2921, 3169, 3500 and 3523. Each of those files says what changed.
+No file names a checker for the tests that changed with 370, 760, 1644, 2027, 2160, 2263, 2329, 2348, 2472, 2622, 2921, 3169, 3500, 3523 and 3524. Each of those files says what changed.

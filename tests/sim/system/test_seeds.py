@@ -64,7 +64,6 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
         (plants.no_fsync, "synced copies"),
         (plants.an_input_one_step_late, "took step"),
         (plants.a_proof_of_one_step_too_many, "took step"),
-        (plants.an_end_before_it_is_saved, "ends early"),
         (plants.a_status_ends_before_it_is_saved, "not its saved end"),
         (plants.every_copy_is_decided_afresh, "answered in two ways"),
     ],
@@ -94,6 +93,15 @@ def pausing_brokers(story):
 
 def losing_a_broker(story):
     story.broker_faults, story.broker_gap_s = [story.lose_for_good], 1.0
+
+
+def crashing_brokers(story):
+    story.broker_faults, story.broker_gap_s = [story.crash], 1.0
+
+
+def test_rows_that_end_before_the_end_is_saved_are_caught(monkeypatch):  # bug 3524
+    plants.an_end_before_it_is_saved(monkeypatch)
+    assert "ends early" in next(violations(aim=crashing_brokers))
 
 
 def test_a_run_that_starts_before_it_is_opened_is_caught(monkeypatch):
