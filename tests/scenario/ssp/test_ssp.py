@@ -294,7 +294,7 @@ def both(*connections: str) -> str:
         (system(pack(bound(attributes='source="none.ssv"'))), "none.ssv: cannot be read"),
         (system('<Component name="me" source="#top"/>'), "does one contain itself?"),
         (
-            system(pack().replace("source", 'implementation="ModelExchange" source')),
+            system(pack().replace("source=", 'implementation="ModelExchange" source=')),
             "asks for the implementation",
         ),
     ],
