@@ -92,15 +92,24 @@ def pack(part: str, members: Members) -> tuple[str, bytes]:
     return f"{part}-{hashlib.sha256(buffer.getbuffer()).hexdigest()}.zip", buffer.getvalue()
 
 
-def unpack(name: str, data: bytes) -> tuple[Index | Members, int]:
-    """Of an intact file, with the memory that it then takes."""
-    if kind_of(name) == "index":
-        if (index := msgspec.json.decode(data, type=Index)).format != _FORMAT:
-            raise Unavailable(f'the format "{index.format}" needs a newer Convoy')
-        return index, 4 * len(data)
+def unpack_index(data: bytes) -> Index:
+    if (index := msgspec.json.decode(data, type=Index)).format != _FORMAT:
+        raise Unavailable(f'the format "{index.format}" needs a newer Convoy')
+    return index
+
+
+def unpack_members(data: bytes) -> Members:
     members = {}
     with zipfile.ZipFile(io.BytesIO(data)) as file:
         for member in file.infolist():
             number, step = member.filename.partition(".")[0].split("/")
             members[int(number), int(step)] = file.read(member)
+    return members
+
+
+def unpack(name: str, data: bytes) -> tuple[Index | Members, int]:
+    """Of an intact file, with the memory that it then takes."""
+    if kind_of(name) == "index":
+        return unpack_index(data), 4 * len(data)
+    members = unpack_members(data)
     return members, sum(len(each) + 200 for each in members.values())

@@ -1,0 +1,120 @@
+"""Where one cluster's files lie in one archive. The names are stored: only add to this.
+
+    cluster-ID/README                  written by `convoy archive init`; nothing is added without it
+    cluster-ID/BATCH/PART-SHA256.*     see `files`
+    cluster-ID/deleted/TOMBSTONE       an empty file
+    BATCH/PART-SHA256.*                as releases up to 0.6.0 wrote them, for whichever cluster
+    owner/given-to-ID                  an empty file: those older batches are this cluster's to prune
+
+Every call blocks, and raises OSError unless the archive has answered in full.
+"""
+
+from collections.abc import Iterable
+
+from convoy.broker.archive import files
+from convoy.broker.directory import batches
+from convoy.objects.store import Store
+
+_PREFIX = "cluster-"
+_README, _TOMBSTONES = "README", "deleted"
+_OLD_OWNER, _GIVEN = "owner", "given-to-"
+_README_TEXT = b"One Convoy cluster's results. Its brokers write here only while this file exists.\n"
+
+
+class NotInitialised(OSError):
+    """The archive answers, but has no folder for the cluster."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "it has no folder for this cluster. If it is not mounted, mount it. If it is new, or the brokers "
+            "were just upgraded, run `convoy archive init`"
+        )
+
+
+def rows_tombstone(batch: str) -> str:
+    """The tombstone of a batch's expired rows. That of a deleted run or batch is simply its id."""
+    return f"{batch}.rows"
+
+
+def clusters_in(store: Store) -> list[str]:
+    """The ids of those that have a folder."""
+    return sorted(name.removeprefix(_PREFIX) for name in store.folders() if name.startswith(_PREFIX))
+
+
+def _is_batch(name: str) -> bool:
+    return batches.split(name) == (name, None)
+
+
+class Shelf:
+    """One cluster's folder in one archive. It reads older releases' batches too, but never adds to them."""
+
+    def __init__(self, store: Store, cluster: str) -> None:
+        self.store = store
+        self.cluster = cluster
+        self.folder = _PREFIX + cluster
+
+    def init(self) -> None:
+        """For operators and fleets. A broker cannot tell a new archive from a missing mount."""
+        self.store.put(f"{self.folder}/{_README}", _README_TEXT)
+
+    def require_init(self) -> None:
+        if self.store.get(f"{self.folder}/{_README}") is None:
+            raise NotInitialised
+
+    def get(self, batch: str, file: str) -> bytes | None:
+        """Intact if any copy is. None if it is absent or still arriving, and empty if it is damaged."""
+        outcome = None
+        for folder in f"{self.folder}/{batch}", batch:
+            if (data := self.store.get(f"{folder}/{file}")) is not None:
+                if files.is_intact(file, data):
+                    return data
+                if not files.is_cut_short(data):
+                    outcome = b""
+        return outcome
+
+    def has_own(self, batch: str, file: str) -> bool:
+        """Whether the cluster's own folder has it intact."""
+        return files.is_intact(file, self.store.get(f"{self.folder}/{batch}/{file}"))
+
+    def put(self, batch: str, file: str, data: bytes) -> None:
+        assert files.is_intact(file, data), "a name stands for one content"
+        self.require_init()
+        self.store.put(f"{self.folder}/{batch}/{file}", data)
+
+    def listing(self, batch: str) -> set[str]:
+        return self._names(f"{self.folder}/{batch}") | self.old_listing(batch)
+
+    def own_files(self) -> dict[str, set[str]]:
+        """By batch, from one listing of the whole folder."""
+        found: dict[str, set[str]] = {}
+        for entry in self.store.list(self.folder):
+            batch, _, file = entry.key.removeprefix(f"{self.folder}/").partition("/")
+            if file and _is_batch(batch):
+                found.setdefault(batch, set()).add(file)
+        return found
+
+    def tombstones(self) -> set[str]:
+        return self._names(f"{self.folder}/{_TOMBSTONES}")
+
+    def add_tombstones(self, tombstones: Iterable[str]) -> None:
+        self.require_init()
+        for each in tombstones:
+            self.store.put(f"{self.folder}/{_TOMBSTONES}/{each}", b"")
+
+    def _names(self, folder: str) -> set[str]:
+        return {entry.key.removeprefix(f"{folder}/") for entry in self.store.list(folder)}
+
+    # What releases up to 0.6.0 wrote
+
+    def old_batches(self) -> list[str]:
+        return sorted(filter(_is_batch, self.store.folders()))
+
+    def old_listing(self, batch: str) -> set[str]:
+        return self._names(batch)
+
+    def heirs(self) -> set[str]:
+        """The clusters that the old batches were given to: one at most, unless two operators raced."""
+        return {name.removeprefix(_GIVEN) for name in self._names(_OLD_OWNER) if name.startswith(_GIVEN)}
+
+    def inherit(self) -> None:
+        self.store.put(f"{_OLD_OWNER}/{_GIVEN}{self.cluster}", b"")
