@@ -16,6 +16,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from support.gate import Gate
+
 from convoy.client.api import Client, load_scenarios
 from convoy.client.results.selection import Selection
 from convoy.examples.layout import Example
@@ -42,6 +44,7 @@ class Night:
     scenarios: list[Path]
     fleet: Fleet
     client: Client
+    gate: Gate | None = None
 
     def convoy(self, *arguments, expect=0) -> subprocess.CompletedProcess:
         return convoy(*arguments, profile=self.fleet.profile, expect=expect)
@@ -68,8 +71,16 @@ class Night:
 
 
 @contextmanager
-def running(folder: Path, example: str | Example = "exact", runs=None, steps=None, seed=1) -> Iterator[Night]:
-    """An example, by name or from `examples.write.make`, written to `folder` and with its fleet up."""
+def running(
+    folder: Path, example: str | Example = "exact", runs=None, steps=None, seed=1, held_at=None
+) -> Iterator[Night]:
+    """An example, by name or from `examples.write.make`, written to `folder` and with its fleet up.
+
+    With `held_at`, no run saves a later step until `night.gate` lets it.
+    """
     scenarios = save(make(example, runs, steps, seed) if isinstance(example, str) else example, folder)
+    if gate := held_at is not None and Gate(folder, held_at):
+        for file, lines in (folder / "fleet.toml", gate.supplier), *((s, gate.unit()) for s in scenarios):
+            file.write_text(file.read_text() + lines)
     with Fleet.up(folder / "fleet.toml", folder / "fleet") as fleet, Client(fleet.profile) as client:
-        yield Night(folder, scenarios, fleet, client)
+        yield Night(folder, scenarios, fleet, client, gate or None)

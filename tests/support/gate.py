@@ -1,0 +1,77 @@
+"""A unit that holds its run at a step until the test releases it, so that no fault races the run's end.
+
+    gate = lab.gate(100)  # before `lab.up()`; or `running(..., held_at=100)`, which gives `night.gate`
+    run = lab.submit(lab.scenario("one", {"a": "lag"}, step=1, stop=300, more=gate.unit("a.u")))
+    lab.wait(run, gate.reached)  # exactly 100 steps are saved, and no more will be
+    lab.fleet("kill", "s-1")
+    gate.release()  # or `gate.hold_at(200)`
+
+The gate has a supplier and a host of its own, and only it waits. So the other models stay contained and pure,
+and idle between steps, where no hang watch sees them. Units that it feeds stop one step after it. Any others
+compute on, but their rows are not saved and the run does not end.
+"""
+
+from pathlib import Path
+
+from support import snippets
+
+from convoy.file_io import write_whole
+
+_TOP = """
+static long steps, limit = -1;
+static long read_limit(void) {
+    char text[24] = "";
+    int file = open("HOLD", O_RDONLY);
+    if (file < 0) return 1L << 60;
+    read(file, text, sizeof text - 1);
+    close(file);
+    return atol(text);
+}
+"""
+# A worker sends its rows once it sees that its 20 ms slice is over, and it looks at the clock after each step
+# only if steps are slow. So those before the limit take 1 ms, and the last takes longer than a slice.
+# The host's probe leaves `gain` at 1, and is never held.
+_STEP = """
+y = u;
+if (gain == 2 && ++steps + 50 >= limit) {
+    while (steps > (limit = read_limit())) usleep(10000);
+    if (steps + 50 >= limit) usleep(steps == limit ? 50000 : 1000);
+}
+"""
+
+
+class Gate:
+    """Its output `gate.y` repeats its input `gate.u`, which is 0 unless connected."""
+
+    def __init__(self, folder: Path, step: int):
+        """Writes its model to `folder/models/gate`."""
+        self._file = folder / "gate" / "hold"
+        self._file.parent.mkdir(parents=True)
+        top = _TOP.replace("HOLD", str(self._file))
+        snippets.build(folder / "models/gate/gate.fmu", top, start="y = u;", step=_STEP)
+        self.hold_at(step)
+
+    @property
+    def supplier(self) -> str:
+        """Its lines of `folder/fleet.toml`."""
+        return (
+            '\n[suppliers.gate]\nhosts = 1\nround_trip_ms = 1\nmodels = "models/gate"\ncores = 64\n'
+            f'defaults = {{ shared_paths = ["{self._file.parent}"], hang_timeout_s = 3600 }}\n'
+        )
+
+    def unit(self, *feeds: str) -> str:
+        """Its lines of a scenario, with connections to these inputs."""
+        wires = "".join(f'[[connections]]\nfrom = "gate.y"\nto = "{each}"\n' for each in feeds)
+        return f'\n[units.gate]\nmodel = "gate/gate"\nparameters.gain = 2\n{wires}'
+
+    def hold_at(self, step: int) -> None:
+        """For every run with a gate. One that is under way can only be moved to a later step."""
+        self.step = step
+        write_whole(self._file, str(step).encode(), durable=False)
+
+    def release(self) -> None:
+        self._file.unlink()
+
+    def reached(self, status) -> bool:
+        """Whether a run has saved all that it may. It takes a status from the client, or from `--json`."""
+        return (status["saved_step"] if isinstance(status, dict) else status.saved_step) == self.step
