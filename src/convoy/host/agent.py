@@ -53,6 +53,7 @@ class Agent(Hosting):
         super().__init__(config, library, shell)
         self._shedding = Shedding(config.cores)
         self.has_restarted = False  # so runs under way may have lost their places here
+        self.surroundings: tuple[str, ...] = ()  # see `Offer`
         self.probes_behind_runs: set[str] = set()  # models whose probes may have to wait until a run ends
         self._shares: dict[str, float] = {}  # by customer, as brokers last told them
         self._stuck: dict[str, Stuck] = {}
@@ -106,6 +107,7 @@ class Agent(Hosting):
         room = config.cores, config.memory_bytes
         unready = sorted({*self.library.unready, *(each for each in self.on_hold if "/" not in each)})
         offer = Offer(models, *room, self.statement, *distrusted, unready, self.library.coming)
+        offer.surroundings = self.surroundings
         offer.unoffered = {
             name: why for name, why in self.library.unoffered.items() if name not in self.on_hold
         }

@@ -20,7 +20,7 @@ from pathlib import Path
 import uvloop
 
 from convoy.host.agent import TICK_S, Agent
-from convoy.host.base import checked_file
+from convoy.host.base import checked_file, surroundings
 from convoy.host.base.io_interface import Transferred, WorkerEvents
 from convoy.host.base.worker_messages import TRANSIT
 from convoy.host.distrusted_builds import DistrustedBuilds
@@ -80,6 +80,7 @@ class Service:
         end_of_probes(config.data)
         self._library = Library(config, lambda: self._watcher.offer())
         self._agent = Agent(config, self._library, self)
+        self._agent.surroundings = surroundings.of(config.supplier, config.data / WORK)
         self._agent.on_room = partial(self._loop.call_soon, self._agent.review)
         self._agent.turns.call_later = self._loop.call_later
         self._probes = ProbeSeats(self._agent)

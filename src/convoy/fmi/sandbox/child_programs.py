@@ -17,7 +17,7 @@ from pathlib import Path
 import xxhash
 
 from convoy.fmi.sandbox import mounts
-from convoy.fmi.sandbox.namespaces import call, is_within
+from convoy.fmi.sandbox.namespaces import call
 
 _RLIMIT_LOCKS, _SET_CHILD_SUBREAPER = 10, 36
 _PID_BITS, _FAMILY_BITS = 22, 40
@@ -136,11 +136,10 @@ def _confined_to(roots: dict[tuple[int, int], Path]) -> set[int]:
 def _sources(folders: Iterable[Path]) -> Iterator[tuple[str, Path]]:
     """As a mount of each would name it."""
     with suppress(OSError):
-        own = sorted(mounts.of("self"), key=lambda each: len(each.point))
         for folder in folders:
             path = folder.parent.resolve() / folder.name
-            if above := [each for each in own if is_within(str(path), [each.point])]:
-                yield above[-1].device, above[-1].source / path.relative_to(above[-1].point)
+            if mount := mounts.holding(str(path)):
+                yield mount.device, mount.source / path.relative_to(mount.point)
 
 
 def _source_of_root(pid: int) -> tuple[str, Path] | None:

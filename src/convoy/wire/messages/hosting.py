@@ -86,6 +86,8 @@ class Offer(Message):
         tuple[str, str]
     ] = []  # builds that it has yet to prepare again or to fetch, by model and hash
     unoffered: dict[str, int] = {}  # of `unready`, those that it has taken up, with a reason of `unoffered`
+    # Opaque ids. A supplier's hosts that have one in common may share a machine or a scratch disk.
+    surroundings: Annotated[tuple[Annotated[str, Meta(max_length=64)], ...], Meta(max_length=4)] = ()
 
 
 class Elsewhere(Message):
