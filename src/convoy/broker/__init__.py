@@ -2,6 +2,7 @@
 
 Imports point down this list:
 
+    recover    Founds a new cluster's stores from an old one's stores and archives, offline.
     api        Answers the requests of customers, operators and joining members.
     submit     Resolves submitted scenarios, and saves them as one batch.
     admission  Gives the waiting runs of large batches their logs, in fair shares.

@@ -34,7 +34,10 @@ _decode = msgspec.msgpack.Decoder(RunStatus).decode
 
 def outline(directory: Directory, run: str) -> RunStatus:
     """A run's status from the directory alone, as if its brokers were out of reach."""
-    batch, slot = directory.slot(run)
+    return outline_of(run, *directory.slot(run))
+
+
+def outline_of(run: str, batch: Batch, slot: Slot) -> RunStatus:
     units = {unit: UnitStatus(model, recovers_by=None) for unit, model in slot.models.items()}
     status = RunStatus(run, slot.name, "stalled", None, slot.steps, None, units)
     status.batch, status.priority, status.submitted_at = batch.id, batch.priority, batch.submitted_at

@@ -28,6 +28,8 @@ FORMAT_VERSION = 1
 STAMP_BYTES = 16
 UNDONE = "undone"  # how the name begins of a store that had missed a generation
 SWEEP_BYTES = 4 << 20  # wiping writes as much again
+_WAL = "logs.sqlite-wal"
+_CLOSED_NOTE = "logs.closed"  # the store was closed, and left no write-ahead log
 _SWEEP_ROWS = 512
 _SWEEP_LOGS = 8
 _STATEMENT_ROWS = 1024
@@ -63,14 +65,21 @@ class Disk:
     """The store. `commit` may run in one other thread while this one reads."""
 
     def __init__(
-        self, name: str, folder: Path, witness: Witness | None, count: CommitCount | None = None
+        self,
+        name: str,
+        folder: Path,
+        witness: Witness | None,
+        count: CommitCount | None = None,
+        cluster: str = "",
+        is_recovered: bool = False,
     ) -> None:
+        """It refuses another cluster's store, and if `is_recovered`, one from 0.6.0, which names none."""
         _make_private(folder)
         self._name = name
+        self._cluster, self._is_recovered = cluster.encode(), is_recovered
         self._path = folder / "logs.sqlite"
         self._damage_note = folder / "logs.damaged"
-        self._wal = folder / "logs.sqlite-wal"
-        self._closed_note = folder / "logs.closed"  # the store was closed, and left no write-ahead log
+        self._wal, self._closed_note = folder / _WAL, folder / _CLOSED_NOTE
         self._witness = witness
         self._count = count
         self._commits = 0
@@ -96,7 +105,7 @@ class Disk:
         Raises Damaged, and changes nothing, while the disk cannot be read.
         """
         try:
-            self._refuse_mixed_files()
+            refuse_mixed_files(self._path.parent)
             self._closed_note.unlink(missing_ok=True)
             os.fsync(self._folder_fd)  # or a power cut could bring the note back, beside the store's own log
             if not self._damage_note.exists():
@@ -114,18 +123,6 @@ class Disk:
             ) from None
         self._damage_note.unlink(missing_ok=True)
         return self._load()
-
-    def _refuse_mixed_files(self) -> None:
-        """SQLite replays any write-ahead log that lies beside a database, and one of another time ruins it.
-
-        A reader of a closed store can leave an empty one, which does no harm.
-        """
-        if self._closed_note.exists() and self._wal.exists() and self._wal.stat().st_size:
-            raise Refused(
-                f"{self._path.parent} has files of two different times, as when a backup is copied over "
-                f"other data: a store with {self._closed_note.name} has no {self._wal.name}. Nothing was "
-                "changed. Move the folder aside, and put the backup into an empty one"
-            )
 
     def _flaw(self) -> str | None:
         """The first that a check of the whole database finds."""
@@ -271,6 +268,12 @@ class Disk:
             raise Refused(
                 f"{self._path} belongs to {own['name'].decode()}, not to {self._name}; check `data`"
             )
+        unnamed = b"" if heads and self._is_recovered else self._cluster
+        if self._cluster and own.get("cluster", unnamed) != self._cluster:
+            raise Refused(
+                f"{self._path} is of another cluster than this broker's credentials. Nothing was changed. "
+                "Move it out of `data`; `convoy broker recover` can take its results into a new cluster"
+            )
         self._logs = set(heads)
         self.litter = {log: int(index) for log, index in self._intact_rows("litter").items()}
         self._reader = sqlite3.connect(self._path)
@@ -313,6 +316,8 @@ class Disk:
         self._writer.executemany("DELETE FROM heads WHERE name = ?", [(log,) for log in forgotten])
         own = {"name": self._name.encode(), "logs": b"%d" % len(self._logs)}
         own |= {"stamp": stamp, "stamp before": self._stamp, "commits": b"%d" % (self._commits + 1)}
+        if self._cluster:
+            own["cluster"] = self._cluster
         if batch.ledger is not None:
             own["ledger"] = batch.ledger
         self._put_rows("heads", heads)
@@ -388,6 +393,25 @@ def read_record(query: Callable[..., list[Any]], log: str, index: int) -> Record
 def read_head(query: Callable[..., list[Any]], log: str) -> bytes | None:
     rows = query("SELECT crc, CAST(data AS BLOB) FROM heads WHERE name = ?", log)
     return next((data for crc, data in rows if data and crc == _crc(log.encode(), data)), None)
+
+
+def read_cluster(query: Callable[..., list[Any]]) -> str:
+    """The id of the store's cluster. Empty if no release after 0.6.0 has written to it."""
+    rows = query("SELECT crc, CAST(data AS BLOB) FROM broker WHERE name = 'cluster'")
+    return next((data.decode() for crc, data in rows if data and crc == _crc(b"cluster", data)), "")
+
+
+def refuse_mixed_files(folder: Path) -> None:
+    """SQLite replays any write-ahead log that lies beside a database, and one of another time ruins it.
+
+    A reader of a closed store can leave an empty one, which does no harm.
+    """
+    if (folder / _CLOSED_NOTE).exists() and (folder / _WAL).exists() and (folder / _WAL).stat().st_size:
+        raise Refused(
+            f"{folder} has files of two different times, as when a backup is copied over other data: a store "
+            f"with {_CLOSED_NOTE} has no {_WAL}. Nothing was changed. Move the folder aside, and put the "
+            "backup into an empty one"
+        )
 
 
 def _make_private(folder: Path) -> None:

@@ -188,6 +188,20 @@ def undrain(context: typer.Context, path: ConfigFile = None) -> None:
 
 
 @app.command()
+def move(
+    context: typer.Context,
+    invitation: Annotated[str, typer.Argument(envvar="CONVOY_INVITATION", help="From the new cluster.")],
+    path: ConfigFile = None,
+) -> None:
+    """Work for another cluster from now on, with the same name, models and policy. Stop the agent first."""
+    from convoy.host.commands import moving
+
+    brokers = asyncio.run(moving.move(invitation, path or context.obj))
+    say(f"This host now works for the brokers at {listed(brokers.values())}. Start its agent again")
+    say("What your other hosts have closed holds there only once they have moved too")
+
+
+@app.command()
 def leave(context: typer.Context, path: ConfigFile = None) -> None:
     """Have the brokers forget this host for good, and delete its key. Drain and stop its agent first."""
     from convoy.host.commands import leaving

@@ -97,6 +97,7 @@ def join(
     ] = None,
     proxy: Annotated[str | None, typer.Option(help="A proxy's URL [default: $HTTPS_PROXY].")] = None,
     ca_file: Annotated[Path | None, typer.Option(help="The authority of a proxy that inspects TLS.")] = None,
+    move: Annotated[bool, typer.Option("--move", help="Replace a profile of another cluster.")] = False,
 ) -> None:
     """Join a cluster as a customer, a viewer or an operator: make a key here, and write a profile."""
     invitation = enrolment.Invitation.parse(sys.stdin.read() if text == "-" else text)
@@ -110,7 +111,7 @@ def join(
             raise Refused(f"{path}: is another profile; choose a new file with --output")
         route = Route(earlier.proxy if proxy is None else proxy, route.ca_file or earlier.ca_file)
     name = name or _default_name(folder)
-    credentials = asyncio.run(enrolment.join(invitation, name, folder, route))
+    credentials = asyncio.run((enrolment.move if move else enrolment.join)(invitation, name, folder, route))
     profiles.write_profile(path, invitation.brokers, {"proxy": route.proxy, "ca_file": route.ca_file})
     say(f"Joined as {credentials.identity}. To use it:")
     if sys.platform == "win32":  # for PowerShell, which takes curly quotes for plain ones
@@ -121,8 +122,9 @@ def join(
 
 def _default_name(folder: Path) -> str:
     """Two people may well be `root` on `localhost`, hence the random part. A repeated join keeps it."""
-    if (folder / CERTIFICATE_FILE).exists():
-        return Credentials.load(folder).identity.name
+    for held in *folder.glob(f"{enrolment.MOVING}*"), folder:
+        if (held / CERTIFICATE_FILE).exists():
+            return Credentials.load(held).identity.name
     user, kept = re.sub(r"[^A-Za-z0-9]", "_", getpass.getuser()), folder / "name"
     try:
         if not kept.exists():

@@ -5,6 +5,7 @@ import base64
 import contextlib
 import re
 import secrets
+import shutil
 import socket
 import time
 import zlib
@@ -15,22 +16,27 @@ import msgspec
 from cryptography import x509
 
 from convoy.errors import ConvoyError, Refused, Unavailable
+from convoy.file_io import sync_folder
 from convoy.wire.link.channel import Link
 from convoy.wire.link.dialer import Greeter, greet
 from convoy.wire.link.route import Route, split_address
 from convoy.wire.trust.handshake import Enrol, Enrolled, Welcome, token_sha256
 from convoy.wire.trust.identity import (
+    CA_FILE,
     CERTIFICATE_FILE,
+    KEY_FILE,
     Credentials,
     Denied,
     Identity,
     InvitedRole,
     check_name,
+    cluster_of,
     new_key,
     point_of,
 )
-from convoy.wire.trust.key_files import read_key, write_key, write_secret
+from convoy.wire.trust.key_files import read_certificates, read_key, write_key, write_secret
 
+MOVING = "moving-"  # and a cluster's id: the folder for its credentials, until they replace the present ones
 _PREFIX = "convoy1_"
 _SPENT_FILE = "invitation.sha256"
 _TEXT_LIMIT = 100_000
@@ -114,8 +120,13 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
     if (folder / CERTIFICATE_FILE).exists():
         held = Credentials.load(folder)
         if held.ca != ca or held.identity != wanted:
-            whose = held.identity if held.ca == ca else "another cluster"
-            raise Refused(f"{folder} holds the credentials of {whose}; choose another folder")
+            if held.ca == ca:
+                raise Refused(f"{folder} holds the credentials of {held.identity}; choose another folder")
+            how = "convoy host move" if wanted.role == "host" else "convoy join --move"
+            raise Refused(
+                f"{folder} holds the credentials of another cluster; choose another folder, or leave that "
+                f"cluster for this one with `{how}`"
+            )
         if (folder / _SPENT_FILE).exists() and (folder / _SPENT_FILE).read_bytes() == digest.encode():
             return held
     # Each invitation gets a new key, as the old one may be why the party was revoked. It is saved first:
@@ -151,3 +162,17 @@ async def join(invitation: Invitation, name: str, folder: Path, route: Route) ->
     late = " The invitation has also expired." if time.time() > invitation.expires_unix_s else ""
     kind = Refused if all(isinstance(each, NotDialled) for each in problems) else Unavailable
     raise kind("\n  ".join([f"No broker could enrol {name}.{late}", *map(str, problems[:5])]))
+
+
+async def move(invitation: Invitation, name: str, folder: Path, route: Route) -> Credentials:
+    """As `join`, in place of another cluster's credentials, which stay until the new ones are granted."""
+    ca = x509.load_der_x509_certificate(invitation.ca_der)
+    aside = folder / f"{MOVING}{cluster_of(ca)}"
+    if not aside.exists() and read_certificates(folder / CA_FILE)[0] == ca:
+        return await join(invitation, name, folder, route)
+    await join(invitation, name, aside, route)
+    for file in KEY_FILE, CA_FILE, CERTIFICATE_FILE, _SPENT_FILE:
+        write_secret(folder / file, (aside / file).read_bytes())
+    sync_folder(folder)
+    shutil.rmtree(aside.replace(folder / f"moved-{secrets.token_hex(4)}"))  # no repeat may find half of it
+    return Credentials.load(folder)

@@ -232,7 +232,7 @@ class Credentials:
         self.twin = twin  # see `twin_of`
         self.certificate = Certificate(der, ca)
         self.identity = self.certificate.identity
-        self.cluster = ca.fingerprint(hashes.SHA256()).hex()[:16]  # the folder may have served another before
+        self.cluster = cluster_of(ca)  # the folder may have served another before
         self.write_offs = WriteOffs(folder, self.cluster, shared=self.identity.role not in ("host", "broker"))
         self._key = key
         self._next_key: ec.EllipticCurvePrivateKey | None = None
@@ -328,6 +328,11 @@ class Credentials:
             self.oldest = number
             with suppress(OSError):  # then it hears that again at its next start
                 write_secret(self._oldest_path, b"%d" % number)
+
+
+def cluster_of(ca: x509.Certificate) -> str:
+    """A cluster's id, from its root."""
+    return ca.fingerprint(hashes.SHA256()).hex()[:16]
 
 
 def _certificate_path(folder: Path, key_file: bytes) -> Path:

@@ -1,0 +1,102 @@
+"""What the old stores' directories say of batches, where they are of different ages and may disagree.
+
+A batch counts if any of them has it, even among records that it does not know to be saved. A deletion or a
+cancellation counts only once it is known to be saved, since it takes something away. It then counts from any
+store, with one exception: in a cluster that 0.6.0 overrode, the later history decides for its own batches.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from msgspec import msgpack
+
+from convoy.broker.directory.batches import Batch
+from convoy.broker.directory.entries import AnyEntry, Cancelled, Deleted, TakenIn
+from convoy.broker.directory.state import Directory
+from convoy.broker.recover.replicas import Replica, Replicas, Store
+from convoy.log.model import DIRECTORY, FIRST_USER_KIND
+from convoy.wire.messages.requests import Act
+
+_OVERRIDE_EPOCHS = 1 << 32  # each override up to 0.6.0 raised the epochs to a further multiple of this
+_decode = msgpack.Decoder(AnyEntry).decode
+
+
+@dataclass
+class Known:
+    """What is known of one batch. Its runs go by index, and None stands for all of them."""
+
+    record: Batch | None = None
+    deletions: dict[int | None, Act | None] = field(default_factory=dict)
+    cancellations: dict[int | None, Act] = field(default_factory=dict)
+    kept: Act | None = None
+    paused: Act | None = None
+    was_archived: bool = False
+
+    def offer(self, record: Batch) -> None:
+        """A record without a digest was pieced together from the runs that were left, and yields to any."""
+        held = self.record
+        if held is None or (bool(record.digest), record.runs) > (bool(held.digest), held.runs):
+            self.record = record
+
+
+@dataclass
+class History:
+    """One branch of one cluster's directory."""
+
+    stores: list[Store]  # that hold it, or its start
+    founding: int  # the epoch of its first record, which is random
+    overrides: int
+    batches: dict[str, Known] = field(default_factory=dict)
+    damaged_records: int = 0
+
+
+def read(stores: Sequence[Store]) -> list[History]:
+    """The longest first."""
+    replicas = Replicas(DIRECTORY, stores)
+    return [_replay(replicas, branch) for branch in replicas.branches()]
+
+
+def _replay(replicas: Replicas, branch: Replica) -> History:
+    head, directory = branch.head, Directory({})
+    alike = [each for each in replicas.all if branch.begins_with(each, each.head.length)]
+    saved = max(each.head.saved for each in alike)
+    history = History(
+        [each.store for each in alike], head.epochs[0][0], head.epochs[-1][0] // _OVERRIDE_EPOCHS
+    )
+
+    def known(batch: str) -> Known:
+        return history.batches.setdefault(batch, Known())
+
+    for index in range(1, head.length + 1):
+        if (record := replicas.record(branch, index)) is None:
+            history.damaged_records += 1
+        elif record.kind >= FIRST_USER_KIND:
+            directory.epoch = record.epoch
+            match directory.apply(index, _decode(record.data)):
+                case (Batch() as batch) | TakenIn(batch=batch) if batch.id in directory.batches:
+                    known(batch.id).offer(batch)
+                case Deleted(is_inferred=False) as entry if index <= saved:
+                    known(entry.batch).deletions.setdefault(entry.index, entry.act)
+                case Cancelled() as entry if index <= saved:
+                    known(entry.batch).cancellations.setdefault(entry.index, entry.act)
+    for name, each in history.batches.items():
+        each.kept, each.paused = directory.kept.get(name), directory.pauses.get(name)
+        each.was_archived = name in directory.seals
+    return history
+
+
+def merge(histories: Sequence[History]) -> dict[str, Known]:
+    """By batch. A `keep` or a pause in any history stands, as neither loses anything."""
+    merged: dict[str, Known] = {}
+    for history in histories:
+        later = [h for h in histories if h.founding == history.founding and h.overrides > history.overrides]
+        for name, own in history.batches.items():
+            known = merged.setdefault(name, Known())
+            if own.record:
+                known.offer(own.record)
+            if not any(name in each.batches for each in later):
+                known.deletions = own.deletions | known.deletions
+                known.cancellations = own.cancellations | known.cancellations
+                known.kept, known.paused = known.kept or own.kept, known.paused or own.paused
+                known.was_archived |= own.was_archived
+    return merged

@@ -1,0 +1,85 @@
+"""Reads a broker's store, or a backup of one, and changes none of its files."""
+
+import fcntl
+import os
+import sqlite3
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from shutil import copyfile
+from typing import Any
+
+from convoy.broker.storage import sqlite_store
+from convoy.errors import Refused
+from convoy.log.model import Record
+
+# A broker's own, and those that it has set aside. 0.6.0 did that with one that an override had undone.
+_NAMES = "logs.sqlite", "damaged*.sqlite", "undone*.sqlite"
+
+
+def find(source: Path) -> list[Path]:
+    """The stores in a folder, at any depth, or the one that is named."""
+    if source.is_file():
+        return [source]
+    if not source.is_dir():
+        raise Refused(f"{source}: there is no such folder or file")
+
+    def fail(error: OSError) -> None:
+        raise error
+
+    files = (Path(folder, name) for folder, _, names in os.walk(source, onerror=fail) for name in names)
+    if not (found := sorted(file for file in files if any(map(file.match, _NAMES)))):
+        raise Refused(
+            f"{source}: holds no {_NAMES[0]}. Unpack a packed backup, and give an archive with --archive"
+        )
+    return found
+
+
+class OldStore:
+    """Whatever is damaged in it counts as missing."""
+
+    def __init__(self, path: Path, scratch: Path, held: ExitStack) -> None:
+        """It stays open until `held` is closed, and no broker can start on it meanwhile."""
+        self.name = str(path)
+        self.damage = ""  # what SQLite last complained of
+        folder = os.open(path.parent, os.O_RDONLY)
+        held.callback(os.close, folder)
+        try:
+            fcntl.flock(folder, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Refused(f"{path}: a broker runs on it; stop that, or give a backup of it") from None
+        path.open("rb").close()  # SQLite would not say why it cannot
+        address, wal = f"{path.absolute().as_uri()}?immutable=1", Path(f"{path}-wal")
+        if wal.exists() and wal.stat().st_size:
+            if path.name == _NAMES[0]:
+                sqlite_store.refuse_mixed_files(path.parent)
+            # Its broker did not stop cleanly. To read the newest commits, SQLite has to write beside them.
+            copy = Path(held.enter_context(tempfile.TemporaryDirectory(dir=scratch)), path.name)
+            copyfile(wal, f"{copy}-wal")
+            address = copyfile(path, copy).absolute().as_uri()
+        self._database = held.enter_context(closing(sqlite3.connect(address, uri=True)))
+        for (version,) in self._rows("PRAGMA user_version"):
+            if version > sqlite_store.FORMAT_VERSION:
+                raise Refused(f"{path}: has format {version}, which needs a newer Convoy")
+        self.cluster = sqlite_store.read_cluster(self._query)
+
+    def logs(self) -> list[str]:
+        names = self._rows("SELECT CAST(name AS BLOB) FROM heads")
+        return [name.decode(errors="replace") for (name,) in names if name]
+
+    def head(self, log: str) -> bytes | None:
+        return sqlite_store.read_head(self._query, log)
+
+    def record(self, log: str, index: int) -> Record | None:
+        return sqlite_store.read_record(self._query, log, index)
+
+    def _query(self, sql: str, *parameters: object) -> list[Any]:
+        return list(self._rows(sql, *parameters))
+
+    def _rows(self, sql: str, *parameters: object) -> Iterator[Any]:
+        with suppress(UnicodeDecodeError):  # SQLite's complaint quoted a damaged schema
+            try:
+                yield from self._database.execute(sql, parameters)
+            except sqlite3.DatabaseError as error:
+                self.damage = str(error)

@@ -1,0 +1,139 @@
+"""Gathers what the stores and archives know of each batch, once they are shown to be of one cluster.
+
+Companies are known by name. So if two clusters' sources were mixed, each one's customers would get the
+results of their namesakes in the other. And a trial's folder in an archive has deletions that were not meant.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from convoy.broker.archive import contents
+from convoy.broker.archive.contents import Contents, Found
+from convoy.broker.archive.shelf import Shelf, clusters_in
+from convoy.broker.directory import batches
+from convoy.broker.recover import old_directory
+from convoy.broker.recover.old_directory import History, Known
+from convoy.broker.recover.replicas import Store
+from convoy.errors import Refused
+from convoy.objects import store as objects
+from convoy.text import listed
+
+EARLY = "0.6.0"
+"""In place of a cluster's id: the batches that releases up to that one archived, in no cluster's folder."""
+
+
+@dataclass
+class Sources:
+    """Everything that there is to recover from."""
+
+    stores: Sequence[Store]
+    shelves: list[Shelf]
+    known: dict[str, Known]  # by batch, as are the next two
+    archived: dict[str, list[Found]]
+    logs: dict[str, set[int]]  # the indexes of those that some store names
+    unreadable: set[str]  # batches that have files in an archive, but no intact index
+    notes: list[str]
+
+
+def gather(
+    stores: Sequence[Store],
+    archives: Mapping[str, objects.Store],
+    clusters: Sequence[str] = (),
+    mix: bool = False,
+) -> Sources:
+    """`clusters` names the folders to read in the archives. With `mix`, sources need not be related."""
+    histories = old_directory.read(stores)
+    sources = Sources(stores, [], old_directory.merge(histories), {}, {}, set(), [*_notes(stores, histories)])
+    signs = {store.name: {store.cluster} - {""} for store in stores}
+    for store in stores:
+        for batch, index in map(batches.split, store.logs()):
+            if batch and index is not None:
+                sources.logs.setdefault(batch, set()).add(index)
+                signs[store.name].add(batch)
+    for history in histories:
+        for store in history.stores:
+            signs[store.name].update([str(history.founding)], history.batches)
+    for cluster, shelves in _shelves(
+        archives, clusters or {each.cluster for each in stores} - {""}, sources
+    ).items():
+        held = contents.read(shelves)
+        writers = sorted({each.index.cluster for each in held.batches.values()} - {""})
+        if cluster == EARLY and len(writers) > 1 and not mix:
+            raise Refused(
+                f"the archive has batches of the clusters {listed(writers)}; choose one with --cluster"
+            )
+        sources.shelves += shelves
+        _take(held, sources)
+        sources.notes.append(f"The archive of cluster {cluster} holds {len(held.batches):,} batches.")
+        signs[f"the archive of cluster {cluster}"] = {cluster, *held.batches, *held.tombstones}
+    if not mix:
+        _require_related(signs)
+    return sources
+
+
+def _notes(stores: Sequence[Store], histories: Sequence[History]) -> Iterator[str]:
+    for history in histories:
+        names = listed(store.name for store in history.stores)
+        yield f"The directory in {names} knows {len(history.batches):,} batches."
+        if history.damaged_records:
+            yield f"{history.damaged_records:,} of its records are damaged, and may have been deletions."
+    for store in stores:
+        if not any(store in history.stores for history in histories):
+            yield f"{store.name} has no directory that can be read."
+
+
+def _shelves(
+    archives: Mapping[str, objects.Store], wanted: Sequence[str] | set[str], sources: Sources
+) -> dict[str, list[Shelf]]:
+    """By cluster. If nothing names one, the archives must have only one."""
+    held = {
+        name: [*clusters_in(store), *[EARLY] * bool(Shelf(store, "").old_batches())]
+        for name, store in archives.items()
+    }
+    present = sorted({cluster for clusters in held.values() for cluster in clusters})
+    if not wanted and len(present) > 1:
+        raise Refused(
+            f"the archive has the clusters {listed(present)}, and no store says which is meant; choose with "
+            "--cluster. An id is the start of the SHA-256 of that cluster's ca.pem, and ends the name of "
+            "`receipts-ID` among its members' credentials"
+        )
+    shelves: dict[str, list[Shelf]] = {}
+    for name, store in archives.items():
+        # The early batches are read through the shelf of the cluster that wrote them.
+        clusters = [each for each in sorted(wanted or present) if each in held[name] or EARLY in held[name]]
+        if not clusters:
+            raise Refused(
+                f"the archive {name} has nothing of {listed(sorted(wanted)) or 'any cluster'}, but only "
+                f"{listed(held[name]) or 'other files'}. Mount it, leave it out, or choose with --cluster"
+            )
+        for cluster in clusters:
+            shelves.setdefault(cluster, []).append(Shelf(store, "" if cluster == EARLY else cluster))
+    if others := [each for each in present if each not in shelves and each != EARLY]:
+        sources.notes.append(f"The archive's folders of other clusters were not read: {listed(others)}.")
+    return shelves
+
+
+def _take(held: Contents, sources: Sources) -> None:
+    for name, found in held.batches.items():
+        sources.archived.setdefault(name, []).append(found)
+        sources.known.setdefault(name, Known()).offer(found.batch)
+    for batch, index in map(batches.split, sorted(held.tombstones)):
+        if batch:  # or else it is for expired rows, and has decided which index was found
+            sources.known.setdefault(batch, Known()).deletions.setdefault(index, None)
+    sources.unreadable.update(held.unreadable)
+
+
+def _require_related(signs: dict[str, set[str]]) -> None:
+    """Two sources are related if they share a cluster's id, a founding or a batch, or by way of others."""
+    families: list[tuple[list[str], set[str]]] = []
+    for name, own in signs.items():
+        kin = [family for family in families if not own.isdisjoint(family[1])]
+        families = [family for family in families if own.isdisjoint(family[1])]
+        families.append(([*(n for names, _ in kin for n in names), name], own.union(*(s for _, s in kin))))
+    with_batches = [names for names, own in families if any(batches.split(each)[0] for each in own)]
+    if len(with_batches) > 1:
+        raise Refused(
+            f"nothing shows that {listed(with_batches[0])} and {listed(with_batches[1])} are of one cluster. "
+            "A company would get the results of its namesake in the other. Leave one out, or add --mix if "
+            "their customers are the same"
+        )
