@@ -19,7 +19,6 @@ NOT_IN_RUNNER = {
     "addresses.c",
     "neighbours.c",
     "full_disks.c",
-    "pauses.c",
 }
 NOT_UNDER_WINE = {
     "blank_heap.c",

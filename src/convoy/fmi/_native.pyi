@@ -53,22 +53,13 @@ def put_own_names_first(never_own: bytes, allocating: bytes, at_once: bool, /) -
 def watch_trouble() -> None:
     """See sandbox/trouble.py. Raises OSError."""
 
-def watch_pauses() -> None:
-    """Starts a thread that counts this process's pauses, for `watch_trouble`. Raises OSError."""
-
 def watch_disks(paths: bytes, /) -> None:
-    """Starts a thread that looks at their disks. Each ends with a NUL. Raises OSError."""
+    """See sandbox/full_disks.py. Each path ends with a NUL. Raises OSError."""
 
-def take_full_disk(index: int, /) -> bool:
-    """Whether that one of those is full, or was seen so since this was last asked."""
+def check_disks() -> None: ...
+def disk_lack(path: bytes, /) -> int:
+    """ENOSPC or EROFS if its disk takes no more, and otherwise 0."""
 
-def may_have_had_child() -> bool:
-    """Since `watch_disks`."""
-
-def libc_writes() -> int:
-    """How many writes `watch_trouble` has seen succeed."""
-
-def is_disk_full(path: bytes, /) -> bool: ...
 def watch_addresses() -> None:
     """Starts a thread that notes the socket addresses that this one and its heirs use. Raises OSError."""
 

@@ -1,22 +1,28 @@
-"""A disk that was full between two checks counts, if the instance may write there (bug 2141).
+"""An open instance ends if a disk on which it may write has no blocks or inodes left (bugs 2141, 4020, 4021).
 
 Each test has a process of its own, for its mounts.
 """
 
+import errno
 import os
-import re
 import subprocess
-import time
-from pathlib import Path
+import sys
+from contextlib import contextmanager, suppress
+from itertools import count
 
 import pytest
 from support.disks import filled, small_disk
-from support.waiting import until
 
-from convoy.fmi.run.scouts import thread_ids
-from convoy.fmi.sandbox import full_disks
+from convoy.fmi.sandbox import full_disks, trouble
 
 pytestmark = pytest.mark.own_mounts
+
+INSTANCE = """import sys
+from convoy.fmi.sandbox import full_disks
+full_disks.watch(sys.argv[1], sys.argv[2:])
+while input("ready\\n"):
+    full_disks.check()
+"""
 
 
 @pytest.fixture
@@ -26,110 +32,88 @@ def folder(tmp_path):
     return folder
 
 
-def watch(own, *shared):
-    """Gives a function that waits until the thread has looked again."""
-    before = thread_ids()
-    full_disks.watch(own, shared)
-    (thread,) = thread_ids() - before
-
-    def sleeps():
-        status = Path(f"/proc/self/task/{thread}/status").read_text()
-        return int(re.search(r"\nvoluntary_ctxt_switches:\t(\d+)", status)[1]) * ("State:\tS" in status)
-
-    def await_look():
-        while not (first := sleeps()):
-            pass
-        until(lambda: sleeps() > first + 2)
-
-    await_look.sleeps = sleeps
-    return await_look
+@contextmanager
+def watching(own, *shared):
+    command = [sys.executable, "-c", INSTANCE, own, *shared]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as instance:
+        try:
+            yield instance
+        finally:
+            instance.kill()
 
 
-def change(file):
-    """By a program. Files' times come from a coarse clock."""
-    now_ns = time.time_ns()
-    until(lambda: subprocess.check_call(["touch", file]) or file.stat().st_ctime_ns > now_ns)
+def ending(instance):
+    """The error that has ended it before its next answer, if any."""
+    if instance.stdout.readline():
+        return None
+    return trouble.error_of(instance.wait())
 
 
-@pytest.mark.parametrize("is_own", [True, False], ids=["its own", "mounted in a shared path"])
-def test_a_past_spell_counts_once_the_instance_has_written(tmp_path, folder, is_own):
-    (file := small_disk(folder) / "deep/down/x").parent.mkdir(parents=True)
-    file.touch()
-    await_look = watch(folder) if is_own else watch(tmp_path / "own", folder.parent)
-    full_disks.check()
-    change(file)
-    full_disks.check()
-    with filled(folder):
-        await_look()
-    with pytest.raises(OSError, match="No space"):
-        full_disks.check()
+def checked(instance):
+    with suppress(BrokenPipeError):
+        instance.stdin.write(b"check\n")
+    return ending(instance)
 
 
-def test_none_counts_for_an_instance_that_has_only_printed_since_it_was_loaded(folder):
-    (own := small_disk(folder) / "own").mkdir()
-    os.dup2(os.open(own / "output", os.O_WRONLY | os.O_CREAT), 2)
-    watch(own)
-    change(own / "library")
-    full_disks.check()
-    change(own / "output")
-    with filled(folder):
-        full_disks.check()
-        change(own / "library")
-        with pytest.raises(OSError, match="No space"):
-            full_disks.check()
-
-
-def test_a_large_tree_counts_once_a_file_deep_in_it_has_changed(tmp_path, folder):  # bug 3360
-    (file := small_disk(folder) / "deep/down/x").parent.mkdir(parents=True)
-    for number in range(1500):
-        (folder / str(number)).touch()
-    with filled(folder):
-        watch(tmp_path / "own", folder)
-        change(tmp_path / "own/x")
-        full_disks.check()
-        change(file)
-        with pytest.raises(OSError, match="No space"):
-            full_disks.check()
-
-
-def test_the_last_of_many_shared_paths_is_watched(tmp_path, folder):
-    for other in (others := [tmp_path / str(number) for number in range(70)]):
-        other.mkdir()
-    watch(tmp_path / "own", *others, small_disk(folder))
-    change(folder / "x")
-    with filled(folder), pytest.raises(OSError, match="No space"):
-        full_disks.check()
-
-
-def tiny_disk(folder, size):
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", folder], check=True)
+def mount(folder, options, *source):
+    subprocess.run(["mount", "-o", options, *(source or ["-t", "tmpfs", "none"]), folder], check=True)
     return folder
 
 
-def test_a_tiny_disk_counts_only_once_it_has_filled(tmp_path, folder):  # bug 3363
-    watch(tmp_path / "own", tiny_disk(folder, "1m"))
-    (folder / "lock").write_text("in use")
-    change(folder / "lock")
-    full_disks.check()
-    change(folder / "lock")
-    with filled(folder), pytest.raises(OSError, match="No space"):
-        full_disks.check()
+@pytest.mark.parametrize("is_own", [True, False], ids=["its own", "mounted in its last shared path"])
+def test_no_answer_leaves_once_a_disk_is_full(tmp_path, folder, is_own):
+    for other in (others := [tmp_path / str(number) for number in range(70)]):
+        other.mkdir()
+    small_disk(folder)
+    with watching(*[folder] if is_own else [tmp_path / "own", *others, folder.parent]) as instance:
+        assert (ending(instance), checked(instance)) == (None, None)
+        with filled(folder):
+            assert checked(instance) == errno.ENOSPC
 
 
-def test_an_instance_without_programs_seldom_looks_at_a_tiny_disk(tmp_path, folder):  # bug 3366
-    tiny_disk(folder, "5m")
-    began_s = time.monotonic()
-    await_look = watch(tmp_path / "own", folder)
-    until(lambda: await_look.sleeps() > 30)
-    assert time.monotonic() - began_s > 1
+def test_it_ends_between_answers_too_and_none_starts(folder):
+    with watching(small_disk(folder)) as instance:
+        assert not ending(instance)
+        with filled(folder), watching(folder) as next_one:
+            assert trouble.error_of(instance.wait(60)) == ending(next_one) == errno.ENOSPC
 
 
-@pytest.mark.xfail(strict=True, reason="bug 3362: a change does not show its author")
-def test_a_full_shared_disk_ends_no_instance_whose_program_never_used_it(tmp_path, folder):
-    (log := small_disk(folder) / "log").touch()
-    watch(tmp_path / "own", folder)
-    change(tmp_path / "own/x")
-    now_ns = time.time_ns()
+def test_so_with_a_disk_that_is_out_of_inodes(tmp_path, folder):
+    with watching(tmp_path / "own", small_disk(folder)) as instance:
+        assert not ending(instance)
+        with suppress(OSError):
+            for number in count():
+                (folder / str(number)).touch()
+        assert checked(instance) == errno.ENOSPC
+
+
+@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="only root can mount ext4")
+def test_the_blocks_that_ext4_keeps_back_are_no_room(tmp_path, folder):
+    (image := tmp_path / "image").touch()
+    os.truncate(image, 128 << 20)
+    subprocess.run(["/sbin/mkfs.ext4", "-qF", "-b4096", image], check=True)
+    try:
+        mount(folder, "loop", image)
+    except subprocess.CalledProcessError:
+        pytest.skip("only root can mount ext4")
+    assert not full_disks.is_any_full(folder, ())
     with filled(folder):
-        until(lambda: os.utime(log) or log.stat().st_ctime_ns > now_ns)  # as another's failed write does
-        full_disks.check()
+        assert full_disks.is_any_full(folder, ())
+    subprocess.run(["umount", folder], check=True)
+    image.unlink()
+
+
+def test_a_disk_that_is_read_only_counts_only_if_it_becomes_so(tmp_path, folder):
+    with watching(tmp_path / "own", small_disk(folder)) as instance:
+        assert not ending(instance)
+        subprocess.run(["mount", "-o", "remount,bind,ro", folder], check=True)
+        assert checked(instance) == errno.EROFS
+    with watching(tmp_path / "own", folder) as instance:
+        assert (ending(instance), checked(instance)) == (None, None)
+
+
+def test_a_tiny_disk_counts_only_once_it_has_filled(tmp_path, folder):  # bug 3363
+    (mount(folder, "size=1m,nr_inodes=20") / "lock").write_text("in use")
+    assert not full_disks.is_any_full(tmp_path / "own", [folder])
+    with filled(folder):
+        assert full_disks.is_any_full(tmp_path / "own", [folder])

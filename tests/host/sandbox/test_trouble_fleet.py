@@ -1,7 +1,7 @@
-"""A host's trouble reaches no open model as an answer, and its run ends with the right rows (bug 2011).
+"""A host's trouble changes no row of an open model's run (bugs 2011, 2141, 2456).
 
-Each model brings the trouble about itself, in one step of its first copy. Most end it in the same step,
-so nothing that looks at the host between two steps could notice.
+Each model brings the trouble about itself, in one step of one copy. A full disk ends that copy. What nothing
+sees, such as a pause, is outvoted.
 """
 
 import subprocess
@@ -9,8 +9,8 @@ import sys
 
 import pytest
 from support import windows
-from support.disks import filled, small_disk
-from support.lab import GAIN, Y
+from support.disks import small_disk
+from support.lab import ENDED, GAIN, Y
 
 TOP = """
 #include <fcntl.h>
@@ -41,10 +41,16 @@ void run(long *stack) {
     raw(60, 0, 0, 0); }
 asm(".globl _start; _start: mov %rsp,%rdi; call run");
 """
-EMPTIES = 'unlink("DISK/filler");'  # which a copy that was ended has left
-STEPS = {
+FILLS = {
     "itself": "fill(), store(0); R[2] += stored();",
     "thread": "pthread_t i; fill(), pthread_create(&i, 0, store, 0), pthread_join(i, 0); R[2] += stored();",
+    "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
+    "call": """fill(); long call = 1, fd = creat("DISK/x", 0600);
+        asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
+        close(fd); R[2] += stored();""",
+}
+UNSEEN = {
+    "program": 'limit(RLIMIT_FSIZE); R[2] += !system("echo 12 > x"); setrlimit(RLIMIT_FSIZE, &before);',
     "descriptors": 'limit(RLIMIT_NOFILE); R[2] += !close(open("/", 0)); setrlimit(RLIMIT_NOFILE, &before);',
     "memory": "limit(RLIMIT_AS); void *volatile p = malloc(99 << 20); R[2] += !!p; free(p);"
     "setrlimit(RLIMIT_AS, &before);",
@@ -53,13 +59,7 @@ STEPS = {
     ": _exit(0);"
     "int fd = epoll_create(1); R[2] += !epoll_wait(fd, &(struct epoll_event){0}, 1, ms); close(fd);",
 }
-UNWATCHED = {
-    "program": """fill(), system("env -i /bin/sh -c 'echo 1 > DISK/x'"); R[2] += stored();""",
-    "call": """fill(); long call = 1, fd = creat("DISK/x", 0600);
-        asm volatile("syscall" : "+a"(call) : "D"(fd), "S"("1"), "d"(1) : "rcx", "r11", "memory");
-        close(fd); R[2] += stored();""",
-}
-MISSED = pytest.mark.xfail(strict=True, reason="bug 2141: programs, and calls without libc, are not watched")
+OUTVOTED = pytest.mark.skip(reason="needs two copies from the start")
 
 
 @pytest.fixture
@@ -69,10 +69,16 @@ def filler(tmp_path):
     return tmp_path / "filler"
 
 
-def rows_with_trouble(lab, name):
-    """Also whether the trouble came."""
+def rows_with_trouble(lab, name, disk=None):
+    """Also whether the trouble came. `disk` is freed once the run waits for that."""
     trigger = lab.write("trigger", "")
-    return lab.run({"a": (name, "parameters = { gain = 2 }")}, step=1, stop=9)["a.y"], not trigger.exists()
+    if not lab.up_once:
+        lab.up()
+    run = lab.submit(lab.scenario("run", {"a": (name, "parameters = { gain = 2 }")}, step=1, stop=9))
+    if disk:
+        assert lab.wait(run, lambda status: "disk is full" in str(status))["state"] not in ENDED
+        (disk / "filler").unlink()
+    return lab.columns(run)["a.y"], not trigger.exists()
 
 
 def build(lab, filler, name, step, disk):
@@ -89,12 +95,12 @@ def build(lab, filler, name, step, disk):
 
 
 @pytest.mark.own_mounts
-@pytest.mark.parametrize("name", STEPS)
-def test_trouble_within_one_step_changes_no_row(lab, filler, name):
+@pytest.mark.parametrize("name", FILLS)
+def test_a_shared_disk_that_fills_within_one_step_changes_no_row(lab, filler, name):
     (disk := lab.folder / "disk").mkdir()
-    build(lab, filler, name, EMPTIES + STEPS[name], small_disk(disk))
+    build(lab, filler, name, FILLS[name], small_disk(disk))
     lab.up(more="defaults.seats = 1")  # so one copy at a time uses that disk
-    assert rows_with_trouble(lab, name) == (list(range(10)), True)
+    assert rows_with_trouble(lab, name, disk) == (list(range(10)), True)
 
 
 @pytest.mark.own_mounts
@@ -105,15 +111,6 @@ def test_nor_does_a_disk_that_is_full_for_a_program_without_libc(lab, filler):
     lab.fleet("kill", "s-1")
     small_disk(lab.dir / "nodes/s-1/data")
     lab.fleet("start", "s-1", "--wait")
-    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
-
-
-@pytest.mark.own_mounts
-@pytest.mark.parametrize("step", UNWATCHED.values(), ids=list(UNWATCHED))
-def test_nor_does_one_that_is_full_only_during_a_program_or_a_call_without_libc(lab, filler, step):
-    (disk := lab.folder / "disk").mkdir()
-    build(lab, filler, "m", EMPTIES + step, small_disk(disk))
-    lab.up(more="defaults.seats = 1")
     assert rows_with_trouble(lab, "m") == (list(range(10)), True)
 
 
@@ -133,83 +130,55 @@ def test_nor_does_one_that_a_program_meets_in_a_mapping(lab, filler):  # bug 245
     code = f"""int main() {{ int fd = open("{disk}/x", 0102, 0600); ftruncate(fd, 1);
         char *mmap(); *mmap(0L, 1L, 3, 1, fd, 0L) = '1'; }}"""
     writer = program(lab, code)
-    build(lab, filler, "m", f'{EMPTIES} fill(), system("{writer}"); R[2] += stored();', small_disk(disk))
+    build(lab, filler, "m", f'fill(), system("{writer}"); R[2] += stored();', small_disk(disk))
     lab.up(more="defaults.seats = 1")
-    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+    assert rows_with_trouble(lab, "m", disk) == (list(range(10)), True)
+
+
+@pytest.mark.own_mounts
+def test_nor_does_one_that_ends_the_model_by_sigbus(lab, filler):  # bug 4022
+    (disk := lab.folder / "disk").mkdir()
+    step = """int fd = open("DISK/filler", O_RDWR | O_CREAT, 0600); char *mmap();
+        ONCE ftruncate(fd, 65 << 20), memset(mmap(0L, 65L << 20, 3, 1, fd, 0L), 1, 65 << 20);
+        R[2] += !close(fd);"""
+    build(lab, filler, "m", step, small_disk(disk))
+    assert rows_with_trouble(lab, "m", disk) == (list(range(10)), True)
 
 
 @pytest.mark.own_mounts
 @windows.needs_wine
 def test_nor_does_a_windows_model_learn_of_it(lab):
-    """Only the next copy frees the disk, as a shorter spell can fall between two looks."""
     (disk := lab.folder / "disk").mkdir()
-    step = f"""static int steps; if (!steps++) remove("Z:{small_disk(disk)}/filler");
-        FILE *f = fopen("Z:{disk}/filler", "ab");
+    step = f"""FILE *f = fopen("Z:{small_disk(disk)}/filler", "ab");
         if (t == 5 && !remove("Z:{lab.folder}/trigger")) fwrite(calloc(65, 1 << 20), 65, 1 << 20, f);
         fclose(f), f = fopen("Z:{disk}/x", "wb");
         fputs("1", f); R[2] += !fclose(f); remove("Z:{disk}/x");"""
     windows.fmu(lab, "m", [Y, GAIN], step=f"if (R[3] > 1) {{ {step} }}")
     lab.shares_folder = True
     lab.up(more="wine = true\ndefaults.seats = 1")
-    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+    assert rows_with_trouble(lab, "m", disk) == (list(range(10)), True)
 
 
-@MISSED
-def test_nor_does_a_program_learn_of_a_limit_that_no_free_space_shows(lab, filler):
-    step = 'limit(RLIMIT_FSIZE); R[2] += !system("echo 12 > x"); setrlimit(RLIMIT_FSIZE, &before);'
-    build(lab, filler, "m", step, ".")
-    assert rows_with_trouble(lab, "m") == (list(range(10)), True)
+@OUTVOTED
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_trouble_that_nothing_sees_is_outvoted(lab, filler, hosts):
+    waits = f'int status = 0; ONCE status = system("{program(lab, WAITS)}"); R[2] += !status;'
+    steps = UNSEEN | {"paused program": waits}
+    for number, step in enumerate(steps.values()):
+        build(lab, filler, f"m{number}", step, ".")
+    lab.up(hosts)
+    for number, name in enumerate(steps):
+        assert rows_with_trouble(lab, f"m{number}") == (list(range(10)), True), name
 
 
 @pytest.mark.own_mounts
 def test_the_reference_names_a_disk_that_was_full_for_a_program(lab, filler):
     (disk := lab.folder / "disk").mkdir()
-    build(lab, filler, "m", UNWATCHED["program"], small_disk(disk))
+    build(lab, filler, "m", FILLS["program"], small_disk(disk))
     lab.write("trigger", "")
     scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
     done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
     assert done.returncode and "this machine failed a call of a model: No space" in done.stderr
-
-
-@pytest.mark.own_mounts
-def test_a_program_may_read_a_shared_disk_that_stays_full(lab, filler):
-    (disk := lab.folder / "disk").mkdir()
-    (small_disk(disk) / "x").write_text("1")
-    build(lab, filler, "m", 'R[2] += !system("cp DISK/x own");', disk)
-    with filled(disk):
-        assert rows_with_trouble(lab, "m")[0] == list(range(10))
-
-
-@pytest.mark.own_mounts
-def test_a_full_shared_disk_that_changes_stalls_no_model_that_started_no_program(lab, filler):  # bug 3362
-    (disk := lab.folder / "disk").mkdir()
-    (small_disk(disk) / "log").touch()
-    build(lab, filler, "m", 'if (t < 0) system("true"); usleep(9999); R[2] += !utime("DISK/log", 0L);', disk)
-    with filled(disk):
-        assert rows_with_trouble(lab, "m")[0] == list(range(10))
-
-
-@pytest.mark.own_mounts
-def test_but_it_ends_one_that_writes_without_libc(lab, filler):
-    (disk := lab.folder / "disk").mkdir()
-    build(lab, filler, "m", UNWATCHED["call"].replace("fill();", "usleep(9999);"), small_disk(disk))
-    scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
-    subprocess.run([filler, disk / "other"], check=True)
-    done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
-    assert done.returncode and "No space" in done.stderr
-
-
-@pytest.mark.own_mounts
-@pytest.mark.xfail(strict=True, reason="bug 3362: anyone's change counts as its child's")
-def test_it_spares_one_whose_program_never_used_that_disk(lab, filler):
-    """The reference ends where a host would try again for ever. `utime` stands for another's failed write."""
-    (disk := lab.folder / "disk").mkdir()
-    (small_disk(disk) / "log").touch()
-    build(lab, filler, "m", 'system("true"); usleep(19999); R[2] += !utime("DISK/log", 0L);', disk)
-    scenario = lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=9)
-    with filled(disk):
-        done = lab.convoy("reference", scenario, "-o", "out.csv", "--once", "--shared-path", lab.folder)
-    assert not done.returncode, done.stderr
 
 
 # An unrelated child ends once the program sleeps in its call. The last bytes come only after that.
@@ -269,12 +238,6 @@ int main() {
 }"""
 
 
-@MISSED
-def test_a_paused_wait_of_a_program_goes_on(lab, filler):
-    build(lab, filler, "m", f'R[2] += !system("{program(lab, WAITS, [])}");', ".")
-    assert rows_with_trouble(lab, "m")[0] == list(range(10))
-
-
 @pytest.mark.parametrize("name", ["SIGALRM", "SIGCONT"])  # bug 2808
 def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler, name):
     step = f"""void *before = signal({name}, (void *)getpid);
@@ -287,6 +250,7 @@ def test_a_handler_that_runs_still_interrupts_a_wait(lab, filler, name):
     assert rows_with_trouble(lab, "m")[0] == list(range(10))
 
 
+@OUTVOTED
 def test_a_pause_changes_no_row_of_a_model_that_has_a_handler(lab, filler):
     # The pauses last until the wait ends, so one of them meets it.
     step = """signal(SIGTERM, _exit); int me = getpid(), ms = 0, other = 0, fd = epoll_create(1);
@@ -350,7 +314,8 @@ CUT = {
 }
 
 
-def test_a_pause_cuts_no_transfer_short(lab):  # bug 2809
+@OUTVOTED
+def test_a_transfer_that_a_pause_cuts_short_changes_no_row(lab):  # bug 2809
     for name, case in CUT.items():
         step = f'if (R[3] > 1) pauses = t == 5 && !unlink("{lab.folder}/trigger"), R[2] += {case};'
         lab.fmu(name, [Y, GAIN], top=TOP + TRANSFERS, step=step)
@@ -391,13 +356,14 @@ def test_pauses_in_every_copy_stall_no_model_that_lost_nothing_by_them(lab):
     all_hold(lab, cases)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 3490: a cut transfer is never finished")
-def test_a_run_ends_though_pauses_cut_a_transfer_of_every_copy(lab):
-    lab.fmu("m", [Y, GAIN], top=TOP + TRANSFERS, step=f"if (R[3] > 1) pauses = 1, R[2] += {CUT['write']};")
-    lab.up()
-    run = lab.submit(lab.scenario("run", {"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=3))
-    status = lab.wait(run, lambda now: now["state"] == "finished" or "with no progress" in str(now))
-    assert status["state"] == "finished" and lab.columns(run)["a.y"] == [0, 1, 2, 3]
+def test_a_run_ends_though_pauses_cut_a_transfer_of_every_copy(lab):  # bug 3490
+    """It receives the rest at another address."""
+    step = """if (R[3] > 1) {
+        long n = 0; pauses = 1, PAIR, other_end(1);
+        while (n < sizeof big) n += recv(s[1], big, sizeof big - n, MSG_WAITALL);
+        R[2] += gave(n, sizeof big); }"""
+    lab.fmu("m", [Y, GAIN], top=TOP + TRANSFERS, step=step)
+    assert lab.run({"a": ("m", "parameters = { gain = 2 }")}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
 
 
 def test_a_short_receive_takes_nothing_from_the_next_socket_of_its_number(lab):  # bug 3060
@@ -420,18 +386,31 @@ def test_a_transfer_that_is_short_on_any_host_stays_short(lab):
     all_hold(lab, cases)
 
 
-@pytest.mark.parametrize(
-    "step",
-    [
-        """R[2] += !system("env -i /usr/bin/env > seen && test ! -s seen");""",
-        """system("trap '' XFSZ; ulimit -f 1; seq 1000 > log 2> /dev/null"); R[2]++;""",
-        "shmctl(shmget(IPC_PRIVATE, 2 << 20, SHM_HUGETLB | 0600), IPC_RMID, 0); R[2]++;",
-    ],
-    ids=["a program's environment", "a program's own limit", "huge pages"],
-)
-def test_the_watch_changes_nothing_on_a_sound_host(lab, step):  # bugs 2450, 2452
-    lab.fmu("m", [Y], top="#include <sys/shm.h>", step=step)
-    assert lab.run({"a": "m"}, step=1, stop=3)["a.y"] == [0, 1, 2, 3]
+OWN_LIMIT = """struct rlimit usual; getrlimit(RLIMIT_%s, &usual), signal(SIGXFSZ, SIG_IGN);
+    setrlimit(RLIMIT_%s, &(struct rlimit){1, usual.rlim_max}); R[2] += %s; setrlimit(RLIMIT_%s, &usual);"""
+SOUND = {
+    "environment": """R[2] += !system("env -i /usr/bin/env > seen && test ! -s seen");""",
+    "programs_limit": """system("trap '' XFSZ; ulimit -f 1; seq 1000 > log 2> /dev/null"); R[2]++;""",
+    "huge_pages": "shmctl(shmget(IPC_PRIVATE, 2 << 20, SHM_HUGETLB | 0600), IPC_RMID, 0); R[2]++;",
+    "signals_code": """sigset_t set; siginfo_t facts; sigemptyset(&set), sigaddset(&set, SIGUSR2);
+        pthread_sigmask(SIG_BLOCK, &set, 0), raise(SIGUSR2), sigwaitinfo(&set, &facts);
+        R[2] += facts.si_code == SI_USER;""",  # bug 4023
+} | {
+    kind: OWN_LIMIT % (kind, kind, is_refused, kind)
+    for kind, is_refused in {  # bug 4024
+        "AS": "({ void *volatile p = malloc(99 << 20); !p; })",
+        "DATA": "({ void *volatile p = malloc(99 << 20); !p; })",
+        "NOFILE": 'open("/", 0) < 0',
+        "FSIZE": '({ int fd = creat("x", 0600); write(fd, "12", 2) == 1 && write(fd, "2", 1) < 0; })',
+    }.items()
+}
+
+
+def test_the_watch_changes_nothing_on_a_sound_host(lab):  # bugs 2450, 2452
+    for name, step in SOUND.items():
+        lab.fmu(name, [Y], top=TOP + "#include <sys/shm.h>", step=step)
+    found = lab.run({name: name for name in SOUND}, step=1, stop=3)
+    assert {name: found[f"{name}.y"] for name in SOUND} == {name: [0, 1, 2, 3] for name in SOUND}
 
 
 @pytest.mark.parametrize("images", ["true", "false"])

@@ -1,104 +1,83 @@
-/* Notes which of an instance's disks have been full, for the writes that trouble.c cannot see. sandbox/full_disks.py judges that. */
 #define _GNU_SOURCE
-#include "lookouts.h"
+#include "full_disks.h"
 
 #include <fcntl.h>
-#include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
-#include <sys/resource.h>
 #include <sys/statfs.h>
-#include <sys/wait.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
-#include "own_call.h"
+#include "own_thread.h"
+#include "trouble.h"
 
 enum {
     LEAST_FREE_BYTES = 1 << 20, /* on a full disk, small files still come and go */
+    LEAST_FREE_INODES = 64,
     SMALL_DISKS_PARTS = 16,     /* of which one must be free, if that is less */
     FILLED_BYTES_PER_US = 4000, /* by a fast writer */
-    SHORTEST_WAIT_US = 1000,
+    SHORTEST_WAIT_US = 5000,
     LONGEST_WAIT_US = 100000,
 };
 
-static struct {
-    const char *path;
-    atomic_bool was_full;
-} *disks;
-static int count;
-static long earlier_faults;
-static atomic_ulong writes;
+static const char *watched, *watched_end;
 
-/* 0 if it is full. One that cannot be asked counts as roomy. */
-static uint64_t free_bytes(const char *path) {
+/* What is reserved for root does not count, as in `df`: even root cannot use all of it.
+ * A disk that states no size, or cannot be asked, counts as roomy. */
+static int lack_or_room(const char *path, uint64_t *free_bytes) {
     struct statfs disk;
     int models_errno = errno;
-    if (statfs(path, &disk)) return errno = models_errno, UINT64_MAX;
-    uint64_t bytes = disk.f_blocks ? (geteuid() ? disk.f_bavail : disk.f_bfree) * disk.f_frsize : UINT64_MAX;
-    uint64_t least_bytes = MIN(LEAST_FREE_BYTES, disk.f_blocks * disk.f_frsize / SMALL_DISKS_PARTS);
-    return bytes < least_bytes || (disk.f_files && !disk.f_ffree) ? 0 : bytes;
+    *free_bytes = UINT64_MAX;
+    if (statfs(path, &disk)) return errno = models_errno, 0;
+    if (disk.f_flags & ST_RDONLY) return EROFS; /* as after an error of the disk */
+    if (disk.f_blocks) *free_bytes = disk.f_bavail * disk.f_frsize;
+    bool lacks_blocks = *free_bytes < MIN(LEAST_FREE_BYTES, disk.f_blocks * disk.f_frsize / SMALL_DISKS_PARTS);
+    bool lacks_inodes = disk.f_files && disk.f_ffree <= MIN(LEAST_FREE_INODES, disk.f_files / SMALL_DISKS_PARTS);
+    return lacks_blocks || lacks_inodes ? ENOSPC : 0;
 }
 
-bool disk_is_full(const char *path) { return !free_bytes(path); }
+int disk_lack(const char *path) { return lack_or_room(path, &(uint64_t){0}); }
 
-/* Gives the least room on those that are not full. */
-static uint64_t look(void) {
-    uint64_t least_bytes = UINT64_MAX;
-    for (int i = 0; i < count; i++) {
-        uint64_t bytes = free_bytes(disks[i].path);
-        if (bytes) least_bytes = MIN(least_bytes, bytes);
-        else disks[i].was_full = true;
+/* Gives the room on the fullest. */
+static uint64_t check(void) {
+    uint64_t least_bytes = UINT64_MAX, bytes;
+    for (const char *path = watched; path < watched_end; path += strlen(path) + 1) {
+        int error = lack_or_room(path, &bytes);
+        if (error) trouble_end(error);
+        least_bytes = MIN(least_bytes, bytes);
     }
     return least_bytes;
 }
 
-/* Every child that has been waited for adds some. */
-static long childrens_faults(void) {
-    struct rusage used;
-    return getrusage(RUSAGE_CHILDREN, &used), used.ru_minflt;
-}
+void disks_check(void) { check(); }
 
-bool may_have_had_child(void) {
-    struct sigaction on_end;
-    sigaction(SIGCHLD, NULL, &on_end);
-    if (on_end.sa_handler == SIG_IGN || on_end.sa_flags & SA_NOCLDWAIT) return true; /* then they leave no trace */
-    return !OWN_CALL(SYS_waitid, P_ALL, 0, NULL, WEXITED | WNOHANG | WNOWAIT | __WALL) || childrens_faults() != earlier_faults;
-}
-
-static void *keep_looking(void *unused) {
+static void *keep_checking(void *unused) {
     while (true) {
-        uint64_t filling_us = look() / FILLED_BYTES_PER_US;
-        usleep(filling_us < LONGEST_WAIT_US && may_have_had_child() ? MAX(SHORTEST_WAIT_US, filling_us) : LONGEST_WAIT_US);
+        uint64_t filling_us = check() / FILLED_BYTES_PER_US;
+        usleep(MAX(SHORTEST_WAIT_US, MIN(filling_us, LONGEST_WAIT_US)));
     }
     return NULL;
 }
 
 bool disks_watch(const char *paths, size_t size) {
-    earlier_faults = childrens_faults();
-    if (!(disks = calloc(size + 1, sizeof *disks))) return false;
-    for (const char *each = paths; each < paths + size; each += strlen(each) + 1, count++)
-        if (!(disks[count].path = strdup(each))) return false;
-    return start_own_thread(keep_looking);
+    char *kept = malloc(size + 1);
+    if (!kept) return false;
+    watched = memcpy(kept, paths, size), watched_end = kept + size;
+    check();
+    return start_own_thread(keep_checking);
 }
 
-/* A model whose own program has filled the disk may free it at once, and would do so in both computations. */
-void disks_look_before(long number, const long argument[]) {
+void disks_check_before(long number, const long argument[]) {
 #ifdef __x86_64__
     switch (number) {
     case SYS_openat:
-        if (argument[2] & O_TRUNC) look();
+        if (argument[2] & O_TRUNC) check();
         break;
     case SYS_unlink: case SYS_unlinkat: case SYS_rename: case SYS_renameat: case SYS_creat: case SYS_truncate: case SYS_ftruncate:
-        look();
+        check();
     }
 #endif
 }
-
-bool disks_take_full(int index) { return disk_is_full(disks[index].path) | atomic_exchange(&disks[index].was_full, false); }
-
-void disks_count_write(long number, long result) {
-    if (result > 0 && (number == SYS_write || number == SYS_writev || number == SYS_pwrite64)) writes++;
-}
-
-unsigned long disks_writes(void) { return writes; }

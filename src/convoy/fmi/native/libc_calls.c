@@ -27,7 +27,16 @@
 
 #ifdef __x86_64__
 
-enum { SIGNAL_SET_BYTES = 8, PAGE_BYTES = 4096, HAS_RESTORER = 0x04000000 };
+enum { PAGE_BYTES = 4096 };
+
+static long with_errno(long result) { return result < 0 && result > -4096 ? (errno = -result, -1) : result; }
+
+#ifdef RUNNER
+/* A pause restarts a call that waits for the guard, even one that it has just answered; see seccomp_unotify(2).
+ * So the guard is asked only what it can safely answer twice. */
+
+enum { THROUGH_LIBC = 0x5c0b0000 }; /* in calls.py too */
+enum { SIGNAL_SET_BYTES = 8, HAS_RESTORER = 0x04000000 };
 
 typedef struct {
     void *handler;
@@ -37,14 +46,6 @@ typedef struct {
 } Action; /* as the kernel has it */
 
 static void (*libcs_restorer)(void);
-
-static long with_errno(long result) { return result < 0 && result > -4096 ? (errno = -result, -1) : result; }
-
-#ifdef RUNNER
-/* A pause restarts a call that waits for the guard, even one that it has just answered; see seccomp_unotify(2).
- * So the guard is asked only what it can safely answer twice. */
-
-enum { THROUGH_LIBC = 0x5c0b0000 }; /* in calls.py too */
 
 /* The guard only reads the position. */
 static long list_folder(long fd, long entries, long room) {
@@ -81,8 +82,20 @@ static long call(long number, long a, long b, long c, long d, long e, long f) {
 }
 #define waiting_call call
 
-static long set_action(int signal, Action *new, Action *old) {
-    return call(SYS_rt_sigaction, signal, (long)new, (long)old, SIGNAL_SET_BYTES, 0, 0) ? -errno : 0;
+static int our_sigaction(int signal, const struct sigaction *new, struct sigaction *old) {
+    if (signal >= __SIGRTMIN && signal < SIGRTMIN) return errno = EINVAL, -1;
+    Action given = {0}, before = {0};
+    if (new) given = (Action){new->sa_handler, new->sa_flags | HAS_RESTORER, libcs_restorer, new->sa_mask.__val[0]};
+    if (call(SYS_rt_sigaction, signal, new ? (long)&given : 0, old ? (long)&before : 0, SIGNAL_SET_BYTES, 0, 0)) return -1;
+    if (old) *old = (struct sigaction){.sa_handler = before.handler, .sa_mask = {{before.mask}}, before.flags, before.restorer};
+    return 0;
+}
+
+static void find_restorer(void) {
+    Action set;
+    sigaction(SIGURG, &(struct sigaction){0}, NULL);
+    OWN_CALL(SYS_rt_sigaction, SIGURG, &(Action){0}, &set, SIGNAL_SET_BYTES);
+    libcs_restorer = set.restorer;
 }
 
 /* Each of the host's variables lies in the first stack, after a mark; see runner/variables.py. */
@@ -103,21 +116,12 @@ static char *our_getenv(const char *name) {
 }
 
 static void prepare(void) {
+    find_restorer();
     for (char **each = first_variables = environ; *each; each++) /* ld.so moves GLIBC_TUNABLES far away */
         if ((size_t)(*each - (char *)environ) < INT_MAX) last_text = MAX(last_text, *each);
 }
 
 #else
-
-static long set_action(int signal, Action *new, Action *old) {
-    if (signal < 1 || signal >= NSIG) return -EINVAL;
-    Handler before = trouble_handlers[signal];
-    if (new && new->handler > (void *)SIG_IGN && new->handler != trouble_handle && trouble_can_interrupt(signal))
-        trouble_handlers[signal] = new->handler, new->handler = trouble_handle;
-    long result = trouble_call(SYS_rt_sigaction, signal, (long)new, (long)old, SIGNAL_SET_BYTES, 0, 0);
-    if (old && old->handler == trouble_handle) old->handler = before;
-    return result;
-}
 
 static long call(long number, long a, long b, long c, long d, long e, long f) {
     long result = trouble_call(number, a, b, c, d, e, f);
@@ -141,29 +145,9 @@ static int our_posix_fallocate(int fd, off_t offset, off_t size) {
     return file.st_size < offset + size ? -trouble_call(SYS_ftruncate, fd, offset + size, 0, 0, 0, 0) : 0;
 }
 
-static void prepare(void) {
-    Action action; /* such as Python's */
-    for (int signal = 1; signal < NSIG; signal++)
-        if (!set_action(signal, NULL, &action) && action.handler > (void *)SIG_IGN) set_action(signal, &action, NULL);
-}
+static void prepare(void) {}
 
 #endif
-
-static int our_sigaction(int signal, const struct sigaction *new, struct sigaction *old) {
-    if (signal >= __SIGRTMIN && signal < SIGRTMIN) return errno = EINVAL, -1;
-    Action given = {0}, before = {0};
-    if (new) given = (Action){new->sa_handler, new->sa_flags | HAS_RESTORER, libcs_restorer, new->sa_mask.__val[0]};
-    if (with_errno(set_action(signal, new ? &given : NULL, old ? &before : NULL))) return -1;
-    if (old) *old = (struct sigaction){.sa_handler = before.handler, .sa_mask = {{before.mask}}, before.flags, before.restorer};
-    return 0;
-}
-
-static void find_restorer(void) {
-    Action set;
-    sigaction(SIGURG, &(struct sigaction){0}, NULL);
-    OWN_CALL(SYS_rt_sigaction, SIGURG, &(Action){0}, &set, SIGNAL_SET_BYTES);
-    libcs_restorer = set.restorer;
-}
 
 /* Each has libc's name, how it is made, and the kernel's name and arguments. */
 #define PLAIN_CALLS(X)                                                                                                   \
@@ -199,15 +183,8 @@ static void find_restorer(void) {
     X(dup, call, dup, a) X(pipe, call, pipe2, a) X(pipe2, call, pipe2, a, b) X(eventfd, call, eventfd2, a, b)           \
     X(memfd_create, call, memfd_create, a, b) X(epoll_create, call, epoll_create, a) X(epoll_create1, call, epoll_create1, a) \
     X(socket, call, socket, a, b, c) X(socketpair, call, socketpair, a, b, c, d) X(shmget, call, shmget, a, b, c)       \
-    X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)                              \
-    X(connect, waiting_call, connect, a, b, c)                                                                          \
-    X(recv, waiting_call, recvfrom, a, b, c, d) X(recvfrom, waiting_call, recvfrom, a, b, c, d, e, f)                   \
-    X(send, waiting_call, sendto, a, b, c, d) X(sendto, waiting_call, sendto, a, b, c, d, e, f)                         \
-    X(recvmsg, waiting_call, recvmsg, a, b, c) X(sendmsg, waiting_call, sendmsg, a, b, c)                               \
-    X(epoll_wait, waiting_call, epoll_wait, a, b, c, d) X(semtimedop, call, semtimedop, a, b, c, d)                     \
-    X(epoll_pwait, waiting_call, epoll_pwait, a, b, c, d, e, SIGNAL_SET_BYTES)                                          \
-    X(sigtimedwait, waiting_call, rt_sigtimedwait, a, b, c, SIGNAL_SET_BYTES)
-#define OTHER_CALLS(X) X(posix_fallocate) X(sigaction) X(syscall)
+    X(accept, waiting_call, accept, a, b, c) X(accept4, waiting_call, accept4, a, b, c, d)
+#define OTHER_CALLS(X) X(posix_fallocate) X(syscall)
 #endif
 
 #define SIX(a, b, c, d, e, f, ...) a, b, c, d, e, f
@@ -242,11 +219,11 @@ static bool replace_in(const char *name) {
 }
 
 bool trouble_watch(pid_t instance) {
-    find_restorer(), prepare();
+    prepare();
     trouble_begin(instance);
     return replace_in(LIBC_SO) && (__GLIBC_PREREQ(2, 34) || replace_in(LIBPTHREAD_SO)); /* which had some of its own */
 }
 
 #else
-bool trouble_watch(pid_t instance) { return true; }
+bool trouble_watch(pid_t instance) { return trouble_begin(instance), true; }
 #endif

@@ -1,6 +1,6 @@
 /* The Python module, and its type Resident: a loop in this process. See _native.pyi. */
 #include "line.h"
-#include "lookouts.h"
+#include "full_disks.h"
 #include "own_names.h"
 #include "trouble.h"
 
@@ -36,7 +36,6 @@ static PyObject *ask(Resident *self, PyObject *args) {
     PyThreadState *thread = takes_long ? PyEval_SaveThread() : NULL;
     *(volatile char *)alloca(16 * shift + 1) = 0;
     trouble_excuse(false), obey(&call), trouble_excuse(true);
-    trouble_judge_transfers();
     if (thread) PyEval_RestoreThread(thread);
     self->busy = false;
     PyObject *reply = call.reply_bytes ? PyBytes_FromStringAndSize(call.reply, call.reply_bytes) : PyErr_NoMemory();
@@ -117,11 +116,6 @@ static PyObject *watch_trouble(PyObject *module, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static PyObject *watch_pauses(PyObject *module, PyObject *unused) {
-    if (!pauses_watch()) return PyErr_SetFromErrno(PyExc_OSError);
-    Py_RETURN_NONE;
-}
-
 static PyObject *watch_disks(PyObject *module, PyObject *arguments) {
     const char *paths;
     Py_ssize_t size;
@@ -130,23 +124,19 @@ static PyObject *watch_disks(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *take_full_disk(PyObject *module, PyObject *arguments) {
-    int index;
-    return PyArg_ParseTuple(arguments, "i", &index) ? PyBool_FromLong(disks_take_full(index)) : NULL;
+static PyObject *check_disks(PyObject *module, PyObject *unused) {
+    disks_check();
+    Py_RETURN_NONE;
 }
 
-static PyObject *had_child(PyObject *module, PyObject *unused) { return PyBool_FromLong(may_have_had_child()); }
-static PyObject *libc_writes(PyObject *module, PyObject *unused) { return PyLong_FromUnsignedLong(disks_writes()); }
-
-static PyObject *is_disk_full(PyObject *module, PyObject *arguments) {
+static PyObject *lack_of_disk(PyObject *module, PyObject *arguments) {
     const char *path;
-    return PyArg_ParseTuple(arguments, "y", &path) ? PyBool_FromLong(disk_is_full(path)) : NULL;
+    return PyArg_ParseTuple(arguments, "y", &path) ? PyLong_FromLong(disk_lack(path)) : NULL;
 }
 
 static PyMethodDef FUNCTIONS[] = {
-    METHOD("watch_pauses", watch_pauses, METH_NOARGS), METHOD("watch_disks", watch_disks, METH_VARARGS),
-    METHOD("may_have_had_child", had_child, METH_NOARGS), METHOD("libc_writes", libc_writes, METH_NOARGS),
-    METHOD("take_full_disk", take_full_disk, METH_VARARGS), METHOD("is_disk_full", is_disk_full, METH_VARARGS),
+    METHOD("watch_disks", watch_disks, METH_VARARGS), METHOD("check_disks", check_disks, METH_NOARGS),
+    METHOD("disk_lack", lack_of_disk, METH_VARARGS),
     METHOD("watch_trouble", watch_trouble, METH_NOARGS),
     METHOD("put_own_names_first", put_own_names_first, METH_VARARGS),
     METHOD("grow_stack", grow_stack, METH_NOARGS),

@@ -11,7 +11,6 @@
 #include <linux/magic.h>
 #include <pthread.h>
 #include <signal.h>
-#include <stdatomic.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/param.h>
@@ -22,36 +21,60 @@
 #include <sys/sysinfo.h>
 #include <sys/uio.h>
 
-#include "lookouts.h"
+#include "full_disks.h"
 #include "own_call.h"
 
 static bool is_watching, first_is_excused;
 static pid_t instance;
 static pthread_t first_thread;
 
-void trouble_begin(pid_t process) { is_watching = true, instance = process, first_thread = pthread_self(); }
-void trouble_excuse(bool is_excused) { first_is_excused = is_excused; }
-
-#ifdef __x86_64__
-
-/* These three are in trouble.py too. Each error has a signal, by which the instance ends. The next is for a pause. */
+/* These three are in trouble.py too. Each error has a signal, by which the instance ends. */
 static const int ERRORS[] = {ENOSPC, EDQUOT, EIO, EROFS, ESTALE, EUCLEAN, EFBIG, EMFILE, ENFILE, ENOMEM};
 enum { FIRST_SIGNAL = 48, LOG_FLAGS = O_WRONLY | O_APPEND | O_NOATIME };
 enum { MOST_BYTES_AT_ONCE = 0x7ffff000, SIGNAL_SET_BYTES = 8 }; /* see write(2) */
-static const unsigned long ADDRESSES_END = (1UL << 47) - 4096;
-static const long NS_PER_S = 1000000000, NS_PER_MS = 1000000;
 
 #define OURS(...) OURS_(__VA_ARGS__, 0, 0, 0, 0, 0)
 #define OURS_(number, a, b, c, d, ...) kernel_call(number, (long)(a), (long)(b), (long)(c), (long)(d), 0, OWN_CALL_MARK)
 
+static rlim_t limit_of(int kind) {
+    struct rlimit limit = {0};
+    return OURS(SYS_getrlimit, kind, &limit), limit.rlim_cur;
+}
+
+#ifdef RUNNER /* Its model cannot set a limit. */
+static void note_hosts_limits(void) {}
+static bool has_own_limit(int kind) { return false; }
+#else
+static rlim_t hosts_limits[RLIM_NLIMITS];
+
+static void note_hosts_limits(void) {
+    for (int kind = 0; kind < RLIM_NLIMITS; kind++) hosts_limits[kind] = limit_of(kind);
+}
+
+static bool has_own_limit(int kind) { return limit_of(kind) < hosts_limits[kind]; }
+#endif
+
+void trouble_begin(pid_t process) {
+    note_hosts_limits();
+    is_watching = true, instance = process, first_thread = pthread_self();
+}
+
+void trouble_excuse(bool is_excused) { first_is_excused = is_excused; }
+
 /* The caller never goes on. If it merely ended, a model that had started it would take that for an answer. */
-static _Noreturn void end_instance(int signal) {
+void trouble_end(int error) {
+    int signal = FIRST_SIGNAL;
+    while (ERRORS[signal - FIRST_SIGNAL] != error) signal++;
     long default_action[4] = {0}, set = 1L << (signal - 1);
     OURS(SYS_rt_sigaction, signal, default_action, 0, SIGNAL_SET_BYTES);
     OURS(SYS_rt_sigprocmask, SIG_UNBLOCK, &set, 0, SIGNAL_SET_BYTES);
     OURS(SYS_kill, instance ?: OURS(SYS_getpid), signal);
-    for (;;) OURS(SYS_pause);
+    for (;;) OURS(SYS_ppoll);
 }
+
+#ifdef __x86_64__
+
+static const unsigned long ADDRESSES_END = (1UL << 47) - 4096;
 
 /* A device, a terminal or a file of the kernel's gives such errors on a sound host too. */
 static bool is_on_a_disk(int fd) {
@@ -71,14 +94,11 @@ static bool could_be_granted(unsigned long address, unsigned long size) {
     return fits && address <= ADDRESSES_END - size;
 }
 
-static bool limits_file_sizes(void) {
-    struct rlimit limit;
-    return OURS(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur != RLIM_INFINITY;
-}
-
 /* Of one of ERRORS. */
 static bool is_the_hosts(int error, long number, const long argument[]) {
-    if (error == EFBIG) return limits_file_sizes();
+    if (error == EFBIG) return limit_of(RLIMIT_FSIZE) != RLIM_INFINITY && !has_own_limit(RLIMIT_FSIZE);
+    if (error == EMFILE) return !has_own_limit(RLIMIT_NOFILE);
+    if (error == ENOMEM && (has_own_limit(RLIMIT_AS) || has_own_limit(RLIMIT_DATA))) return false;
     switch (number) {
     case SYS_mmap:
         if (argument[2] == PROT_NONE && argument[3] & MAP_NORESERVE) return false; /* malloc does without a thread's arena */
@@ -97,7 +117,7 @@ static bool is_the_hosts(int error, long number, const long argument[]) {
 
 static void judge(long result, long number, const long argument[]) {
     for (size_t i = 0; i < sizeof ERRORS / sizeof *ERRORS; i++)
-        if (result == -ERRORS[i] && is_the_hosts(ERRORS[i], number, argument)) end_instance(FIRST_SIGNAL + i);
+        if (result == -ERRORS[i] && is_the_hosts(ERRORS[i], number, argument)) trouble_end(ERRORS[i]);
 }
 
 /* A disk that fills takes a part, and gives no error. What is printed may be lost, as no model can read it back. */
@@ -109,7 +129,7 @@ static long finish_write(long result, long number, const long argument[]) {
     if (result >= MIN(size, MOST_BYTES_AT_ONCE)) return result;
     bool is_printed = (int)argument[0] == 1 || (int)argument[0] == 2;
     if (is_printed && (OURS(SYS_fcntl, argument[0], F_GETFL) & LOG_FLAGS) == LOG_FLAGS) return size;
-    return result < 0 || !is_on_a_disk(argument[0]) ? result : -ENOSPC;
+    return result < 0 || !is_on_a_disk(argument[0]) || has_own_limit(RLIMIT_FSIZE) ? result : -ENOSPC;
 }
 
 /* A read that meets a bad block gives what came before it, as if the file ended there. */
@@ -118,90 +138,38 @@ static void judge_next_byte(const long argument[], long position) {
     if (position >= 0 && is_on_a_disk(argument[0])) judge(OURS(SYS_pread64, argument[0], &byte, 1, position), SYS_pread64, argument);
 }
 
-bool trouble_can_interrupt(int signal) {
-    switch (signal) {
-    case SIGILL: case SIGTRAP: case SIGABRT: case SIGBUS: case SIGFPE: case SIGSEGV: case SIGSYS:
-    case __SIGRTMIN: case __SIGRTMIN + 1: return false; /* those of a crash, and libc's own */
-    }
-    return true;
-}
-
-_Atomic Handler trouble_handlers[NSIG];
-
-/* By this thread, and rarely another. A thread-local that a handler may use would take room that models need. */
-static atomic_uint *handled(void) {
-    static atomic_uint counts[251];
-    return counts + pthread_self() % (sizeof counts / sizeof *counts);
-}
-
-void trouble_handle(int signal, void *facts, void *context) {
-    ++*handled();
-    trouble_handlers[signal](signal, facts, context);
-}
-
-/* One that was set without libc. If none has run, a pause has interrupted the call; see signal(7).
- * A runner has no call that a handler should interrupt. */
-static bool may_have_handled_unseen(void) {
-    for (int signal = 1; instance && signal < NSIG; signal++) {
-        unsigned long action[4];
-        if (!trouble_can_interrupt(signal) || OURS(SYS_rt_sigaction, signal, 0, action, SIGNAL_SET_BYTES)) continue;
-        if (action[0] > (unsigned long)SIG_IGN && action[0] != (unsigned long)trouble_handle) return true;
-    }
-    return false;
-}
-
-static long now_ns(void) {
-    struct timespec now;
-    OURS(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-    return now.tv_sec * NS_PER_S + now.tv_nsec;
-}
-
-/* A wait goes on for the time that it has left, or under repeated pauses it would never end. */
-static long call_to_its_end(long number, long argument[]) {
-    bool has_ms = (number == SYS_epoll_wait || number == SYS_epoll_pwait) && (int)argument[3] > 0;
-    long *span = number == SYS_rt_sigtimedwait && argument[2] ? argument + 2 : number == SYS_semtimedop && argument[3] ? argument + 3 : NULL;
-    long began_ns = has_ms || span ? now_ns() : 0, given = span ? *span : (int)argument[3];
-    unsigned handled_before = *handled();
-    for (struct timespec left;;) {
-        long result = kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], argument[5]);
-        if (result != -EINTR || number == SYS_close || *handled() != handled_before || may_have_handled_unseen()) return result;
-        long waited_ns = began_ns ? now_ns() - began_ns : 0;
-        if (has_ms) argument[3] = MAX(0, given - waited_ns / NS_PER_MS);
-        if (span) {
-            const struct timespec *whole = (void *)given;
-            long left_ns = MIN(whole->tv_sec, INT_MAX) * NS_PER_S + whole->tv_nsec - waited_ns;
-            left = left_ns > 0 ? (struct timespec){left_ns / NS_PER_S, left_ns % NS_PER_S} : (struct timespec){0};
-            *span = (long)&left;
-        }
-    }
-}
-
-#ifdef RUNNER /* its model has no programs, pipes or sockets */
-#define call_with_lookouts call_to_its_end
-#define disks_count_write(...)
-#else
-static long call_with_lookouts(long number, long argument[]) {
-    disks_look_before(number, argument);
-    unsigned pauses = pauses_before(number, argument);
-    long result = call_to_its_end(number, argument);
-    disks_count_write(number, result);
-    pauses_after(number, argument, result, pauses);
+#ifdef RUNNER
+/* A call that waits for the guard can be interrupted. A contained model makes no call that should be. */
+static long make_call(long number, const long argument[]) {
+    long result;
+    do result = kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], argument[5]);
+    while (result == -EINTR && number != SYS_close);
     return result;
 }
 
-void trouble_judge_transfers(void) {
-    if (pauses_cut_a_transfer()) end_instance(FIRST_SIGNAL + sizeof ERRORS / sizeof *ERRORS);
+/* Only going on tells the source's end from a full disk. For an open model, full_disks.c does. */
+static long finish_copy(long result, long number, long argument[]) {
+    long *size = argument + (number == SYS_sendfile ? 3 : 4), more = result;
+    while (more > 0 && result < MOST_BYTES_AT_ONCE && (*size -= more) && is_on_a_disk(argument[0])) {
+        judge(more = make_call(number, argument), number, argument);
+        result += MAX(more, 0);
+    }
+    return result;
+}
+#else
+static long make_call(long number, const long argument[]) {
+    disks_check_before(number, argument);
+    return kernel_call(number, argument[0], argument[1], argument[2], argument[3], argument[4], argument[5]);
 }
 #endif
 
 long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     if (!is_watching || f == OWN_CALL_MARK || (first_is_excused && pthread_equal(pthread_self(), first_thread))) {
         long result = kernel_call(number, a, b, c, d, e, f);
-        disks_count_write(number, result);
         if (number == SYS_clone && !result) is_watching = false; /* a scout or a saver, whose work is checked */
         return result;
     }
-    long argument[] = {a, b, c, d, e, f}, result = call_with_lookouts(number, argument);
+    long argument[] = {a, b, c, d, e, f}, result = make_call(number, argument);
     switch (number) {
     case SYS_write: case SYS_pwrite64: case SYS_writev: case SYS_pwritev: case SYS_pwritev2:
         result = finish_write(result, number, argument);
@@ -209,18 +177,12 @@ long trouble_call(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_read: case SYS_pread64:
         if (0 < result && result < c) judge_next_byte(argument, number == SYS_read ? OURS(SYS_lseek, a, 0, SEEK_CUR) : d + result);
         break;
-    case SYS_sendfile: case SYS_copy_file_range: { /* only going on tells the source's end from a full disk */
-        long *size = argument + (number == SYS_sendfile ? 3 : 4), more = result;
-        while (more > 0 && result < MOST_BYTES_AT_ONCE && (*size -= more) && is_on_a_disk(a)) {
-            judge(more = call_to_its_end(number, argument), number, argument);
-            result += MAX(more, 0);
-        }
-    }
+#ifdef RUNNER
+    case SYS_sendfile: case SYS_copy_file_range: result = finish_copy(result, number, argument);
+#endif
     }
     if (result < 0) judge(result, number, argument);
     return result;
 }
 
-#else
-void trouble_judge_transfers(void) {}
 #endif

@@ -12,14 +12,8 @@ bool trouble_watch(pid_t instance);
 /* trouble.c */
 void trouble_begin(pid_t instance);
 void trouble_excuse(bool is_excused); /* the thread that began the watch, while it runs no model */
-void trouble_judge_transfers(void);   /* before an answer leaves: ends the instance if a pause has cut one short */
+_Noreturn void trouble_end(int error); /* ends the instance, by the signal that stands for that error */
 long trouble_call(long number, long a, long b, long c, long d, long e, long f); /* gives an error as the kernel does */
-
-/* Only a handler that has run may interrupt a call. The kernel gets `trouble_handle` in place of each of these. */
-typedef void (*Handler)(int signal, void *facts, void *context);
-bool trouble_can_interrupt(int signal);
-extern _Atomic Handler trouble_handlers[];
-void trouble_handle(int signal, void *facts, void *context);
 
 #ifdef __x86_64__
 static inline long kernel_call(long number, long a, long b, long c, long d, long e, long f) {
@@ -29,6 +23,8 @@ static inline long kernel_call(long number, long a, long b, long c, long d, long
                      : "rcx", "r11", "cc", "memory");
     return number;
 }
+#else
+#define kernel_call syscall
 #endif
 
 #endif

@@ -24,9 +24,17 @@ from convoy.fmi.package.model import Model
 from convoy.fmi.run import progress
 from convoy.fmi.run.contained import ContainedGroup
 from convoy.fmi.run.group import Group, ModelError
-from convoy.fmi.run.unit_process import end_if_disk_was_full, end_with
+from convoy.fmi.run.unit_process import end_with
 from convoy.fmi.runner.channel import Died
-from convoy.fmi.sandbox import child_programs, confinement, host_libraries, isolate, network, trouble
+from convoy.fmi.sandbox import (
+    child_programs,
+    confinement,
+    full_disks,
+    host_libraries,
+    isolate,
+    network,
+    trouble,
+)
 from convoy.scenario.model.interface import CELL_BYTES, SCOUT_DIFFERS, Value, Variable
 from convoy.scenario.model.plan import Feed, GroupSpec, UnitSpec
 from convoy.scenario.semantics.initialisation import Care
@@ -109,7 +117,7 @@ def main() -> None:
         if not task.model.is_contained:
             raise
         outcome.problem = f"this host has no runners: {error}"
-    end_if_disk_was_full()
+    full_disks.check()
     _, outcome.missed_server = network.missed_server() or (0, None)
     child_programs.end(family, folders=[folder])  # its parent would too, but may be gone
     for own in work_dir.glob("unit-*"):  # as on another host, should a saved state hold a path

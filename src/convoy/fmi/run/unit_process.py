@@ -5,7 +5,6 @@ whoever watches it sees what they would if the unit had been here.
 """
 
 import ctypes
-import errno
 import os
 import pickle
 import resource
@@ -250,13 +249,6 @@ def end_with(exit_code: int) -> NoReturn:
     os._exit(exit_code)
 
 
-def end_if_disk_was_full() -> None:
-    try:
-        full_disks.check()
-    except OSError:
-        end_with(trouble.exit_code_of(errno.ENOSPC))
-
-
 def _become_child(channel: socket.socket, parent: int, folder: Path, model: Model) -> NoReturn:
     try:
         _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -303,7 +295,7 @@ def _serve(channel: socket.socket, folder: Path, model: Model) -> None:
         if not group or group.failure or method == "close":
             _LIBC.fflush(None)  # what the model has printed
         if method != "close":
-            end_if_disk_was_full()
+            full_disks.check()
         progress.sign(fds[0], os.getppid())
         state = (group.failure, group.has_ended, group.warned) if group else (None, False, {})
         channel.sendall(_frame((result, *state)))

@@ -1,6 +1,8 @@
 """A host's trouble, such as a full disk, ends an instance before its model can take it for an answer.
 
-native/trouble.c sees what the kernel answers. See journal/hosts-trouble.md.
+native/trouble.c sees what the kernel answers to a model's calls through libc. An error under a limit that the
+model has set itself is an answer like any other. What this misses, such as a pause or a program's calls, hits
+one copy only, which the other two outvote. See journal/hosts-trouble.md.
 """
 
 import errno
@@ -21,8 +23,6 @@ ERRORS = (
 _FIRST_SIGNAL = 48
 LOG_FLAGS = os.O_WRONLY | os.O_APPEND | os.O_NOATIME  # the last has no effect, and marks the file
 
-ENDINGS = *ERRORS, errno.EINTR  # the last is for a transfer that a pause has cut short
-
 
 def watch() -> None:
     """Over the models that this process will load, but not the programs that they start. Raises OSError."""
@@ -30,10 +30,9 @@ def watch() -> None:
 
 
 def watch_instance(folder: Path, model: Model) -> None:
-    """Likewise, and over disks and pauses if the model could meet them. Call `full_disks.check` then."""
+    """Likewise, and over its disks if the model could write there. Call `full_disks.check` then."""
     watch()
     if model.own_process:
-        _native.watch_pauses()
         full_disks.watch(folder, model.access.shared_paths)
 
 
@@ -58,21 +57,14 @@ def obstacle() -> str | None:
 
 
 def exit_code_of(error_number: int) -> int:
-    """That of a process which one of ENDINGS has ended."""
-    return -(_FIRST_SIGNAL + ENDINGS.index(error_number))
+    """That of a process which one of ERRORS has ended."""
+    return -(_FIRST_SIGNAL + ERRORS.index(error_number))
 
 
 def error_of(exit_code: int | None) -> int | None:
-    return next((each for each in ENDINGS if exit_code_of(each) == exit_code), None)
+    return next((each for each in ERRORS if exit_code_of(each) == exit_code), None)
 
 
 def raise_if_ended_by(exit_code: int) -> None:
     if code := error_of(exit_code):
-        raise OSError(code, os.strerror(code))
-
-
-def require_room(path: Path) -> None:
-    """Raises OSError if its disk takes no more just now. This is for writes that do not pass through libc."""
-    is_read_only = os.statvfs(path).f_flag & os.ST_RDONLY
-    if code := errno.ENOSPC if _native.is_disk_full(bytes(path)) else errno.EROFS if is_read_only else 0:
         raise OSError(code, os.strerror(code))

@@ -28,7 +28,7 @@ from convoy.host.models.unpacked import Answer, ModelStore, Order, Prepared
 from convoy.wire.messages import unoffered
 
 _NICENESS = 10
-_OF_THE_MACHINE = *trouble.ENDINGS, errno.ETIMEDOUT, errno.ENOTCONN, errno.EAGAIN
+_OF_THE_MACHINE = *trouble.ERRORS, errno.ETIMEDOUT, errno.ENOTCONN, errno.EAGAIN
 
 
 def prepare(order: Order) -> Answer:

@@ -17,9 +17,9 @@ from pathlib import Path
 import msgspec
 
 from convoy.fmi.run import progress
-from convoy.fmi.sandbox import child_programs, environment, trouble
+from convoy.fmi.sandbox import child_programs, environment, full_disks, trouble
 from convoy.host.base.io_interface import DISK_FULL, WorkerEvents
-from convoy.host.base.worker_messages import OUTPUT, FromWorker, Reader, ToWorker, frame
+from convoy.host.base.worker_messages import OUTPUT, Create, FromWorker, Reader, ToWorker, frame
 from convoy.host.workers.orders import Ending, Order
 from convoy.vault.access import discard, remove
 from convoy.wire.link.background import Background
@@ -50,6 +50,7 @@ class Process(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._has_folder = False  # known once it has spoken or ended
         self._has_ended = False
+        self._shared_paths: list[str] = []
         self._memory_kills = trouble.memory_kills()
         self._gone: Callable[[], None] = lambda: None
         self.order = Order(number, str(folder), is_contained=events.has_images)
@@ -73,6 +74,8 @@ class Process(asyncio.Protocol):
             self._events.answered(messages)
 
     def send(self, message: ToWorker) -> None:
+        if type(message) is Create:
+            self._shared_paths = [path for model in message.models for path in model.access.shared_paths]
         if self._transport is None:
             self._early.append(frame(message))
         elif not self._transport.is_closing():
@@ -131,14 +134,12 @@ class Process(asyncio.Protocol):
         asyncio.get_running_loop().call_later(_GOODBYE_S, self._supervisor.kill, self._number)
 
     def _met_full_disk(self, exit_code: int | None) -> bool:
-        error = trouble.error_of(exit_code)
         if exit_code == -signal.SIGBUS:  # as when a mapped file finds no room for a page
-            try:
-                trouble.require_room(self.folder)
-            except OSError as lack:
-                error = lack.errno
+            with suppress(OSError):
+                if full_disks.is_any_full(self.folder, self._shared_paths):
+                    return True
         is_noted = self.progress_fd is not None and progress.met_full_disk(self.progress_fd)
-        return is_noted or error in (errno.ENOSPC, errno.EDQUOT)
+        return is_noted or trouble.error_of(exit_code) in (errno.ENOSPC, errno.EDQUOT)
 
     def ended(self, exit_code: int | None) -> None:
         self._has_folder |= exit_code is not None

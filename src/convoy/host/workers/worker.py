@@ -172,12 +172,9 @@ def _serve(
     stop_interrupting = cache(_stop_interrupting)
 
     def create(message: Create) -> Stepper:
-        may_write_unseen = any(model.own_process and not model.is_contained for model in message.models)
-
         def answer(reply: FromWorker) -> None:
-            if may_write_unseen and isinstance(reply, Initialised | Outputs | Reading | Saved | Broke):
+            if isinstance(reply, Initialised | Outputs | Reading | Saved | Broke):
                 full_disks.check()
-                trouble.require_room(folder)
             outbox.extend(frame(reply))
 
         return Stepper(

@@ -1,0 +1,13 @@
+/* Ends an open instance whose disk is full. See sandbox/full_disks.py. */
+#ifndef CONVOY_FULL_DISKS_H
+#define CONVOY_FULL_DISKS_H
+
+#include <stdbool.h>
+#include <stddef.h>
+
+int disk_lack(const char *path); /* ENOSPC or EROFS if its disk takes no more, and otherwise 0 */
+bool disks_watch(const char *paths, size_t size); /* each path ends with a NUL. False with errno set */
+void disks_check(void); /* returns only if all those have room */
+void disks_check_before(long number, const long argument[]); /* likewise, if that system call could free some */
+
+#endif
