@@ -1,5 +1,7 @@
 # Who bears the proof about rounded times
 
+Superseded by [tables that state their times](stated-times.md): nothing is mended or doubted any more.
+
 Bugs 2012, 2321, 2491, 2741 and 3020 to 3028 are one kind: a held value's time lies just after the step that it was meant for.
 Each fix taught the reader one more way in which times get spoilt, and doubted a column only if chance could not explain it. Each tester then found tables too short or too coarsely printed for that.
 

@@ -1,5 +1,7 @@
 # 1662: A short table's summary can pass for a sample
 
+Closed by [tables that state their times and their end](../stated-times.md). What follows is the earlier, partial fix.
+
 **How it shows.** Under the times 0, 10, 25 and 40, a last row with no label has their sum, 75. It is fed as a sample if its used values are means, or sums of digits that the file hides, as 40 is under three of 13.
 That matters only to a run that outlasts the true rows. Release 0.5.0 does the same. Found by a tester (a model) of the fix of 804.
 

@@ -1,5 +1,7 @@
 # 3022: Shifted singles on a coarse grid feed the row before
 
+Closed by [tables that state their times and their end](../stated-times.md). What follows is the earlier, partial fix.
+
 **How it showed.** A 100 Hz log cut at 70,000 s gave 960 of 2,000 steps the row before. A log of changes cut at 18,000 s gave 203 of 2,482. Found by a tester (a model) of the table readers' fixes.
 
 **Cause.** With a reach of two places of the grid, every time is near some tick, so none was doubted.

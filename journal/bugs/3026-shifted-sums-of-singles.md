@@ -1,5 +1,7 @@
 # 3026: A sum of singles that was cut and shifted feeds earlier rows
 
+Closed by [tables that state their times and their end](../stated-times.md). What follows is the earlier, partial fix.
+
 **How it showed.** `t += 0.01f`, cut at 600 s, gave 1,999 of 2,000 steps an earlier row. Found by a tester (a model) of the table readers' fixes.
 
 **Cause.** Between two powers of two such a sum is an exact clock, and its possible drift was reckoned from the shifted times.

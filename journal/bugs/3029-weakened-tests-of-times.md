@@ -1,5 +1,7 @@
 # 3029: The fix of 2741 weakened tests, and its refusal names no line
 
+Closed by [tables that state their times and their end](../stated-times.md). What follows is the earlier, partial fix.
+
 **How it showed.** The tests would have passed if every table were refused, or if a doubt were too narrow to refuse any. Found by a tester (a model) of the table readers' fixes.
 
 **Cause.** Tests of mending became tests of mending or doubt, with no bound.

@@ -11,7 +11,6 @@ from support.front import Cluster, ring
 from convoy.broker.submit import resolving
 from convoy.scenario.model.definition import Doubt, Origin, Scenario, Series, Unit, Wire
 from convoy.scenario.model.rules import Check, Figure, Rules
-from convoy.scenario.read.tables.meant_times import meant
 from convoy.wire.formats.packed_batch import pack_scenarios, unpack_scenarios
 from convoy.wire.messages import requests as rq
 
@@ -68,6 +67,5 @@ def test_a_key_outlasts_the_upgrade_with_single_precision_times(monkeypatch):  #
     with monkeypatch.context() as then:
         then.setattr("convoy.broker.directory.batches.pack", pack_as_then)
         cluster.demand(request(times_s))  # as 7361b0ec read them
-    assert "other scenarios" not in str(cluster.ask(request(meant(times_s))))
-    assert "before the upgrade" in cluster.refusal(request(meant(times_s)))
+    assert "before the upgrade" in cluster.refusal(request(times_s.round(2)))
     assert cluster.demand(request(times_s)).batch

@@ -296,7 +296,7 @@ def _digest(parcel: Parcel) -> bytes:
         scenario = parcel.bare_scenario(index)
         tables = {name: structs.asdict(table) for name, table in scenario.tables.items()}
         for table in tables.values():
-            del table["doubt"], table["mentions"], table["roundings"]  # they only lead to refusals
+            del table["doubt"], table["mentions"], table["written"]  # they only lead to refusals
         scenario = structs.replace(scenario, origin="", tables=tables, mentions={}, vehicle_units={})
         if scenario.original:  # which these follow from
             scenario = structs.replace(scenario, start_order=(), starts_in_turn=False)

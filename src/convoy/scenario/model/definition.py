@@ -93,11 +93,11 @@ class Doubt(Struct, frozen=True):
     refusal: str
 
 
-class Rounding(Struct, frozen=True):
-    """A column's times may be spoilt multiples of a period. That concerns only runs whose rows it changes."""
+class WrittenTimes(Struct, frozen=True):
+    """A file's times, of which the scenario has not said whether they are exact or to be rounded."""
 
-    period_s: float
-    error_s: float  # the most by which such a time is off
+    file: str
+    lines: dict[float, int] = {}  # of those times that a refusal may name
 
 
 class Series(Struct, frozen=True):
@@ -116,7 +116,7 @@ class Series(Struct, frozen=True):
     held: tuple[str, ...] = ()  # of a repeated plan; see `plan.Table`
     doubt: Doubt | None = None
     mentions: tuple[str, ...] | UnsetType = UNSET  # the units in its sheet's texts, if it has `as_inputs`
-    roundings: dict[str, Rounding] = {}  # by column
+    written: WrittenTimes | None = None  # if set, held columns must keep to the run's steps
 
 
 class Original(Struct, frozen=True):

@@ -26,7 +26,7 @@ from convoy.text import quoted
 _TIME_OF_DAY_S = 3600.0  # a table that starts earlier may just hold an event that a short run never reaches
 _MOST_CHECKED = 1000
 
-_TablesRead = dict[tuple[str, tuple[str, ...]], Series]  # by an entry's text and its columns
+_TablesRead = dict[tuple[str, tuple[str, ...], float], Series]  # by an entry's text, columns and step
 
 
 class _UnitEntry(Struct):
@@ -309,7 +309,7 @@ class _Vehicle:
                 units[owner] = replace(units[owner], model=value, version=None)
         with at(case.origin):
             _require_same_delays(file, times_s["step"])
-            tables = {name: self._table(name, entry) for name, entry in entries.items()}
+            tables = {name: self._table(name, entry, times_s["step"]) for name, entry in entries.items()}
             if constants:
                 with at(CONSTANTS):
                     tables[CONSTANTS] = table_file.constants(constants, as_inputs)
@@ -358,7 +358,7 @@ class _Vehicle:
             units = self._own_units[name] = {}
             if name in self._file.tables:
                 try:
-                    table = self._table(name, self._file.tables[name])
+                    table = self._table(name, self._file.tables[name], self._file.step)
                     units.update(zip(table.columns, table.column_units, strict=True))
                 except Refused:  # a file that every case replaces need not suit the sweep
                     units.update(table_file.units(self._file.tables[name], self._columns[name]))
@@ -433,11 +433,11 @@ class _Vehicle:
         own = list(raw_values.flattened(self._file.resolutions))
         return own[own.index(pattern) + 1 :] if pattern in own else []
 
-    def _table(self, name: str, entry: TableEntry) -> Series:
-        key = (repr(entry), self._columns[name])
+    def _table(self, name: str, entry: TableEntry, step_s: float) -> Series:
+        key = (repr(entry), self._columns[name], step_s)
         with at(f"tables.{name}"):
             if not self._columns[name]:
                 raise Refused(f"no connection reads it; add one with from = {quoted(name + '.COLUMN')}")
             if key not in self._tables_read:
-                self._tables_read[key] = table_file.read(entry, self._columns[name])
+                self._tables_read[key] = table_file.read(entry, self._columns[name], step_s)
         return self._tables_read[key]

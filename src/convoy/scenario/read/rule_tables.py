@@ -15,7 +15,6 @@ from convoy.scenario.model.rules import Rules
 from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.table_columns import heading_of, headings_of
 from convoy.scenario.read.file import load
-from convoy.scenario.read.tables.meant_times import meant
 
 
 class RuleTables:
@@ -73,10 +72,10 @@ def _is_same(series: Series, plan: Plan, signal: str) -> bool:
 
 
 def _points(table: Table | Series, column: str) -> tuple[bytes, bytes]:
-    """The column's times and values. An earlier release stored times as their file had them."""
+    """The column's times and values."""
     index, values = table.columns.index(column), np.frombuffer(table.values, "<f8")
     times_s = np.frombuffer(table.times_s, "<f8")
     if not table.lengths:
-        return meant(times_s).tobytes(), values[index :: len(table.columns)].tobytes()
+        return times_s.tobytes(), values[index :: len(table.columns)].tobytes()
     own = slice(sum(table.lengths[:index]), sum(table.lengths[: index + 1]))
-    return meant(times_s[own]).tobytes(), values[own].tobytes()
+    return times_s[own].tobytes(), values[own].tobytes()

@@ -23,8 +23,8 @@ from convoy.text import quoted
 _MDF_SUFFIXES = (".mf4", ".mdf")
 
 
-def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
-    """The named columns over time."""
+def read(entry: TableEntry, columns: tuple[str, ...], step_s: float | None = None) -> Series:
+    """The named columns over time. The run's step only lets a refusal of its times name their line."""
     is_mdf, is_mat = _is_mdf(entry.file), entry.file.suffix.lower() == ".mat"
     for key, value in ("sheet", entry.sheet), ("range", entry.range):
         if value is not None and (is_mdf or is_mat):
@@ -42,7 +42,7 @@ def read(entry: TableEntry, columns: tuple[str, ...]) -> Series:
     else:
         sheet, entry = _sheet(entry, columns)
     with at(str(entry.file)):
-        return sheet_table.read(sheet, entry, columns)
+        return sheet_table.read(sheet, entry, columns, step_s)
 
 
 def units(entry: TableEntry, columns: tuple[str, ...]) -> dict[str, str | None]:

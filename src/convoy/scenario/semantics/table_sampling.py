@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, parameters
-from convoy.scenario.model.definition import Rounding, Series, at
+from convoy.scenario.model.definition import Series, WrittenTimes, at
 from convoy.scenario.model.interface import Variable, VariableType
 from convoy.scenario.model.plan import Plan, Table
-from convoy.text import quoted
+from convoy.text import printable, quoted
 
 # k * step_s can fall just short of a table's time that means the same instant: 3 * 0.3 < 0.9.
 _SAME_INSTANT_STEPS = 1e-6
@@ -99,8 +99,10 @@ def checked(
     for index, column in enumerate(series.columns):
         times, values = parts[index if lengths else 0]
         is_held = series.interpolation == "hold" or not types[index].startswith("Float")
-        if rounding := series.roundings.get(column):
-            _check_rounding(times, values[:, 0 if lengths else index], is_held, rounding, step_s, steps)
+        is_held = is_held or column in series.held
+        stray_s = time_between_steps(times, values[:, 0 if lengths else index], is_held, step_s)
+        if series.written and stray_s is not None:
+            raise _between_steps(series.written, column, stray_s, times, step_s)
     all_plain = set(types) == {"Float64"}
     return Table(
         name,
@@ -155,19 +157,31 @@ def _check_cover(
         )
 
 
-def _check_rounding(
-    times: _Floats, values: _Floats, is_held: bool, rounding: Rounding, step_s: float, steps: int
-) -> None:
-    """Refuses a jump that follows a step so closely that it may be meant for that step."""
-    jumps_s = times[1:][(values[1:] != values[:-1]) & (is_held | (times[1:] == times[:-1]))]
-    slack_s = step_s * _SAME_INSTANT_STEPS
-    late_s = jumps_s - np.floor((jumps_s - slack_s) / step_s).clip(0, steps) * step_s
-    if len(doubtful_s := jumps_s[(late_s > slack_s) & (late_s <= rounding.error_s + slack_s)]):
-        raise Refused(
-            f"its time {doubtful_s[0]} s comes just after a step, which may be an error of rounding; add "
-            f"round_times = {rounding.period_s} if all its times are meant as multiples of that, or "
-            "round_times = 0 if they are right as written"
-        )
+def time_between_steps(times: _Floats, values: _Floats, is_held: bool, step_s: float) -> float | None:
+    """The first time of a column that decides which row a step gets, and that lies on no step.
+
+    A held value changes at once, so a tiny error in its time can delay it by a whole step. All times of a
+    held column count, since those of a drifting clock meet a step now and then by chance. An interpolated
+    column changes at once only in a jump, where two rows have one time.
+    """
+    changes = values[1:] != values[:-1]
+    counted = times if is_held and changes.any() else times[1:][changes & (times[1:] == times[:-1])]
+    strays = counted[np.abs(counted - np.rint(counted / step_s) * step_s) > step_s * _SAME_INSTANT_STEPS]
+    return float(strays[0]) if len(strays) else None
+
+
+def _between_steps(
+    written: WrittenTimes, column: str, stray_s: float, times: _Floats, step_s: float
+) -> Refused:
+    gaps_s = np.diff(np.unique(times))
+    rows_per_step = round(step_s / max(np.median(gaps_s), step_s * _SAME_INSTANT_STEPS)) if len(gaps_s) else 1
+    line = f"line {written.lines[stray_s]}: " if stray_s in written.lines else ""
+    return Refused(
+        f"{printable(written.file)}: {line}the time {stray_s:.15g} s lies between two steps of {step_s:g} s, "
+        f"and column {quoted(column)} changes in jumps, so an error of rounding could move one by a step; "
+        f"add round_times = {step_s / max(rows_per_step, 1):.15g} to the table if its times are meant as "
+        "multiples of that, or round_times = 0 if they are right as written"
+    )
 
 
 def _check_unreached(empty_from_s: float, step_s: float, steps: int) -> None:

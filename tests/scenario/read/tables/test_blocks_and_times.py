@@ -269,17 +269,11 @@ def test_nor_is_a_row_of_sums_with_no_label(tmp_path, values, last):  # bug 804
 
 
 @pytest.mark.parametrize(
-    "values", [[0, 0, 5, 5], [0, 5, 9, 2], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6], [0, 1, 2, 3]]
+    "values", [[0, 0, 5, 5], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6]]
 )
 def test_numbers_that_add_up_by_chance_are_samples(tmp_path, values):
     csv = "".join(["time,v\n", *(f"{time},{value}\n" for time, value in enumerate(values))])
     assert read(tmp_path, csv)[1] == values
-
-
-@pytest.mark.parametrize("held", [0, 1], ids=["a flat road", "a brake that stays on"])
-def test_a_value_that_is_only_held_shows_no_sum(tmp_path, held):  # bug 1660
-    csv = f"time,v,w\n0,0,0\n10,50,0\n20,50,{held}\n30,0,{held}"
-    assert read(tmp_path, csv, "v", "w") == ([0, 10, 20, 30], [0, 0, 50, 0, 50, held, 0, held])
 
 
 def test_an_unused_column_is_parsed_only_while_it_rises(tmp_path, monkeypatch):  # bug 1660

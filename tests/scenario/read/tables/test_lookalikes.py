@@ -25,8 +25,16 @@ def test_the_refusal_of_such_a_row_names_ranges_that_work(tmp_path, last):  # bu
     assert read(tmp_path, csv, range="A1:B5")[1] == [*values, last]
 
 
-def test_a_trapezoid_needs_no_range(tmp_path):  # bug 1662
-    assert read(tmp_path, "time,v\n0,0\n5,50\n55,50\n60,0")[1] == [0, 50, 50, 0]
+@pytest.mark.parametrize(
+    "rows",
+    ["0,10 10,90 20,20 30,90", "0,0 5,50 55,50 60,0", "0,0 1,1 2,2 3,3"],
+    ids=["even", "trapezoid", "ramp"],
+)
+def test_four_rows_are_no_exception(tmp_path, rows):  # bug 1662
+    csv = "\n".join(["time,v", *rows.split()])
+    with pytest.raises(Refused, match=r'c\.csv: line 5: .* range = "A1:B5" if it is a sample'):
+        read(tmp_path, csv)
+    assert len(read(tmp_path, csv, range="A1:B5")[1]) == 4
 
 
 @pytest.mark.parametrize("heading", ["Slope X", "wall_time", "Load step", "cpu_time [s]"])
@@ -40,9 +48,3 @@ def test_no_name_excuses_what_stands_and_starts_as_second_times_do(tmp_path, hea
 @pytest.mark.parametrize(("heading", "start"), [("distance [m]", 0), ("distance_m", 0), ("coolant", 7)])
 def test_a_unit_or_another_start_does(tmp_path, heading, start):  # bug 1930
     assert read(tmp_path, f"time,w,{heading},v\n0,5,{start},1\n1,4,10,7\n2,6,25,3")[1] == [1, 7, 3]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1662: a sound table looks alike")
-def test_a_row_with_the_sum_of_three_even_times_and_a_maximum_is_not_fed(tmp_path):
-    with pytest.raises(Refused):
-        read(tmp_path, "time,v\n0,10\n10,90\n20,20\n30,90")

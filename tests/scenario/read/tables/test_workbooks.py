@@ -251,7 +251,7 @@ def test_a_channel_gives_the_same_bits_whichever_others_are_read(tmp_path, kind,
     rng = np.random.default_rng(1)
     speed = Signal(np.array([0, 7, 100, 33], kind), np.array([0, 0.4, 0.4, 1]), "km/h", "v")
     other = Signal(rng.random(30), np.array([0, *np.sort(rng.random(28)), 1]), name="air")
-    file = record(tmp_path, speed, other)
+    file, options = record(tmp_path, speed, other), f"{options}\nround_times = 0"
     [alone] = plans(tmp_path, driven(options, file))
     [judged] = plans(tmp_path, driven(options, file) + '[figures.top]\nsignal = "c.air"\ntake = "max"')
     both = floats(table_rows(judged.tables[0], 0.01, 0, 101))

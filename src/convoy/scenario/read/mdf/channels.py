@@ -12,7 +12,7 @@ from convoy.scenario.quantities import connectors
 from convoy.scenario.quantities.connectors import NO_UNITS
 from convoy.scenario.read.mdf import mdf_buses, mdf_conversions, mdf_file, mdf_formulas, mdf_records
 from convoy.scenario.read.tables import codes as declared
-from convoy.scenario.read.tables import doubtful_times, samples, stated_units
+from convoy.scenario.read.tables import samples, stated_units
 from convoy.scenario.read.tables.entry import TableEntry, by_name
 from convoy.scenario.read.tables.samples import Samples
 from convoy.text import quoted, suggestion
@@ -117,8 +117,8 @@ def _converted(mdf: Any, group: int, name: str, raw: Any, own_unit: str, entry: 
     times_s = mdf_conversions.times(master, raw.timestamps) * seconds
     if not (np.diff(times_s[~np.isnan(values)]) >= 0).all():
         raise Refused("has times that go back")
-    times_s, rounding = doubtful_times.read(times_s, entry.round_times)
-    return Samples(times_s, values, unit, tuple(items), rounding)
+    times_s = samples.rounded(times_s, entry.round_times, lambda n: f"sample {n + 1}")
+    return Samples(times_s, values, unit, tuple(items))
 
 
 def _time_unit(mdf: Any, group: int, entry: TableEntry) -> str:

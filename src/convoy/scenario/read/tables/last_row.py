@@ -20,11 +20,11 @@ _Floats = NDArray[np.float64]
 
 
 def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples]) -> Doubt | None:
-    """There is none if the row only holds each value, or continues its straight line and is no sum."""
+    """There is none if the row only repeats each value, as it then feeds nothing new."""
     if len(sheet.rows) < 2 or not sheet.header.line or cell_range.has_last_line(entry.range):
         return None  # a MAT-file's vectors have no lines
     times_s = columns[0].times_s
-    changed = [each.values for each in columns if _tells(times_s, each.values)]
+    changed = [each.values for each in columns if _changes_last(each.values)]
     if not changed:
         return None
     if times_s[-1] == times_s[-2]:
@@ -43,20 +43,18 @@ def doubt(sheet: Sheet, block: Block, entry: TableEntry, columns: list[Samples])
     )
 
 
-def _tells(times_s: _Floats, values: _Floats) -> bool:
-    if np.isnan(values[-1]) or values[-1] == values[-2]:
-        return False
-    if len(values) > 4 and math.isclose(values[-1], np.nansum(values[:-1]), rel_tol=_NEAR):
-        return True  # the sums of a ramp from zero lie on its line
-    spans_s, rises = np.diff(times_s[-3:]).tolist(), np.diff(values[-3:]).tolist()
-    return not (all(spans_s) and math.isclose(rises[0] / spans_s[0], rises[-1] / spans_s[-1]))
+def _changes_last(values: _Floats) -> bool:
+    return not np.isnan(values[-1]) and bool(values[-1] != values[-2])
 
 
 def _sums_up(times_s: _Floats, values: _Floats) -> bool:
-    """From five rows on, the time is enough. Of four, 0, 10, 20, 30 and 0, 5, 55, 60 are ordinary."""
+    """A time that is the sum of those above is enough, even in 0, 10, 20, 30: beside it may stand a maximum.
+
+    A time that is only near that sum, or none at all, counts if the value is a sum or a mean.
+    """
     above, total_s = values[:-1][~np.isnan(values[:-1])], times_s[:-1].sum()
     last, total = values[-1], above.sum()
-    if math.isclose(times_s[-1], total_s, rel_tol=_NEAR) and (len(times_s) > 4 or _picks(times_s, values)):
+    if math.isclose(times_s[-1], total_s, rel_tol=_NEAR):
         return True
     if math.isclose(times_s[-1], total_s, rel_tol=_ROUGHLY):
         return any(
@@ -64,11 +62,3 @@ def _sums_up(times_s: _Floats, values: _Floats) -> bool:
         )
     is_no_chance = np.count_nonzero(above) >= _NO_CHANCE and abs(last) > np.abs(above).max()
     return bool(is_no_chance) and math.isclose(last, total, rel_tol=_NEAR)  # beside a count of the rows
-
-
-def _picks(times_s: _Floats, values: _Floats) -> bool:
-    """Whether the last of four values is one of the others, as their least, greatest and median are."""
-    if len(values) != 4 or values[-1] not in values[:-1]:
-        return False
-    is_even, is_trapezoid = np.allclose(np.diff(times_s, 2), 0), values[1] == values[2]
-    return not (is_even or is_trapezoid)

@@ -8,11 +8,13 @@ from numpy.typing import NDArray
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits
-from convoy.scenario.model.definition import Rounding, Series
+from convoy.scenario.model.definition import Series, WrittenTimes
 from convoy.scenario.read.tables.entry import TableEntry
 
 _DROPOUT_SAMPLES = 10
 _ROUNDING = 1e-5  # a gap from 0.1 s to 0.4 s is no longer than 0.3 s, nor one than its length in a message
+_FINEST_S = 1e-15  # rounding to less changes nothing that a run could show
+_FARTHEST = 0.45  # of a period: a clock that drifts onto the next multiple must pass this on its way
 
 
 class Samples(NamedTuple):
@@ -22,7 +24,21 @@ class Samples(NamedTuple):
     values: NDArray[np.float64]
     unit: str | None
     items: tuple[tuple[str, int], ...] = ()  # the names of recorded states
-    rounding: Rounding | None = None
+
+
+def rounded(
+    times_s: NDArray[np.float64], period_s: float | None, place: Callable[[int], str]
+) -> NDArray[np.float64]:
+    """Each time at the nearest multiple of the table's `round_times`. `place` says where a time is."""
+    if period_s is None or period_s < _FINEST_S:
+        return times_s
+    ticks_s = np.rint(times_s / period_s) / (1 / period_s)  # 3 / 10 is 0.3, and 3 * 0.1 is not
+    if len(far := np.flatnonzero(np.abs(times_s - ticks_s) > _FARTHEST * period_s)):
+        raise Refused(
+            f"{place(far[0])}: the time {times_s[far[0]]} s lies about midway between two multiples of "
+            f"round_times = {period_s}; give a finer period, or correct the file's times"
+        )
+    return ticks_s
 
 
 def has_long_gap(column: Samples) -> bool:
@@ -72,5 +88,5 @@ def series(entry: TableEntry, columns: Mapping[str, Samples], *, ends_count: boo
             for (name, each), kept in zip(columns.items(), present, strict=True)
             if ends_count and kept[-1] + 1 < len(each.times_s)
         },
-        roundings={name: each.rounding for name, each in columns.items() if each.rounding},
+        written=WrittenTimes(entry.file.name) if entry.round_times is None else None,
     )

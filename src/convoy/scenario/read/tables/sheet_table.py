@@ -3,6 +3,7 @@
 import itertools
 import math
 import re
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,7 +16,6 @@ from convoy.scenario.read.sheets.spreadsheet import COMMENT, Row, Sheet
 from convoy.scenario.read.sheets.workbook import Clock
 from convoy.scenario.read.tables import (
     codes,
-    doubtful_times,
     last_row,
     numerals,
     samples,
@@ -26,12 +26,13 @@ from convoy.scenario.read.tables import (
 from convoy.scenario.read.tables.entry import Mark, TableEntry
 from convoy.scenario.read.tables.samples import Samples
 from convoy.scenario.read.tables.table_block import Block
+from convoy.scenario.semantics.table_sampling import time_between_steps
 from convoy.text import quoted
 
 _WORD = re.compile(r"[\w°/]{2,}|%")
 
 
-def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
+def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...], step_s: float | None = None) -> Series:
     block = table_block.find(whole, entry, names)
     sheet, places = whole._replace(rows=block.rows), [block.time, *block.used]
     limits.require(len(block.rows) * len(places), limits.TABLE_CELLS, "numbers", "use fewer rows")
@@ -51,18 +52,29 @@ def read(whole: Sheet, entry: TableEntry, names: tuple[str, ...]) -> Series:
     for name, place in zip(names, block.used, strict=True):
         if entry.units == "inputs" and not units[place]:
             stated_units.refuse_inputs(sheet.header.cells[place], name, block.unread[place])
-    unit_s = measures.COMMON[time_unit].factor
-    meant_s, rounding = doubtful_times.read(np.array(times_s), entry.round_times, unit_s)
+    used_s = samples.rounded(np.array(times_s), entry.round_times, lambda n: f"line {sheet.rows[n].line}")
     columns = {
-        name: _column(sheet, place, meant_s.tolist(), units[place], mark, entry.max_gap)._replace(
-            rounding=rounding
-        )
+        name: _column(sheet, place, used_s.tolist(), units[place], mark, entry.max_gap)
         for name, place in zip(names, block.used, strict=True)
     }
     codes.refuse_stray_gaps(entry, lambda number: any(number in each.values for each in columns.values()))
     doubt = last_row.doubt(sheet, block, entry, list(columns.values()))
     series = replace(samples.series(entry, columns, ends_count=True), doubt=doubt)
+    if series.written and step_s and 0 < step_s < math.inf:
+        lines = dict(_lines_between_steps(sheet, columns.values(), step_s))
+        series = replace(series, written=replace(series.written, lines=lines))
     return replace(series, mentions=stated_units.mentioned(whole, places)) if series.as_inputs else series
+
+
+def _lines_between_steps(
+    sheet: Sheet, columns: Iterable[Samples], step_s: float
+) -> Iterator[tuple[float, int]]:
+    """The times that a broker may refuse, with their lines. Only it knows which columns are held."""
+    for column, is_held in itertools.product(columns, (False, True)):
+        present = np.flatnonzero(~np.isnan(column.values))
+        times_s = column.times_s[present]
+        if (stray_s := time_between_steps(times_s, column.values[present], is_held, step_s)) is not None:
+            yield stray_s, sheet.rows[present[np.searchsorted(times_s, stray_s)]].line
 
 
 def unit_of(sheet: Sheet, entry: TableEntry, name: str) -> str | None:
