@@ -139,7 +139,8 @@ def test_either_line_settles_any_kind_of_file(tmp_path, file):  # bugs 2012 and 
     with MDF() as mdf:
         mdf.append([Signal(count, times_s, name="v")])
         mdf.save(tmp_path / "c.mf4")
-    assert file in (said := refusal(tmp_path, driven(file)))
+    said = refusal(tmp_path, driven(file))
+    assert file in said
     for line, meant_s in zip(re.findall(r"round_times = \S+", said), (count / 100, times_s), strict=True):
         assert fed(*plans(tmp_path, driven(file, line))) == due(meant_s, 0.01, 2000)
 
