@@ -64,3 +64,18 @@ step count as the same. Each row is computed from its own step number, so blocks
 
 A linear table that ends before the run is refused unless it says `extend = true`: holding a drive cycle's last
 speed for ten minutes is more likely a wrong file than a wish.
+
+## Stray quotes
+
+`"cold` in one row and `17"` in a later one are sound CSV: one cell that holds the rows between. No parser can tell that from a note of several lines, so `pyarrow.csv` would not help.
+Three fixes (3342, 3460, 3550) scored how well the swallowed lines would fit the sheet's columns, in 105 lines, and a few ragged sheets still lost rows.
+
+| Option | Result |
+| --- | --- |
+| Refuse every line break in a cell | Closes it, but refuses Excel's own notes and wrapped headings. |
+| Allow one if the cell holds no separator | `b,"cold` above `17",3` still gives `b` the other row's value. |
+| Allow one only if it is not the file's own end of a row | Chosen. Excel and Python's `csv` end rows with CR LF and wrap cells with LF. Typed quotes can only enclose real row ends. |
+
+A heading may wrap in any way if it holds no separator, since it then hides no row with values. Within one line, a short row is refused if it would also fit without its quotes and its values would move.
+The cost: a note of several lines in a file whose rows end in LF alone, as pandas writes on Linux, is refused. So is `b,"dry, warm",2` under five headings. The message names the line and the remedy.
+A seeded test strews quotes over 4,500 ragged sheets, and none loses a row or moves a value.

@@ -1,5 +1,7 @@
 # 2020: An old verdict outlives the upgrade
 
+Since [4042](4042-an-unsigned-verdict-passed-for-current.md), no verdict without a version stands.
+
 **Found by** a review of 7361b0ec with directed tests.
 
 **How it showed.** 0.5.0 passed a gearbox that was two gears out, with one allowed. After the upgrade it was still `passed`, though the changelog said that such a check is no longer judged.

@@ -1,5 +1,7 @@
 # 3550: Stray quotes swallowed a table's rows, or fed another column
 
+Closed by the rule in [reading CSV files](../csv-reading.md#stray-quotes). What follows is the earlier, partial fix.
+
 **How it showed.** A tester (a model) of the fixes wrote the note `"cold` in one row and `17"` in a later one. The rows between them were not fed. Quotes in two columns fed another column's value, and quotes in two comments hid rows too.
 
 **Cause.** The rules of 3460 and 3461 looked only at the characters beside the quotes.

@@ -62,14 +62,12 @@ def test_an_upgraded_broker_takes_no_verdict_from_one_that_is_not():
 
 
 @pytest.mark.parametrize(
-    ("edition", "kept", "version", "stands"),
-    [(1, UNSIGNED, 1, False), (2, UNSIGNED, 1, True), (2, UNSIGNED, 2, False),
-     (1, SIGNED, JUDGE_VERSION, True), (2, SIGNED, JUDGE_VERSION + 1, False)],
-)  # fmt: skip
+    ("kept", "version", "stands"),
+    [(UNSIGNED, 1, False), (SIGNED, JUDGE_VERSION, True), (SIGNED, JUDGE_VERSION + 1, False)],
+)
 def test_an_older_judges_verdict_whose_rows_are_gone_is_not_judged(
-    monkeypatch, edition, kept, version, stands
-):
-    monkeypatch.setattr("convoy.scenario.resolve.resolver.EDITION", edition)
+    monkeypatch, kept, version, stands
+):  # bugs 2020, 4042
     cluster = ArchivingCluster()
     for machine in cluster.machines.values():
         answers(machine, kept)

@@ -2,6 +2,8 @@
 
 import csv
 import io
+import random
+from contextlib import suppress
 
 import pytest
 
@@ -32,7 +34,7 @@ def test_ditto_marks_swallow_no_row(tmp_path, text, separator, newline):  # bug 
 
 @pytest.mark.parametrize("note", ['""""', '"dry,\nwarm, calm, flat"', '"\ndry, warm\n"', '", , ,"'])
 def test_notes_that_a_spreadsheet_has_quoted_are_read(tmp_path, note):
-    assert names(tmp_path, f"name,a.p,note\na,1,dry\nb,2,{note}\nc,3,{note}\n") == ["a", "b", "c"]
+    assert names(tmp_path, f"name,a.p,note\r\na,1,dry\r\nb,2,{note}\r\nc,3,{note}") == ["a", "b", "c"]
 
 
 @pytest.mark.parametrize("separator", [",", ";", "\t", ", "])
@@ -55,9 +57,9 @@ def test_ditto_marks_in_short_rows_or_beside_words(tmp_path, rows, separator):  
         names(tmp_path, f"name,a.p,note,who\na,1,dry,Ann\n{rows}\n".replace(",", separator))
 
 
-@pytest.mark.parametrize("note", ['""""', '"dry, warm"', '"dry, warm, calm\n"', '"dry,\nwarm, calm, flat"'])
+@pytest.mark.parametrize("note", ['""""', '"dry, warm"', '"dry, warm, calm, flat"', '"dry,\nwarm"'])
 def test_a_short_row_may_have_a_quoted_note(tmp_path, note):
-    assert names(tmp_path, f"name,a.p,note,who\na,1,{note}\nb,2,{note}\n") == ["a", "b"]
+    assert names(tmp_path, f"name,a.p,note,who\r\na,1,{note}\r\nb,2,{note}\r\n") == ["a", "b"]
 
 
 @pytest.mark.parametrize("separator", [",", ";", "\t", ", "])
@@ -96,6 +98,31 @@ def test_a_saved_note_is_read_in_any_column(tmp_path, note, place, quoting):
     assert names(tmp_path, text.getvalue()) == ["a", "b", "c"]
 
 
-@pytest.mark.parametrize("row", ['b,"dry, warm",2', 'b,dry,"2,5"', 'b,dry,"2,5",3'])
-def test_a_short_row_whose_values_fit_only_with_its_quotes_is_read(tmp_path, row):
-    assert names(tmp_path, f"name,note,a.p,a.q,a.r\na,x,1,1,1\n{row}\n") == ["a", "b"]
+@pytest.mark.parametrize("row", ['b,"dry, warm",2', 'b,dry,"2,5",3'])
+def test_a_row_that_fits_with_its_quotes_and_without_needs_all_its_cells(tmp_path, row):  # bug 3550
+    text = f"name,note,a.p,a.q,a.r\na,x,1,1,1\n{row}"
+    with pytest.raises(Refused, match=r"line 3: .*all its 5 cells"):
+        names(tmp_path, text)
+    assert names(tmp_path, text + "," * (5 - len(next(csv.reader([row]))))) == ["a", "b"]
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+def test_a_heading_may_wrap_but_hides_no_row(tmp_path, newline):  # bug 3550
+    assert names(tmp_path, 'name,a.p,"the\nnote"\na,1,x'.replace("\n", newline)) == ["a"]
+    with pytest.raises(Refused, match=r"line 1: .*stray quote"):
+        names(tmp_path, 'name,a.p,"note\na,1,17"\nb,2,x'.replace("\n", newline))
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
+def test_stray_quotes_in_any_ragged_sheet_lose_no_row_and_move_no_value(tmp_path, newline):  # bug 3550
+    rng, read, notes = random.Random(1), 0, ['"cold', '17"', '"', "dry", "dry", "dry", ""]
+    for _ in range(1500):
+        rows = [[name, rng.choice(notes), rng.choice(["1", ""]), rng.choice(notes)] for name in "abcd"]
+        lines = ["name,note,a.p,who", *(",".join(row[: rng.randint(1, 4)]) for row in rows)]
+        (path := tmp_path / "cases.csv").write_bytes(newline.join(lines).encode())
+        with suppress(Refused):
+            sheet = spreadsheet.read(path, lambda cell: cell in ("name", "a.p"))
+            plain = [[*line.split(","), "", ""] for line in lines[1:]]
+            assert [row.cells[0:3:2] for row in sheet.rows] == [row[0:3:2] for row in plain], lines
+            read += 1
+    assert read > 100

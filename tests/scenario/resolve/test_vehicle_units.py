@@ -70,6 +70,16 @@ def test_the_vehicles_file_may_be_a_placeholder(tmp_path):
     assert swept(tmp_path, "w.air", wire("w.air", "a.u"), "degF", own="missing.csv")
 
 
+@pytest.mark.parametrize("own", ["missing.csv", "other.csv"])
+def test_the_first_case_then_stands_in_for_it(tmp_path, own):  # bug 4041
+    (tmp_path / "other.csv").write_text("time [s],wind [m/s]\n0,1\n2,1")
+    swept(tmp_path, "w.air", '[checks.cool]\nsignal = "w.air"\nmax = 25', "degF", own=own)
+    path = tmp_path / "car.toml"
+    path.write_text(path.read_text().replace('["new.csv"]', '["new.csv", "own.csv"]'))
+    with pytest.raises(Refused, match='in "degC" here and in "degF" in the vehicle or its first case'):
+        resolve_all(load(path), models())
+
+
 @pytest.mark.parametrize("rows", ["0,20\n2,20", "0,20\n1,\n2,20", "0,20\n2,n/a"])
 def test_a_file_that_does_not_suit_the_sweep_still_states_its_units(tmp_path, rows):  # bug 3530
     (tmp_path / "narrow.csv").write_text(f"time [s],air [degC]\n{rows}\n")

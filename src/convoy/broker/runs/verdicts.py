@@ -35,7 +35,6 @@ _SURVEYED_STEPS = 16_384  # a shorter run is read quickly enough when somebody a
 _LOOKS_A_SLICE = 100
 _LOOKS_A_PERIOD = 400
 _JOB_BYTES_A_SLICE = 256 << 10
-_FIRST_JUDGES_EDITION = 2  # of plans. Judge 1 did not always name itself, but no older one met such a plan.
 
 
 class _Signature(Struct):
@@ -183,16 +182,9 @@ class Verdicts:
         kept = msgpack.decode(await self._cluster.archive.member("figures", case.run), type=Judgement)
         for check in () if case.plots else kept.checks:
             check.plot = None
-        if (kept.checks or kept.figures) and await self._judge_of(case.run, kept) < JUDGE_VERSION:
+        if (kept.checks or kept.figures) and kept.judge < JUDGE_VERSION:
             return _withdrawn(kept)
         return kept
-
-    async def _judge_of(self, run: str, kept: Judgement) -> int:
-        """The oldest version that an archived judgement may be from."""
-        if kept.judge:
-            return kept.judge
-        job = msgpack.decode(await self._cluster.archive.member("job", run), type=Job)
-        return int(job.plan.edition >= _FIRST_JUDGES_EDITION)
 
     async def follow(self) -> None:
         """Judge the rows that have been saved lately, one run at a time. Those that wait longest go first."""

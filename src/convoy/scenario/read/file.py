@@ -342,11 +342,12 @@ class _Vehicle:
         return scenario
 
     def _changed_units(self, tables: dict[str, Series]) -> dict[str, str]:
-        """See `Scenario.vehicle_units`. A column that the vehicle's file lacks has no unit to keep."""
+        """See `Scenario.vehicle_units`. Where the vehicle's file lacks a column, the first case stands in."""
         changed = {}
         for name, table in tables.items():
             for column, unit in zip(table.columns, table.column_units, strict=True):
-                if not unit or (own := self._units_of(name).get(column, unit)) == unit:
+                own = self._units_of(name).setdefault(column, unit)
+                if not unit or own == unit:
                     continue
                 if connectors.differ(unit, own) if own else unit not in connectors.NO_UNITS:
                     changed[f"{name}.{column}"] = own or ""

@@ -47,9 +47,11 @@ def _require_kept(plan: Plan, signal: str, use: str) -> None:
         return
     here = f"{signal} is in {quoted(plan.stated.column_units[signal])} here"
     if own:
-        raise Refused(f"{here} and in {quoted(own)} without the sweep, but {use}; use one unit in both")
-    place = f"[{CONSTANTS}]" if signal.startswith(f"{CONSTANTS}.") else "the vehicle's own table"
+        raise Refused(
+            f"{here} and in {quoted(own)} in the vehicle or its first case, but {use}; use one unit in both"
+        )
+    place = f"[{CONSTANTS}]" if signal.startswith(f"{CONSTANTS}.") else "that table"
     raise Refused(
-        f"{here} and has no unit without the sweep, but {use}; write it in {place} with the unit "
-        "that this is meant for"
+        f"{here} and has no unit in the vehicle or its first case, but {use}; write it in {place} "
+        "with the unit that this is meant for"
     )

@@ -268,9 +268,7 @@ def test_nor_is_a_row_of_sums_with_no_label(tmp_path, values, last):  # bug 804
     assert read(tmp_path, csv, range=whole)[1][:-1] == values
 
 
-@pytest.mark.parametrize(
-    "values", [[0, 0, 5, 5], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6]]
-)
+@pytest.mark.parametrize("values", [[0, 0, 5, 5], [0, 1, -1] * 5 + [0], [0, 1, 2, 3, 6]])
 def test_numbers_that_add_up_by_chance_are_samples(tmp_path, values):
     csv = "".join(["time,v\n", *(f"{time},{value}\n" for time, value in enumerate(values))])
     assert read(tmp_path, csv)[1] == values

@@ -425,3 +425,36 @@ def test_no_negates_a_state_and_a_letter_may_lead_its_name():  # bug 502
 def test_a_state_named_like_a_fault_is_mapped_like_any_other(tmp_path, name):  # bug 504
     pairs = [["Eco", "eco"], [name, "eco"]]
     assert arriving(tmp_path, {1: "Eco", 2: name}, pairs, raw=[1, 2]) == [10, 10]
+
+
+def curve(points, interpolates):
+    pairs = {
+        f"{key}_{n}": each
+        for n, point in enumerate(points)
+        for key, each in zip(("raw", "phys"), point, strict=True)
+    }
+    return pairs | ({"interpolation": True} if interpolates else {})
+
+
+@pytest.mark.parametrize("version", ["3.30", "4.10"])
+@pytest.mark.parametrize(("interpolates", "right"), [(True, [-20, 13, 40, 100]), (False, [-20, 40, 40, 100])])
+def test_a_curve_may_rise_or_fall_but_needs_an_order(tmp_path, version, interpolates, right):  # bug 4040
+    codes, (cold, warm, hot) = [4000, 2900, 2000, 500], [(4000, -20), (2000, 40), (500, 100)]
+    for points in [cold, warm, hot], [hot, warm, cold]:
+        assert values(tmp_path, codes, "u2", curve(points, interpolates), version) == pytest.approx(right)
+    jumbled = recorded(tmp_path, codes, "u2", curve([warm, cold, hot], interpolates), version)
+    assert "in no order" in refusal(tmp_path, jumbled)
+
+
+def test_so_does_a_curve_behind_named_codes(tmp_path):  # bug 4040
+    falling = from_dict(curve([(4000, -20), (2000, 40)], True))
+    conversion = ranges((65535, 65535, b"SNA")) | {"default_addr": falling}
+    assert values(tmp_path, [3000, 65535, 2000], "u2", conversion) == [10, 40]
+
+
+def test_a_range_whose_ends_are_swapped_does_not_give_its_codes_the_default(tmp_path):  # bug 4040
+    def steps():
+        return ranges((0, 9, 1.5), (19, 10, 2.5), key="phys") | {"default": 7}
+
+    assert "in no order" in refusal(tmp_path, recorded(tmp_path, [5, 15], "u1", steps()))
+    assert values(tmp_path, [5, 25], "u1", steps()) == [1.5, 7]

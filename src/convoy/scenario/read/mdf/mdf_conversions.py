@@ -6,7 +6,7 @@ the number of samples, and miss whole codes within a range, so those are done he
 
 import re
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 from asammdf.blocks import v2_v3_blocks, v2_v3_constants, v4_constants
@@ -53,6 +53,31 @@ def table(conversion: Any) -> Table | None:
     return None
 
 
+def make_rising(conversion: Any) -> None:
+    """The library looks codes up in a curve of points without checking that these rise, as MDF demands.
+
+    A curve that falls throughout is turned round. Any other order is refused once the curve is used.
+    """
+    is_mdf_3 = isinstance(conversion, v2_v3_blocks.ChannelConversion)
+    kinds: Any = v2_v3_constants if is_mdf_3 else v4_constants
+    if conversion.conversion_type not in (kinds.CONVERSION_TYPE_TABI, kinds.CONVERSION_TYPE_TAB):
+        return
+    count = conversion.ref_param_nr if is_mdf_3 else conversion.val_param_nr // 2
+    points = [(conversion[f"raw_{n}"], conversion[f"phys_{n}"]) for n in range(count)]
+    rises = np.diff([code for code, _ in points])
+    if (rises < 0).all():
+        for n, (code, value) in enumerate(reversed(points)):
+            conversion[f"raw_{n}"], conversion[f"phys_{n}"] = code, value
+    elif not (rises >= 0).all():
+        conversion.convert = _refuse_order
+
+
+def _refuse_order(*_: object, **__: object) -> NoReturn:
+    raise Refused(
+        "its conversion's table lists its codes in no order; sort it, or save the channel as numbers"
+    )
+
+
 def _linear(text: bytes) -> Any:
     if b"{X}" not in text:
         return text
@@ -80,6 +105,9 @@ def meanings(conversion: Any, codes: NDArray[Any]) -> NDArray[Any]:
         return np.full(len(codes), conversion, object)
     if not (found := table(conversion)):
         return _computed(conversion, codes)
+    for lower, upper, _ in found.ranges:
+        if lower > upper and np.searchsorted(codes, upper) < np.searchsorted(codes, lower, "right"):
+            _refuse_order()
     chosen = np.full(len(codes), -1)
     # A range of whole codes includes its upper end. One of fractions does only if nothing else could hold it.
     is_closed = codes.dtype.kind != "f" or isinstance(conversion, v2_v3_blocks.ChannelConversion)
@@ -120,6 +148,8 @@ def keeps_zero(conversion: Any) -> bool:
 def times(master: Any, read: NDArray[Any]) -> NDArray[np.float64]:
     """From those that the library has read. In MDF 3 it applies no conversion to them but a linear one."""
     conversion = master.conversion
+    if conversion and table(conversion):  # which the library would read as if it were sorted
+        raise Refused("its times are looked up in a table of ranges or names; save them as numbers")
     is_left = isinstance(conversion, v2_v3_blocks.ChannelConversion) and (
         conversion.conversion_type != v2_v3_constants.CONVERSION_TYPE_LINEAR
     )

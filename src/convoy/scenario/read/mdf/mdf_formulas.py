@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from convoy.errors import Refused
+from convoy.scenario.read.mdf import mdf_conversions
 from convoy.text import quoted
 
 _CHARACTERS = 2000
@@ -37,7 +38,7 @@ _FUNCTIONS: dict[tuple[str, int], Callable[..., Any]] = {  # by name and number 
 
 
 def take_over(mdf: Any) -> None:
-    """Makes every formula of the file use `computed`.
+    """Makes every formula of the file use `computed`, and every curve rise.
 
     The library converts some values unasked, such as times, an array's axes and the parts of a bit field.
     """
@@ -48,6 +49,7 @@ def take_over(mdf: Any) -> None:
         if hasattr(block, "convert") and id(block) not in seen:
             seen.add(id(block))
             waiting += (block.referenced_blocks or {}).values()
+            mdf_conversions.make_rising(block)
             if block.formula:
                 # In MDF 3 the library turns each x into X1, also in exp and 0x0F. The field keeps them.
                 stored = getattr(block, "formula_field", b"").partition(b"\0")[0].decode("latin-1")

@@ -10,10 +10,8 @@ from typing import NamedTuple
 
 from convoy.errors import Refused
 from convoy.scenario.model import limits, measures, toml_file
-from convoy.scenario.model.definition import at
 from convoy.scenario.read.sheets import cell_range, workbook
 from convoy.scenario.read.sheets.cell_range import CellRange
-from convoy.scenario.read.sheets.stray_quotes import Quotes
 from convoy.text import listed, quoted, suggestion
 
 # The comma comes last: where one column leaves a tie, a comma in a value is a decimal mark.
@@ -278,22 +276,52 @@ def holds_number(row: Row) -> bool:
 
 
 def _rows(lines: list[str], start: int, separator: str, path: Path) -> Iterator[Row]:
+    """From the header on, which starts at the index `start`."""
     line = start + 1  # where the next row starts
-    widest, quotes = 0, Quotes(lines[start:], separator, COMMENT)
+    widest, ending = 0, ""
     reader = csv.reader(lines[start:], delimiter=separator, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
-            if start + reader.line_num > line:
-                with at(f"{path}: line {line}"):
-                    quotes.require_one_row(cells, lines[line - 1 : start + reader.line_num])
-            if len(cells) < widest and '"' in lines[line - 1]:
-                with at(f"{path}: line {line}"):
-                    quotes.require_own_columns(cells, lines[line - 1 : start + reader.line_num], widest)
+            own = lines[line - 1 : start + reader.line_num]
+            ending = own[-1][len(own[-1].rstrip("\r\n")) :] or ending  # the last row may have none
+            if len(own) > 1 and _may_join_rows(cells, ending, separator, is_header=not widest):
+                raise Refused(
+                    f"{path}: line {line}: quotes join {len(own)} lines that may be rows of their own; "
+                    "remove a stray quote or ditto mark, or if this is one cell, write it on one line or "
+                    "save the sheet as .xlsx"
+                )
+            if len(cells) < widest and '"' in own[0] and _may_join_cells(cells, separator, widest):
+                raise Refused(
+                    f"{path}: line {line}: quotes join what may be several cells; remove a stray quote or "
+                    f"ditto mark, or if this is one cell, give the row all its {widest} cells"
+                )
             stripped = [cell.strip() for cell in cells]
             if any(stripped):
-                if len(cells) > widest and not COMMENT.match(stripped[0]):
+                if len(cells) > widest and not (widest and COMMENT.match(stripped[0])):
                     widest = len(cells)
                 yield Row(line, stripped)
             line = start + reader.line_num + 1
     except csv.Error as error:
         raise Refused(f"{path}: line {line}: {error}; is a quote missing or misplaced?") from None
+
+
+def _may_join_rows(cells: list[str], ending: str, separator: str, is_header: bool) -> bool:
+    """Two stray quotes, as in `"cold` and `17"`, make one cell of all the rows between them.
+
+    So a cell may not hold the line break that ends rows. Spreadsheets end rows with CR LF, and wrap a cell
+    with LF alone. A heading may wrap in any way if it holds no separator, as it then hides no row of values.
+    """
+    wrapped = [cell for cell in cells if "\n" in cell or "\r" in cell]
+    if is_header and len(cells) > 1 and not any(separator in cell for cell in wrapped):
+        return False
+    return ending != "\r\n" or any("\r" in cell for cell in wrapped)
+
+
+def _may_join_cells(cells: list[str], separator: str, width: int) -> bool:
+    """Whether a short row would fit the sheet without its quotes too, with values in other columns."""
+    place = next((place for place, cell in enumerate(cells) if separator in cell), None)
+    if place is None or COMMENT.match(cells[0]):
+        return False
+    plain = [cell.strip() for cell in separator.join(cells).split(separator)]
+    moves_values = cells[place].count(separator) > 1 or any(cells[place + 1 :])
+    return moves_values and not any(plain[width:])
