@@ -35,8 +35,8 @@ def dial():
 
 
 @needs_namespaces
-@still_open("bug 821: with its own network and no `forward`, its calls are not watched")
-def test_a_model_with_its_own_network_does_not_finish_without_its_server(lab, dial):
+@still_open("bug 4025: with its own network and no `forward`, only its probe is watched")
+def test_a_model_with_its_own_network_does_not_finish_without_a_server_that_no_probe_called(lab, dial):
     lab.fmu("m", [Y, GAIN], top=dial, step="R[2] = R[3] > 1 && answers();")
     lab.up(more='defaults.network = "own"')
     run = lab.submit(lab.scenario("run", {"a": ("m", "parameters.gain = 2")}))

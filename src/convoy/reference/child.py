@@ -45,7 +45,7 @@ def _compute(scratch: Path) -> None:
         try:
             for rows in run(plan, models, scratch / PROGRESS_FOLDER, scratch, attempts, second.make):
                 if has_stepped and (missed := processes.missed_server(0)):
-                    options = "This command takes them as --forward, --shared-path and --network"
+                    options = "This command takes them as --forward, --absent, --shared-path and --network"
                     raise ConvoyError(f"{missed.unit} failed, as {missed.detail}. {options}")
                 has_stepped = True  # row 0 comes alone, perhaps before a model's own solver is up
                 if attempts.warnings:  # before their rows, after which the parent may end this process

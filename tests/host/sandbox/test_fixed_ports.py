@@ -1,6 +1,7 @@
 """No instance talks to the solver of another, and each reaches the servers that its owner has listed."""
 
 import ctypes
+import json
 import socket
 import socketserver
 import struct
@@ -205,7 +206,7 @@ def test_a_run_and_the_reference_fail_if_a_model_misses_a_server_that_no_probe_c
         assert '"b" (s/m) called a server' in status["error"]
     with pytest.raises(AssertionError, match="b failed, as it calls"):
         lab.reference()
-    assert lab.reference("--network", "own")["b.y"][-1] == -1
+    assert lab.reference("--absent", "localhost:5053")["b.y"][-1] == -1
 
 
 @needs_namespaces
@@ -271,7 +272,47 @@ def test_a_declared_model_may_call_what_it_serves_itself_and_no_unlisted_server(
     fmu = lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave=own)
     said = probe(replace(unpack(fmu, lab.folder / "unpacked"), access=access)).missed_server
     unlisted = 'calls what `forward = ["localhost:5053"]` lists, and ' * bool(access.forward)
-    assert said == f'it {unlisted}calls what `shared_paths = ["/run/licences"]` lists'
+    assert said.startswith(f'it {unlisted}calls what `shared_paths = ["/run/licences"]` lists. If')
+
+
+OPTIONAL = {
+    "localhost:5053": 'dial("127.0.0.1", "5053", SOCK_STREAM);',
+    "192.0.2.7:27000": 'dial("192.0.2.7", "27000", SOCK_STREAM);',
+    "/run/licences": FILE % "/run/licences",
+    "./licences": FILE % "licences",
+    "@licences": USES["abstract socket"][0],
+    "DNS": 'dial("licences.test", "27000", SOCK_STREAM);',
+}
+
+
+@needs_namespaces
+@pytest.mark.parametrize("network", ["own", None])
+def test_a_probe_names_each_server_that_is_neither_forwarded_nor_absent(lab, network):  # bug 821
+    fmu = lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave="".join(OPTIONAL.values()))
+    model = unpack(fmu, lab.folder / "unpacked")
+
+    def missed(*absent):
+        return probe(replace(model, access=Policy(absent=absent, network=network).access())).missed_server
+
+    assert f"add `absent = {json.dumps(sorted(OPTIONAL))}`" in missed()
+    assert missed(*OPTIONAL) is None
+    by_name = "[::1]:5053", "Licences.test:27000", *list(OPTIONAL)[1:-2]
+    assert missed(*by_name).endswith('add `absent = ["@licences"]`')
+
+
+@needs_namespaces
+def test_a_model_with_its_own_network_is_offered_once_its_optional_server_is_listed(lab):  # bug 821
+    step = 'R[2] = dial("localhost", "5053", SOCK_STREAM) < 0 && ask(R);'
+    lab.fmu("m", [Y], top=f"{SOLVER}\n{CLIENT}", leave="on_port(5000, 1);", step=step)
+    lab.fmu("other", [Y])
+    lab.up(more=OWN)
+    assert lab.convoy("submit", lab.scenario("run", {"a": "m"})).returncode == 2
+    line = 'absent = ["localhost:5053"]'
+    assert line in " ".join(findings(lab).split())
+    with host_file(lab).open("a") as file:
+        file.write(f"\n[policy.m]\n{line}\n")
+    until(lambda: not lab.convoy("models", "s/m").returncode)
+    assert lab.run({"a": "m"})["a.y"][-1] == 1
 
 
 def test_a_licence_that_is_tied_to_the_machine_finds_its_host_id(lab):  # bug 824
@@ -286,5 +327,6 @@ def test_a_licence_that_is_tied_to_the_machine_finds_its_host_id(lab):  # bug 82
 def test_only_one_servers_address_can_be_forwarded(address):
     sound = "Licences.example.com:27000", "[::1]:1", "10.0.0.5:2"
     assert Policy(forward=sound).access().forward[1:] == (("::1", 1), ("10.0.0.5", 2))
-    with pytest.raises(ValueError, match="is not one server's address"):
-        Policy(forward=(*sound, address))
+    for key in "forward", "absent":
+        with pytest.raises(ValueError, match=f"{key}: .* is not one server's address"):
+            Policy(**{key: (*sound, address)})

@@ -325,6 +325,7 @@ def qualify(
     ] = 5,
     shared: model_access.SharedPaths = None,
     forward: model_access.Forward = None,
+    absent: model_access.Absent = None,
     network: model_access.WhoseNetwork = None,
     as_json: Json = False,
 ) -> None:
@@ -334,7 +335,7 @@ def qualify(
     """
     from convoy.host.commands import qualification
 
-    access = model_access.from_options(shared, forward, network)
+    access = model_access.from_options(shared, forward, absent, network)
     evidence = qualification.gather(fmu, steps, step_s, budget_s, access)
     if as_json:
         print_json(evidence)

@@ -38,6 +38,7 @@ def reference(
     once: Annotated[bool, typer.Option("--once", help="Do not check that models repeat themselves.")] = False,
     shared: model_access.SharedPaths = None,
     forward: model_access.Forward = None,
+    absent: model_access.Absent = None,
     network: model_access.WhoseNetwork = None,
     as_json: options.Json = False,
 ) -> None:
@@ -76,7 +77,7 @@ def reference(
         selection,
         hang_timeout_s,
         jobs,
-        replace(model_access.from_options(shared, forward, network), images=not once),
+        replace(model_access.from_options(shared, forward, absent, network), images=not once),
     ) as results:
         show_notes([*dict.fromkeys(said for result in results for said in result.plan.stated.remarks)])
         at_once = jobs or len(os.sched_getaffinity(0))

@@ -27,7 +27,7 @@ enum { SOCKET_OF_32_BITS = 281 };
 enum { SOCKETCALL = 102, MOST_NOTES = 2048, SWITCH_AT_ONCE = 1 };
 
 typedef struct {
-    char use; /* 'c' it calls the address, 's' it serves, '?' unknown */
+    char use; /* 'c' it connects to the address, 'd' it sends a datagram there, 's' it serves, '?' unknown */
     char address[sizeof(struct sockaddr_un) + 1];
     int64_t step; /* that was begun last, at its first use */
 } Note;
@@ -70,13 +70,13 @@ static void note_call(pid_t caller, const struct seccomp_data *call) {
     struct msghdr message;
     switch (call->arch == ARCHITECTURE ? call->nr : -1) {
     case SYS_connect: return note_address(caller, 'c', arguments[1], arguments[2]);
-    case SYS_sendto: return note_address(caller, 'c', arguments[4], arguments[5]);
+    case SYS_sendto: return note_address(caller, 'd', arguments[4], arguments[5]);
     case SYS_bind: return note_address(caller, 's', arguments[1], arguments[2]);
     case SYS_listen: return keep((Note){'s'});
     case SYS_sendmsg: case SYS_sendmmsg:
         for (unsigned i = 0; i < (call->nr == SYS_sendmsg ? 1 : Py_MIN((unsigned)arguments[2], UIO_MAXIOV)); i++)
             if (peek(caller, arguments[1] + i * sizeof(struct mmsghdr), &message, sizeof message))
-                note_address(caller, 'c', (uintptr_t)message.msg_name, message.msg_namelen);
+                note_address(caller, 'd', (uintptr_t)message.msg_name, message.msg_namelen);
         return;
     default: keep((Note){'?'});
     }

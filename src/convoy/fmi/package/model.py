@@ -64,6 +64,7 @@ class Access(Struct, frozen=True, omit_defaults=True):
     unconfined: bool = False  # it may run where namespaces are refused
     images: bool = True  # it lives in a runner if it is contained
     compute_once: bool = False  # if it is pure
+    absent: tuple[str, ...] = ()  # servers that they may look for in vain, as sandbox/calls.py names them
 
 
 class Model(Struct, frozen=True, omit_defaults=True):

@@ -78,7 +78,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         saves = [Pass(None, save_at=(50,))] if model.can_serialize else []
         first, *saving = trials.baseline(Pass(PROBED_STEPS, budget_s=0.02), *saves)
         if not first.rows:
-            return _verdict(first, first, first.problem)
+            return trials.with_calls(first, _verdict(first, first, first.problem))
         plain = Pass(max(first.rows), scouts=True)
         saved = saving[0].saved if saving else {}
         second, *restored = trials.run_later(plain, *(Pass(plain.steps, restore_from=step) for step in saved))
@@ -93,7 +93,7 @@ def probe(model: Model, timeout_s: float = 60, seats: int | None = None) -> Prob
         if second.scouts_off not in (None, SCOUT_DIFFERS):  # a busy machine can make a model seem so once
             second.scouts_off = trials.run(plain)[0].scouts_off
         start: ProbedStart = "" if trials.late else "told_stop" if trials.stop_step else "plain"
-        verdict = _verdict(first, second, problem or cut_short)
+        verdict = trials.with_calls(first, _verdict(first, second, problem or cut_short))
         # A passing trouble may have been what changed its inputs or its start.
         usual = start == "plain" and trials.varies == bool(model.inputs)
         if first.conduct and second.conduct and first.conduct.loads_like(second.conduct):
@@ -122,7 +122,7 @@ def evidence(
             (saving,) = trials.run(Pass(steps, save_at=(0, 1, 20, 50, 85)))
             restores = trials.restores(first, saving)
             restore_problem = _restore_problem(first, saving, restores)
-        verdict = _verdict(first, second, restore_problem)
+        verdict = trials.with_calls(first, _verdict(first, second, restore_problem))
         scouts_off = second.problem or second.scouts_off
         growth = trials.growth(steps) if verdict.repeatable and not scouts_off else ()
         needs = bool(trials.stop_step), trials.late
@@ -143,7 +143,6 @@ def _verdict(first: Outcome, second: Outcome, restore_problem: str | None) -> Pr
         problem=first.problem or second.problem,
         restore_problem=restore_problem if repeatable else "it does not repeat itself",
         scouts_problem=second.scouts_off,
-        missed_server=first.missed_server,
     )
 
 
@@ -217,6 +216,13 @@ class _Trials:
             return self.run(*passes)
         return outcomes
 
+    def with_calls(self, first: Outcome, verdict: Probe) -> Probe:
+        """Adds the servers that it misses. That takes one more life if `first` was not watched."""
+        model = self._model
+        if confinement.is_confined(model) and not (confinement.is_watched(model) or self._processes.hung):
+            (first,) = self.run(Pass(max(first.rows, default=0)), must_watch=True)
+        return replace(verdict, missed_server=first.missed_server)
+
     def differing(self, first: Outcome, verdict: Probe) -> tuple[str, ...]:
         """The outputs that differ between two more lives, unless all do."""
         if verdict.repeatable or len(self._model.outputs) < 2:
@@ -257,10 +263,10 @@ class _Trials:
         clock_seeds.await_next_second()
         return self.run(*passes)
 
-    def run(self, *passes: Pass) -> list[Outcome]:
+    def run(self, *passes: Pass, must_watch: bool = False) -> list[Outcome]:
         """The passes, one after another, each in a new process."""
         task = Task(self._model, self._step_s, self.varies, None, self.sweeps, self.stop_step, self.late)
-        return self._processes.run(task, passes)
+        return self._processes.run(replace(task, must_watch=must_watch), passes)
 
 
 @contextmanager

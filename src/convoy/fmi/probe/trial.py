@@ -73,6 +73,7 @@ class Task(Struct):
     sweeps: bool = False  # those with a range move through all of it
     stop_step: int = 0  # if it is told a stop time
     late: bool = False  # its inputs are set before it is read, and start at 1 in place of 0
+    must_watch: bool = False  # see `confine`
 
 
 class Outcome(Struct):
@@ -103,7 +104,7 @@ def main() -> None:
     (folder / "partial").rename(folder / PROGRESS)
     outcome, work_dir = Outcome(), folder
     try:
-        work_dir = folder if task.model.is_contained else _confine(folder, task.model)
+        work_dir = folder if task.model.is_contained else _confine(folder, task)
         isolate.dedicate_process()
         if not task.model.is_contained:
             trouble.watch_instance(folder, task.model)
@@ -127,9 +128,9 @@ def main() -> None:
     os._exit(0)  # a model may block while it is unloaded
 
 
-def _confine(folder: Path, model: Model) -> Path:
+def _confine(folder: Path, task: Task) -> Path:
     try:
-        return confinement.confine(folder, model, [folder.with_name(_STATES)])
+        return confinement.confine(folder, task.model, [folder.with_name(_STATES)], task.must_watch)
     except OSError as error:
         raise ConvoyError(f"it could not be started: {error}") from error
 

@@ -9,6 +9,7 @@ import os
 import socket
 import struct
 from collections.abc import Collection
+from contextlib import suppress
 from typing import Literal, NamedTuple
 
 from convoy.fmi import _native
@@ -17,7 +18,8 @@ from convoy.fmi.sandbox import namespaces
 
 _NOTE = struct.Struct("=cH109sq")
 _MOST_NAMED = 8
-_NAME_SERVICE = 53
+_NAME_SERVICE_PORT = 53
+NAME_SERVICE = "DNS"  # in `absent`, it stands for the look-up of any name that is not listed
 _BY_CHANCE = range(32768, 61000)  # the ports that a new network gives out
 NOWHERE = "/dev/null/socket"  # no server can be there
 # The system's libraries look there by themselves, for a user's name, the log or a random id.
@@ -25,13 +27,23 @@ _OF_THE_SYSTEM = ("/var/run/nscd", "/var/lib/sss", "/run/systemd", "/dev/log", "
 
 
 class Use(NamedTuple):
-    kind: Literal["forward", "shared_paths", "other"]  # the key that could list it
+    kind: Literal["forward", "shared_paths", "other"]  # the key that could let it reach that
     text: str
     place: int | bytes | None = None  # the port or the file's name, if the instance could serve there
+    entry: str | None = None  # of `absent`, that would excuse it
 
 
 _SERVING = Use("other", "opens a server of its own")
 _UNKNOWN = Use("other", "uses a socket whose address cannot be told")
+
+
+def address_text(host: str, port: int) -> str:
+    """One spelling for each address."""
+    with suppress(ValueError):
+        number = ipaddress.ip_address(host)
+        host = str(getattr(number, "ipv4_mapped", None) or number)
+    name = "localhost" if host in ("127.0.0.1", "::1") else f"[{host}]" if ":" in host else host.lower()
+    return f"{name}:{port}"
 
 
 class Calls:
@@ -43,7 +55,9 @@ class Calls:
         servers: Collection[tuple[str, int]],
         own_addresses: Collection[str],
         shared_paths: Collection[str],
+        absent: Collection[str],
     ) -> None:
+        self._absent = absent
         self._network, self._servers, self._own_addresses = network, servers, own_addresses
         self._paths = (*shared_paths, *_OF_THE_SYSTEM, NOWHERE)
         self._judged_bytes = 0
@@ -59,7 +73,7 @@ class Calls:
         notes = _native.noted_addresses()[self._judged_bytes :]
         self._judged_bytes += len(notes)
         for letter, family, address, step in _NOTE.iter_unpack(notes):
-            if use := self._judge(letter, family, address):
+            if (use := self._judge(letter, family, address)) and use.entry not in self._absent:
                 self._uses.setdefault(use, step)
         if self._network:
             for use in _SERVING, _UNKNOWN, *filter(self._is_own, self._uses):
@@ -68,7 +82,9 @@ class Calls:
         for kind in "forward", "shared_paths", "other":
             if texts := sorted({use.text for use in self._uses if use.kind == kind})[:_MOST_NAMED]:
                 said += texts if kind == "other" else [f"calls what `{kind} = {json.dumps(texts)}` lists"]
-        return (min(self._uses.values()), f"it {', and '.join(said)}") if said else None
+        entries = sorted({use.entry for use in self._uses if use.entry})[:_MOST_NAMED]
+        optional = f". If it does as well without, add `absent = {json.dumps(entries)}`" * bool(entries)
+        return (min(self._uses.values()), f"it {', and '.join(said)}{optional}") if said else None
 
     def _is_own(self, use: Use) -> bool:
         by_chance = isinstance(use.place, int) and use.place in _BY_CHANCE and 0 in self._served
@@ -80,7 +96,7 @@ class Calls:
         if family in (socket.AF_INET, socket.AF_INET6):
             host = ipaddress.ip_address(address[2:6] if family == socket.AF_INET else address[6:22])
             name = str(getattr(host, "ipv4_mapped", None) or host)
-            return self._judge_port(use == b"s", name, int.from_bytes(address[:2]))
+            return self._judge_port(use, name, int.from_bytes(address[:2]))
         return _SERVING if use == b"s" else _UNKNOWN
 
     def _judge_file(self, binds: bool, path: bytes) -> Use | None:
@@ -88,21 +104,25 @@ class Calls:
         if binds:  # a file only where it may write
             self._served.add(name)
             return _SERVING if is_abstract else None
+        if is_abstract and self._network == "host":
+            return None
         if not path.startswith(b"/"):
-            is_hosts = is_abstract and self._network == "host"
-            return None if is_hosts else Use("other", "calls a Unix socket that has no full path", name)
+            entry = f"@{os.fsdecode(path[1:])}" if is_abstract else f"./{os.fsdecode(path)}"
+            return Use("other", "calls a Unix socket that has no full path", name, entry)
         text = os.path.normpath(os.fsdecode(path))
-        return None if namespaces.is_within(text, self._paths) else Use("shared_paths", text, name)
+        return None if namespaces.is_within(text, self._paths) else Use("shared_paths", text, name, text)
 
-    def _judge_port(self, binds: bool, host: str, port: int) -> Use | None:
-        if binds:
+    def _judge_port(self, use: bytes, host: str, port: int) -> Use | None:
+        if use == b"s":
             self._served.add(port)
             return _SERVING if port else None
         if not port or self._network == "host" or (host, port) in self._servers:
             return None
-        if port == _NAME_SERVICE:
-            return Use("other", "looks up a name that `forward` does not list")
+        if port == _NAME_SERVICE_PORT:
+            return Use("other", "looks up a name that `forward` does not list", entry=NAME_SERVICE)
         address = ipaddress.ip_address(host)
         is_near = address.is_loopback or address.is_unspecified or host in self._own_addresses
-        name = "localhost" if host in ("127.0.0.1", "::1") else f"[{host}]" if ":" in host else host
-        return Use("forward", f"{name}:{port}", port if is_near else None)
+        if use == b"d" and is_near and port in _BY_CHANCE and self._served:
+            return None  # its own server answers a caller, whose port no call has named
+        text = address_text(host, port)
+        return Use("forward", text, port if is_near else None, text)

@@ -22,19 +22,21 @@ _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LD_PRELOAD", HOME_TEMPLATE)
 _NAME_SERVERS = "/etc/resolv.conf"  # often a link into /run
 
 
-def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> Path:
+def confine(folder: Path, model: Model, also_writable: Iterable[Path] = (), must_watch: bool = False) -> Path:
     """From now on, this process and its children reach only `folder` and what the model's owner allows.
 
     Gives the folder in which to make its units. Every process that runs models calls this once, before it
     loads one or has a second thread. Models that may share a process need nothing. Raises OSError.
+    With `must_watch`, its calls of servers are watched even if it is not `is_watched`.
     """
     if not is_confined(model):
         return folder
+    access = model.access
     # A damaged original is mended in its folder. No model is told of that, and every copy is verified.
-    writable = _spellings([folder, *also_writable, *model.access.shared_paths, model.folder])
+    writable = _spellings([folder, *also_writable, *access.shared_paths, model.folder])
     readable, landlock_version = _left_in_sight(model), landlock.version()
     sockets = _hosts_socket_files(writable) if landlock_version < landlock.KNOWS_SOCKETS else ()
-    network = OwnNetwork(model.access.forward) if model.access.network != "host" else None
+    network = OwnNetwork(access.forward, access.absent) if access.network != "host" else None
     (root := folder / "root").mkdir()
     with namespaces.entering(
         own_ipc=os.path.realpath(namespaces.MEMORY_FOLDER) not in writable,
@@ -50,12 +52,11 @@ def confine(folder: Path, model: Model, also_writable: Iterable[Path] = ()) -> P
             network.set_up()
     if landlock_version >= landlock.USABLE:
         landlock.restrict({*writable, *_spellings(_COVERED)})
-    if is_watched(model):
+    if must_watch or is_watched(model):
         try:
-            servers = network.servers if network else ()
-            watch(model.access.network, servers, _spellings(model.access.shared_paths))
+            watch(access, network, _spellings(access.shared_paths))
         except OSError as error:
-            if not model.access.network:  # else its owner's word must do
+            if not access.network:  # else its owner's word must do
                 advice = missed_server_advice(model.name, f"its sockets cannot be watched here ({error})")
                 raise OSError(error.errno, advice) from None
     return Path(namespaces.UNITS_FOLDER)
@@ -68,7 +69,11 @@ def is_confined(model: Model) -> bool:
 
 
 def is_watched(model: Model) -> bool:
-    """Whether its calls of servers are. Its owner may have declared that it needs none at all."""
+    """Whether its runs' calls of servers are.
+
+    A timer can interrupt a watched call. So a model that talks only to a server of its own is watched in just
+    one life of its probe, whose rows do not count.
+    """
     return is_confined(model) and (model.access.network != "own" or bool(model.access.forward))
 
 
@@ -88,7 +93,7 @@ def missed_server_advice(name: str, doing: str) -> str:
     return (
         f"{doing}. List each server that it needs, as for its licence, {_in_policy(name)}: "
         'as `forward = ["HOST:PORT"]`, or a socket file in `shared_paths`. '
-        'If it starts a server of its own, or needs none at all, add `network = "own"` there. '
+        'If it starts a server of its own, add `network = "own"` there. '
         'For this machine\'s network, add `network = "host"`'
     )
 

@@ -1,32 +1,48 @@
 """An instance's own network: a loopback interface, on which forwarded servers have their usual addresses."""
 
+import ipaddress
 import os
+import re
 import socket
 from collections.abc import Collection, Iterable
 from functools import cache
 from pathlib import Path
 
-from convoy.fmi.package.model import Network
+from convoy.fmi.package.model import Access
 from convoy.fmi.sandbox import forwarder, namespaces
-from convoy.fmi.sandbox.calls import Calls
+from convoy.fmi.sandbox.calls import Calls, address_text
 
 _NAMES = "/etc/hosts"
 _OWN_NAMES = "/run/hosts"
 _MACHINE = "127.0.1.1"  # with no address but 127.0.0.1, getaddrinfo would take IPv4 to be switched off
+_NAMED_SERVER = re.compile(r"([\w.-]*[a-z][\w.-]*):(\d+)")
+_UNREACHABLE = ipaddress.ip_address("198.18.0.0")  # reserved for tests, and with no route here
 _calls: Calls | None = None  # once they are watched
 
 
 class OwnNetwork:
     """Make it in the host's network, and call `set_up` in the new one. Both raise OSError."""
 
-    def __init__(self, forward: Iterable[tuple[str, int]]) -> None:
+    def __init__(self, forward: Iterable[tuple[str, int]], absent: Iterable[str]) -> None:
         self._names = {"localhost": ["127.0.0.1", "::1"]}
         self._machine = machine()
         self.servers: forwarder.Servers = {}
         for host, port in forward:
             self._names[host.lower()] = addresses = addresses_of(host)
             self.servers |= {(address, port): addresses for address in addresses}
+        self.absent = {text for entry in absent for text in self._spellings(entry)}
         self._line = forwarder.start(self.servers) if self.servers else None
+
+    def _spellings(self, entry: str) -> list[str]:
+        """Of an absent server. An unknown name gets an address that leads nowhere, and so marks its calls."""
+        if not (named := _NAMED_SERVER.fullmatch(entry)):
+            return [entry]
+        host, port = named[1], int(named[2])
+        if host in self._machine[0].lower().split():
+            addresses = self._machine[1]
+        else:
+            addresses = self._names.setdefault(host, [str(_UNREACHABLE + len(self._names))])
+        return [address_text(address, port) for address in addresses]
 
     def set_up(self) -> None:
         for address in _MACHINE, *self._machine[1]:
@@ -81,10 +97,11 @@ def _has_ipv6() -> bool:
     return addresses.exists() and bool(addresses.read_bytes())
 
 
-def watch(kind: Network | None, servers: Collection[tuple[str, int]], shared_paths: Collection[str]) -> None:
+def watch(access: Access, own: OwnNetwork | None, shared_paths: Collection[str]) -> None:
     """For `missed_server`. It starts a thread. Raises OSError."""
     global _calls
-    _calls = Calls(kind, servers, machine()[1], shared_paths)
+    servers, absent = (own.servers, own.absent) if own else ((), access.absent)
+    _calls = Calls(access.network, servers, machine()[1], shared_paths, absent)
 
 
 def excuse_calls_so_far() -> None:

@@ -33,7 +33,7 @@ def explain(name: str, found: Evidence) -> Iterator[str]:
     yield f"{name}: {found.steps:,} steps of {found.step_s:g} s, with default parameters and {inputs}"
     if probe.missed_server:
         yield f"No host would offer it, as {missed_server_advice(name, probe.missed_server)}."
-        yield "This command takes them as --forward, --shared-path and --network."
+        yield "This command takes them as --forward, --absent, --shared-path and --network."
     if probe.problem:
         yield f"It did not run to the end: {probe.problem}"
         return

@@ -17,6 +17,7 @@ from msgspec import Meta, Struct, field, structs
 from convoy.errors import Refused
 from convoy.fmi.package.model import Access, Network
 from convoy.fmi.run import leave
+from convoy.fmi.sandbox import calls
 from convoy.objects.locations import S3
 from convoy.scenario.model import toml_file
 from convoy.scenario.model.patterns import fits
@@ -32,7 +33,7 @@ Count = Annotated[int, Meta(ge=0, le=1 << 32)]
 Choice = bool | Names  # all models, none, or those named
 
 TEXT_BYTES = 256
-_MOST_FORWARDED = 256
+_MOST_SERVERS = 256
 _HOST_PATTERN = re.compile(r"[a-z0-9_.*-]*[a-z][a-z0-9_.*-]*")
 # In `credentials`: what the vault held at the upgrade to 0.6.0. A host that is newer has an empty one.
 INHERITED_FILE = "vault-inherited"
@@ -65,6 +66,7 @@ class Policy(Struct, frozen=True):
     # journal/own-files.md.
     shared_paths: tuple[str, ...] | None = None  # folders outside their own that instances write, and share
     forward: tuple[str, ...] | None = None  # "HOST:PORT" of each server that instances may call
+    absent: tuple[str, ...] | None = None  # servers that they look for, and do as well without
     # The next two let a model run that cannot be confined; no gain in speed was measured. Off, as one run can
     # then change another's rows. Set "host" for a licence that is tied to a network card, and `unconfined`
     # for a model that uses no fixed path, port or key. See journal/own-namespaces.md.
@@ -77,8 +79,9 @@ class Policy(Struct, frozen=True):
     compute_once: bool | None = None
 
     def access(self) -> Access:
-        if len(self.forward or ()) > _MOST_FORWARDED:
-            raise ValueError(f"forward: list at most {_MOST_FORWARDED} addresses")
+        for key, listed in ("forward", self.forward), ("absent", self.absent):
+            if len(listed or ()) > _MOST_SERVERS:
+                raise ValueError(f"{key}: list at most {_MOST_SERVERS} addresses")
         forward = tuple(map(_server, self.forward or ()))
         return Access(
             self.shared_paths or (),
@@ -87,6 +90,7 @@ class Policy(Struct, frozen=True):
             bool(self.unconfined),
             self.images is not False,
             bool(self.compute_once),
+            absent=tuple(map(_absent_server, self.absent or ())),
         )
 
     def __post_init__(self) -> None:
@@ -96,7 +100,13 @@ class Policy(Struct, frozen=True):
                 raise ValueError(f'shared_paths: {quoted(path)} is not a full path such as "/srv/licences"')
 
 
-def _server(address: str) -> tuple[str, int]:
+def _absent_server(entry: str) -> str:
+    if entry == calls.NAME_SERVICE or entry.startswith(("/", "./", "@")):
+        return entry
+    return calls.address_text(*_server(entry, "absent"))
+
+
+def _server(address: str, key: str = "forward") -> tuple[str, int]:
     with suppress(Refused):
         host, port = split_address(address)
         try:
@@ -111,7 +121,7 @@ def _server(address: str) -> tuple[str, int]:
         if port and is_one_host:
             return host, port
     raise ValueError(
-        f'forward: {quoted(address)} is not one server\'s address, such as "licences.example.com:27000"'
+        f'{key}: {quoted(address)} is not one server\'s address, such as "licences.example.com:27000"'
     )
 
 
