@@ -298,8 +298,6 @@ def _digest(parcel: Parcel) -> bytes:
         for table in tables.values():
             del table["doubt"], table["mentions"], table["written"]  # they only lead to refusals
         scenario = structs.replace(scenario, origin="", tables=tables, mentions={}, vehicle_units={})
-        if scenario.original:  # which these follow from
-            scenario = structs.replace(scenario, start_order=(), starts_in_turn=False)
         digest.update(msgspec.msgpack.encode((scenario, entry.shared)))
     for part in parts([numbers.size_bytes for numbers in parcel.tables], 16, 256 << 10):
         digest.update(msgspec.msgpack.encode(parcel.tables[part.start : part.stop]))

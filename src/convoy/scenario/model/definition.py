@@ -51,6 +51,7 @@ class Unit(Struct, frozen=True, omit_defaults=True):
     step_s: float | None = None  # its own, if that is not the scenario's
     any_step: bool = False  # its model takes other steps than the fixed one that it declares
     needs_stop: bool = False  # its model is told the stop time, unasked
+    written: dict[str, dict[str, Value]] = {}  # of a repeated plan: see `plan.Stated.parameters`
 
 
 class Wire(Struct, frozen=True, omit_defaults=True):
@@ -127,6 +128,23 @@ class Original(Struct, frozen=True):
     last_step: int  # of its rows
 
 
+class Stored(Struct, frozen=True):
+    """What a rerun takes from its original's plan as it is, since today's rules might work it out otherwise.
+
+    Its units' parameters are the plan's numbers too, and its tables the plan's.
+    """
+
+    conversions: dict[str, tuple[float, float]] = {}  # factor and offset, by UNIT.INPUT
+    stop_limits: dict[
+        str, tuple[int | float | None, int | float | None]
+    ] = {}  # by stop, in its signal's unit
+    column_units: dict[str, str] = {}  # by TABLE.COLUMN
+    guesses: tuple[str, ...] = ()
+    start_order: tuple[str, ...] = ()
+    starts_in_turn: bool = False
+    earlier: Stated | None = None  # if the plan is of edition 0
+
+
 class Scenario(Struct, frozen=True, omit_defaults=True):
     """One run's units, connections, tables and times."""
 
@@ -143,14 +161,16 @@ class Scenario(Struct, frozen=True, omit_defaults=True):
     resolutions: dict[str, float] = {}  # by a pattern for UNIT.INPUT
     labels: dict[str, str] = {}  # what describes the case and sets nothing, by heading
     seeming_labels: tuple[str, ...] = ()  # the headings that nobody declared to be labels
-    earlier: Stated | None = None  # of the plan of edition 0 that this repeats, by that edition's rules
     original: Original | None = None
-    read_as: dict[str, str] | None = None  # of a repeated plan: its columns' units. None is asked for again
+    stored: Stored | None = None  # if it repeats a plan
     events: tuple[Event, ...] = ()
-    start_order: tuple[str, ...] = ()  # these two are a repeated plan's
-    starts_in_turn: bool = False
     mentions: dict[str, tuple[str, ...]] = {}  # as a Series has them, by what a sheet's plain column sets
     vehicle_units: dict[str, str] = {}  # of columns and constants that a sweep gives another; "" for none
+
+    @property
+    def earlier(self) -> Stated | None:
+        """Of the plan of edition 0 that this repeats, by that edition's rules."""
+        return self.stored.earlier if self.stored else None
 
 
 @contextmanager

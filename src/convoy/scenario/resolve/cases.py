@@ -78,7 +78,7 @@ class _Case:
         self._units: dict[str, _Unit] = {}
 
     def _prepare(self) -> None:
-        catalogue, needs_units = Catalogue(self._models), self._scenario.read_as is None
+        catalogue, needs_units = Catalogue(self._models), self._scenario.stored is None
         entries = {name: catalogue.find(unit) for name, unit in self._scenario.units.items()}
         for _, spec in self.plan.unit_specs():
             name, unit = spec.name, self._scenario.units[spec.name]
@@ -105,6 +105,8 @@ class _Case:
                 )
                 groups[index] = replace(group, spec=replace(group.spec, units=tuple(specs)))
         written = ((n, changed[n].written if n in changed else before.get(n)) for n in scenario.units)
+        if scenario.stored:
+            written = ((name, unit.written) for name, unit in scenario.units.items())
         parameters = {name: each for name, each in written if each}
         stated = replace(self.plan.stated, labels=scenario.labels, parameters=parameters)
         return replace(self.plan, name=scenario.name, groups=tuple(groups), stated=stated)
@@ -125,7 +127,7 @@ class Cases:
         `bare` may lack the numbers of large tables, which `tables` then stands for, and `whole` has.
         """
         units = [
-            (name, *unit.parameters, replace(unit, parameters={}, origins={}))
+            (name, *unit.parameters, replace(unit, parameters={}, origins={}, written={}))
             for name, unit in bare.units.items()
         ]
         rest = replace(bare, name="", origin="", units={}, labels={}, original=None)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import elements, parameters, validation
-from convoy.scenario.model.definition import CONSTANTS, Scenario
+from convoy.scenario.model.definition import CONSTANTS
 from convoy.scenario.model.elements import Part
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import Plan, Table
@@ -22,16 +22,15 @@ from convoy.text import quoted
 
 
 def checked(
-    scenario: Scenario,
     plan: Plan,
     assigned: Mapping[str, Assigned],
     couplings: dict[str, Coupling],
     effects: Effects,
 ) -> tuple[str, ...]:
-    """Each UNIT.VARIABLE whose value is only a first guess. What has been run before is not refused."""
+    """Each UNIT.VARIABLE whose value is only a first guess."""
     feeding = {(unit, each[0].target.whole.identity): each for (unit, _), each in by_input(couplings).items()}
     stages = {unit.name: group.stage for group in plan.groups for unit in group.spec.units}
-    tables, is_new = {table.name: table for table in plan.tables}, scenario.read_as is None
+    tables = {table.name: table for table in plan.tables}
     guesses: dict[str, None] = {}
     for unit, own in assigned.items():
         for part, is_swept in own.parts:
@@ -40,7 +39,7 @@ def checked(
             wires = feeding.get((unit, part.whole.identity), [])
             for coupling, given in _replaced(part, own.values[part.whole.name], is_swept, wires):
                 table = tables.get(coupling.producer)
-                if is_new and table and not _starts_with(table, plan.step_s, coupling, given):
+                if table and not _starts_with(table, plan.step_s, coupling, given):
                     raise _no_effect(coupling, _advice(coupling, given, is_swept))
                 if is_swept and not table and stages[coupling.producer] != stages[unit]:
                     advice = f"sweep a parameter of {coupling.producer}, or remove that connection"

@@ -16,7 +16,7 @@ from convoy.text import quoted
 
 
 def check(scenario: Scenario, entries: Mapping[str, Entry], couplings: Iterable[Coupling]) -> None:
-    if scenario.read_as is not None:
+    if scenario.stored is not None:
         return
     for each in couplings:
         table, column = scenario.tables.get(each.producer), each.output.name

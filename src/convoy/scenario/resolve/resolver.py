@@ -53,7 +53,7 @@ def resolve_all(
     for scenario in scenarios:
         with at(scenario.origin):
             plans.append(_resolve(scenario, catalogue, step_costs_s or {}))
-            if scenario.read_as is None:  # a rerun repeats what was accepted
+            if scenario.stored is None:  # a rerun repeats what was accepted
                 implied.require_one(implied_by(plans[-1], plans[-1].rules))
                 vehicle_units.require_fed(scenario, plans[-1], catalogue)
     return plans
@@ -105,9 +105,9 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
             )
             stride = validation.stride(unit, scenario.step_s)
             timing.check(
-                scenario.step_s, stride, entry.interface, unit.any_step or scenario.read_as is not None
+                scenario.step_s, stride, entry.interface, unit.any_step or scenario.stored is not None
             )
-            assigned[name] = assign(name, unit, entry, needs_units=scenario.read_as is None)
+            assigned[name] = assign(name, unit, entry, needs_units=scenario.stored is None)
         except Refused as error:
             raise placed(f"units.{name}", error) from None
         members.append(
@@ -153,26 +153,29 @@ def _resolve(scenario: Scenario, catalogue: Catalogue, step_costs_s: Mapping[str
         scenario.name, scenario.step_s, steps, (*entries,), layout.groups, tables, layout.columns,
         connections, stated, edition=0 if scenario.earlier else EDITION,
     )  # fmt: skip
-    if guesses := first_guesses.checked(scenario, plan, assigned, couplings, effects):
+    stored = scenario.stored
+    guesses = stored.guesses if stored else first_guesses.checked(plan, assigned, couplings, effects)
+    if guesses:
         plan = replace(plan, stated=replace(stated, guesses=guesses))
     if scenario.rules:
         plan = replace(plan, rules=scenario.rules)
-        if scenario.read_as is not None:  # a rule that no longer fits stays unjudged, as in the repeated run
+        if scenario.stored is not None:  # a rule that no longer fits stays unjudged, as in the repeated run
             checks.require_few(plan.rules)
         else:
             checks.resolve(plan, plan.rules)
     if scenario.stops or layout.ended_cells:
         ended_cells = {name: layout.ended_cells[name] for name in entries if name in layout.ended_cells}
-        plan = replace(plan, endings=stop_conditions.resolve(plan, scenario.stops, ended_cells))
+        levels = stored.stop_limits if stored else {}
+        plan = replace(plan, endings=stop_conditions.resolve(plan, scenario.stops, levels, ended_cells))
     return _with_kept_tables(_with_start_order(plan, scenario, layout.start_order), scenario)
 
 
 def _with_start_order(plan: Plan, scenario: Scenario, own: tuple[str, ...]) -> Plan:
-    """A rerun keeps its original's. An earlier release's client states none, and means that of the groups."""
-    order = own if scenario.read_as is None else scenario.start_order
+    """A rerun keeps its original's."""
+    order = own if scenario.stored is None else scenario.stored.start_order
     if order and sorted(order) != sorted(plan.units):  # code has changed its units
         order = own
-    plan = replace(plan, starts_in_turn=scenario.read_as is None or scenario.starts_in_turn)
+    plan = replace(plan, starts_in_turn=scenario.stored is None or scenario.stored.starts_in_turn)
     return plan if order == tuple(plan.turns()) else replace(plan, start_order=order)
 
 
@@ -196,12 +199,12 @@ def _stated(
         for column, heading in headings_of(table).items()
     }
     column_units = {signal: heading.unit for signal, heading in headings.items() if heading.unit}
-    if scenario.read_as is not None:
-        kept = {signal: unit for signal, unit in scenario.read_as.items() if signal in headings}
+    if scenario.stored is not None:
+        kept = {signal: unit for signal, unit in scenario.stored.column_units.items() if signal in headings}
         column_units = kept if scenario.earlier else column_units | kept
     for coupling in (each for each in couplings.values() if each.producer in scenario.tables):
         heading, measure = headings[coupling.signal], coupling.input.measure
-        if coupling.output.unit and scenario.read_as is None:
+        if coupling.output.unit and scenario.stored is None:
             column_units[coupling.signal] = coupling.output.unit
         if measure.unit and not coupling.wire.has_factor and measure not in heading.fed:
             headings[coupling.signal] = replace(heading, fed=(*heading.fed, measure))
@@ -230,7 +233,11 @@ def _stated(
     return replace(
         stated,
         converted=tuple(target for target, each in couplings.items() if each.wire.convert),
-        parameters={name: each.written for name, each in assigned.items() if each.written},
+        parameters={
+            name: written
+            for name, each in assigned.items()
+            if (written := scenario.units[name].written or each.written)
+        },
         parameter_units={f"{name}.{v.name}": v.measure for name in given for v in given[name] if v.unit},
         parameter_items={
             f"{name}.{variable.name}": enumerations.named(assigned[name].values[variable.name], variable)
@@ -272,7 +279,7 @@ def _tables(
     tables, held = [], _compared_with_whole_numbers(scenario, entries, couplings)
     read_at_once = {each.producer for each in couplings.values() if each.wire.delay_steps == 0}
     for name, series in scenario.tables.items():
-        if scenario.read_as is None and series.interpolation == "linear":
+        if scenario.stored is None and series.interpolation == "linear":
             series = replace(series, held=tuple(each for each in series.columns if f"{name}.{each}" in held))
         with at(f"tables.{name}"):
             tables.append(checked(name, series, inputs[name], scenario.step_s, steps, name in read_at_once))

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from convoy.errors import Refused
 from convoy.scenario.model import limits
 from convoy.scenario.model.definition import at
@@ -11,14 +13,21 @@ from convoy.scenario.resolve import checks
 
 MOST_STOPS = 100
 
+_Limits = tuple[int | float | None, int | float | None]
 
-def resolve(plan: Plan, stops: Mapping[str, Check], ended_cells: Mapping[str, int]) -> tuple[Ending, ...]:
-    """`ended_cells` has the cell of `fitting.ENDED` for each unit that may end the run."""
+
+def resolve(
+    plan: Plan, stops: Mapping[str, Check], stored: Mapping[str, _Limits], ended_cells: Mapping[str, int]
+) -> tuple[Ending, ...]:
+    """`ended_cells` has the cell of `fitting.ENDED` for each unit that may end the run.
+
+    A rerun's limits are the `stored` numbers, whatever today's rules would make of the written ones.
+    """
     limits.require(len(stops), MOST_STOPS, "stops")
     endings = []
     for name, stop in stops.items():
         with at(f"stops.{name}"):
-            endings.append(_ending(plan, name, stop))
+            endings.append(_ending(plan, name, stop, stored.get(name)))
     endings += [
         Ending(f"{unit} asked to end the run", cell, 1, "Boolean", 0, plan.steps, high=0)
         for unit, cell in ended_cells.items()
@@ -27,8 +36,8 @@ def resolve(plan: Plan, stops: Mapping[str, Check], ended_cells: Mapping[str, in
     return tuple(endings)
 
 
-def _ending(plan: Plan, name: str, stop: Check) -> Ending:
-    watch = checks.watch_of(plan, name, stop)
+def _ending(plan: Plan, name: str, stop: Check, stored: _Limits | None) -> Ending:
+    watch = checks.watch_of(plan, name, replace(stop, min=stored[0], max=stored[1]) if stored else stop)
     cells = watch.probe.signal
     if stop.minus is not None or cells.first >= plan.row_cells:
         raise Refused("a stop looks at one output of a unit, and at no table or difference")

@@ -1,6 +1,6 @@
 """From a plan back to a scenario, to run it again."""
 
-from convoy.scenario.model.definition import Scenario, Series, Unit, Wire
+from convoy.scenario.model.definition import Scenario, Series, Stored, Unit, Wire
 from convoy.scenario.model.interface import Value
 from convoy.scenario.model.plan import Connection, Heading, Plan, Stated, Table, UnitSpec
 from convoy.scenario.quantities.table_columns import heading_of
@@ -9,6 +9,8 @@ from convoy.scenario.quantities.table_columns import heading_of
 def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
     """A scenario that resolves to the same plan, or is refused if a model's build or platform is gone.
 
+    It holds the plan's own numbers, so no later change in how units are read can alter or refuse it. Only
+    what suppliers may change is worked out again: what they allow, and which units share a process.
     With `current_models`, nothing is pinned: it is the same experiment on what suppliers offer today.
     """
     # Today's rules may read a plan of edition 0 otherwise, so to repeat it takes its numbers as they are.
@@ -18,7 +20,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
     units = {
         unit.name: Unit(
             f"{supplier}/{unit.model}",
-            _parameters(unit, stated, current_models),
+            _as_written(unit, stated) if current_models else unit.parameters,
             version=None if current_models else unit.sha256,
             platform=None if current_models else unit.platform,
             start_s=unit.start_s,
@@ -28,6 +30,7 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
             step_s=unit.stride * plan.step_s if unit.stride > 1 else None,
             any_step=unit.name in stated.any_step,
             needs_stop=unit.needs_stop,
+            written={} if current_models else stated.parameters.get(unit.name, {}),
         )
         for supplier, unit in plan.unit_specs()
     }
@@ -43,16 +46,27 @@ def pinned(plan: Plan, *, current_models: bool = False) -> Scenario:
         rules=plan.rules or None,
         stops=plan.stated.stops,
         labels=plan.stated.labels,
-        earlier=plan.stated if repeats_earlier else None,
-        read_as=None if current_models else plan.stated.column_units,
+        stored=None if current_models else _stored(plan, converted),
         events=stated.events,
         vehicle_units=stated.vehicle_units,
-        start_order=() if current_models else tuple(plan.turns()),
-        starts_in_turn=plan.starts_in_turn and not current_models,
     )
 
 
-def _parameters(unit: UnitSpec, stated: Stated, current_models: bool) -> dict[str, Value]:
+def _stored(plan: Plan, converted: set[str]) -> Stored:
+    stops = zip(plan.stated.stops, plan.endings, strict=False)  # units' own endings follow those
+    return Stored(
+        {c.target: c.conversion for c in plan.connections if c.conversion and c.target in converted},
+        {name: (ending.low, ending.high) for name, ending in stops},
+        plan.stated.column_units,
+        plan.stated.guesses,
+        tuple(plan.turns()),
+        plan.starts_in_turn,
+        earlier=None if plan.edition else plan.stated,
+    )
+
+
+def _as_written(unit: UnitSpec, stated: Stated) -> dict[str, Value]:
+    """Its parameters with their units, items and elements, which may mean other numbers to another build."""
     written = stated.parameters.get(unit.name, {})
     found: dict[str, Value] = {}
     for name, value in unit.parameters.items():
@@ -60,7 +74,7 @@ def _parameters(unit: UnitSpec, stated: Stated, current_models: bool) -> dict[st
         found |= given
         # Edition 1 took a sheet's plain number if its title agreed with the model's unit, which may change.
         for key in given.keys() & stated.mentions.get(unit.name, {}).keys():
-            if current_models and measure and type(given[key]) in (int, float):
+            if measure and type(given[key]) in (int, float):
                 found[key] = f"{given[key]!r} {measure.unit}"
     return found | stated.quantities.get(unit.name, {})
 

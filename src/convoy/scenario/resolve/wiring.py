@@ -1,5 +1,6 @@
 """Checking connections against the models: both ends exist, and their types and units agree."""
 
+import math
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from convoy.errors import Refused
 from convoy.scenario.model import elements, limits, measures, parameters, widening
-from convoy.scenario.model.definition import CONSTANTS, Scenario, Wire, at, placed
+from convoy.scenario.model.definition import CONSTANTS, Scenario, Stored, Wire, at, placed
 from convoy.scenario.model.elements import Part
 from convoy.scenario.model.interface import FLOATS, Value, Variable
 from convoy.scenario.model.plan import Heading
@@ -127,8 +128,7 @@ def _couple(
     wire: Wire, entries: dict[str, Entry], tables: dict[str, dict[str, Heading]], scenario: Scenario
 ) -> Coupling:
     # Where a connection has been run before, what its numbers mean is not judged again.
-    is_repeated = scenario.read_as is not None and wire.source.partition(".")[0] in tables
-    as_stated = wire.has_factor or scenario.earlier is not None or (is_repeated and not wire.convert)
+    as_stated = wire.has_factor or scenario.stored is not None
     producer, _, output_name = wire.source.partition(".")
     consumer, _, input_name = wire.target.partition(".")
     if producer not in entries and producer not in tables:
@@ -177,13 +177,16 @@ def _couple(
         why = why and why + ", after its map" * bool(pairs)
     else:
         why = enumerations.disagreement(source, target, pairs)
-    if why and not (as_stated or is_repeated):
+    if why and not as_stated:
         raise Refused(
             f"{wire.source} and {wire.target} number their items differently: {why}; "
             "pair them by name with map, or add factor = 1 if their numbers mean the same"
         )
-    conversion = _stated_conversion(wire, target) if as_stated else _conversion(wire, source, target)
-    if conversion and wire.has_factor and any(wire.connectors):
+    if scenario.stored and not wire.has_factor:
+        conversion = _stored_conversion(scenario.stored, wire, target)
+    else:
+        conversion = _stated_conversion(wire, target) if as_stated else _conversion(wire, source, target)
+    if conversion and not scenario.stored and wire.has_factor and any(wire.connectors):
         connectors.require_fit(conversion, source, target, wire.connectors)
     return Coupling(wire, producer, read, consumer, fed, conversion, (*pairs.items(),))
 
@@ -253,6 +256,13 @@ def _type_name(variable: Variable) -> str:
 def _stated_conversion(wire: Wire, target: Variable) -> tuple[float, float] | None:
     stated = (1.0 if wire.factor is None else wire.factor, 0.0 if wire.offset is None else wire.offset)
     return _for_floats(stated, wire, target) if wire.has_factor else None
+
+
+def _stored_conversion(stored: Stored, wire: Wire, target: Variable) -> tuple[float, float] | None:
+    conversion = stored.conversions.get(wire.target)
+    if conversion and not all(map(math.isfinite, conversion)):
+        raise Refused("its stored factor or offset is not finite")
+    return conversion and _for_floats(conversion, wire, target)
 
 
 def _conversion(wire: Wire, source: Variable, target: Variable) -> tuple[float, float] | None:
