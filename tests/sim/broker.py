@@ -1,7 +1,6 @@
 """A broker machine in the simulator: the real `Logs`, in a shell like the one that drives a real disk."""
 
 from collections.abc import Callable
-from random import Random
 
 from msgspec import msgpack, structs
 
@@ -20,8 +19,8 @@ class SimBroker:
     def __init__(self, name, network: Network, witness: bool, listen: Callable[["SimBroker"], Events]):
         self.name = name
         self.network = network
-        self.random = Random(network.random.getrandbits(64))
-        self.disk = FakeDisk(self.random, witness)
+        self.random = network.streams["starts", name]
+        self.disk = FakeDisk(network.streams["disk", name], witness)
         self.process = Process(network.clock)
         self.process.alive = False
         self.logs: Logs
@@ -81,7 +80,7 @@ class SimBroker:
             self._disk_step(self._write, batch)
 
     def _disk_step(self, action, *arguments):
-        self.process.after(self.disk.sync_s * self.random.random(), action, *arguments)
+        self.process.after(self.disk.sync_s * self.disk.random.random(), action, *arguments)
 
     def _write(self, batch):
         if self.disk.full:

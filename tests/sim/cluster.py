@@ -8,7 +8,7 @@ from convoy.wire.formats.records import Kind
 from sim.broker import SimBroker
 from sim.checker import Checker, require
 from sim.disk import Image
-from sim.world import Clock, Network
+from sim.world import Clock, Network, Streams
 
 
 class User:
@@ -37,9 +37,9 @@ class Cluster:
     """Brokers are named by single letters, so a string of them is a set of members."""
 
     def __init__(self, names="abc", seed=0, witness=False, least_copies=2):
-        self.random = Random(seed)
+        self.random = Random(seed)  # for the test itself
         self.clock = Clock()
-        self.network = Network(self.clock, self.random)
+        self.network = Network(self.clock, Streams(seed))
         self.brokers = {name: SimBroker(name, self.network, witness, self._boot) for name in names}
         self.checker = Checker([broker.disk for broker in self.brokers.values()], least_copies)
         self.users = {}

@@ -1,6 +1,6 @@
 """What can befall brokers, their disks and the network between them, in either simulator."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from sim.checker import require
 from sim.disk import Image
@@ -15,6 +15,7 @@ class Faults:
     def __init__(self, cluster, trace):
         self.cluster = cluster
         self.clock, self.network, self.brokers = cluster.clock, cluster.network, cluster.brokers
+        self.streams, self.turns = self.network.streams, Counter()
         self.trace = trace
         self.wounded = set()  # brokers that have lost data, and not got it back yet
         self.lost = None  # a broker that is gone for good
@@ -26,6 +27,15 @@ class Faults:
         if self.trace:
             print(f"{self.clock.now_s:8.3f} {text}")
 
+    def take_turn(self, action, *arguments):
+        """Each turn of each action has its own stream as `random`, whatever was drawn before it."""
+        self.turns[name := action.__name__] += 1
+        outer, self.random = self.random, self.streams[name, self.turns[name]]
+        try:
+            action(*arguments)
+        finally:
+            self.random = outer
+
     def scrub(self, broker):
         """Finds damage sooner than the broker's own scrub, so that a story has time for more of it."""
         for log, _ in broker.disk.damaged():
@@ -35,7 +45,7 @@ class Faults:
         require(self.ruined or not broker.logs.losses, f"{broker.name} halted in vain: {broker.logs.losses}")
         if broker.logs.caught_up() and not broker.writing and not broker.disk.damaged():
             self.wounded.discard(broker.name)
-            if self.faulty and self.random.random() < 0.2:
+            if self.faulty and self.streams["backups", broker.name].random() < 0.2:
                 self.old_disks[broker.name].append(broker.disk.platter.copy())
 
     def later(self, action, *arguments):

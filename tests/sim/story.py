@@ -42,9 +42,9 @@ class Story(Faults):
         """The faults and the healing. Only safety is checked."""
         self.create(DIRECTORY)
         self.clock.run(self.random.choice([0.0, 1.0, 1.0]))
-        self.work()
+        self.take_turn(self.work)
         self.tend()
-        self.next_fault()
+        self.take_turn(self.next_fault)
         self.clock.run(FAULTY_S)
         self.heal()
         self.clock.run(5.0)
@@ -78,7 +78,7 @@ class Story(Faults):
         if log != DIRECTORY and random.random() < 0.003:
             self.note(f"delete {log}")
             cluster.deleted.append(log)
-        self.clock.after(random.expovariate(10), self.work)
+        self.clock.after(random.expovariate(10), self.take_turn, self.work)
 
     def write(self, name, log, end=False):
         user = self.cluster.users[name]
@@ -107,6 +107,7 @@ class Story(Faults):
     def next_fault(self):
         if not self.faulty:
             return
+        fault, gap_s = self.random.choice(self.faults), self.random.expovariate(1 / self.fault_gap_s)
         # Most faults strike a master, often just as it writes.
         log = self.random.choice(self.logs())
         leaders = self.cluster.leaders(log)
@@ -114,8 +115,8 @@ class Story(Faults):
             self.write(name, log)
         names = [name for name in self.names if name != self.lost]
         name = self.random.choice(leaders if leaders and self.random.random() < 0.5 else names)
-        self.clock.after(self.random.random() * 0.02, self.strike, self.random.choice(self.faults), name)
-        self.clock.after(self.random.expovariate(1 / self.fault_gap_s), self.next_fault)
+        self.clock.after(self.random.random() * 0.02, self.take_turn, self.strike, fault, name)
+        self.clock.after(gap_s, self.take_turn, self.next_fault)
 
     def strike(self, fault, name):
         if self.faulty and name != self.lost:

@@ -22,7 +22,18 @@ def test_an_override_lets_a_broker_that_was_only_joining_stand():
 def test_a_seed_repeats_itself():
     first, second = (Story(7).run().cluster for _ in range(2))
     assert first.checker.truth == second.checker.truth
-    assert first.random.random() == second.random.random()
+    assert first.network._last_arrival_s == second.network._last_arrival_s
+
+
+def test_more_traffic_moves_no_fault(capsys):
+    def faults(chatter):
+        story = Story(7, trace=True)
+        for _ in range(chatter):
+            story.network.send("a", "nobody", b"")
+        story.suffer()
+        return capsys.readouterr().out
+
+    assert faults(0) == faults(100)
 
 
 PLANTED = [

@@ -6,6 +6,20 @@ from itertools import count
 from random import Random
 
 
+class Streams(dict):
+    """A random stream for each part of a simulation, by any name: `streams["link", source, target]`.
+
+    A part draws only from its own. So one more message or disk write changes nothing that the others draw.
+    """
+
+    def __init__(self, seed):
+        self._seed = seed
+
+    def __missing__(self, part) -> Random:
+        self[part] = Random(f"{self._seed} {part}")
+        return self[part]
+
+
 class Clock:
     def __init__(self):
         self.now_s = 0.0
@@ -65,9 +79,9 @@ class Process:
 class Network:
     """Links that keep order, as TCP does, except for the faults that are switched on."""
 
-    def __init__(self, clock: Clock, random: Random):
+    def __init__(self, clock: Clock, streams: Streams):
         self.clock = clock
-        self.random = random
+        self.streams = streams
         self.delay_s = 0.002
         self.loss = 0.0
         self.stray = 0.0  # the share of packets that come out of order, up to seconds late, and maybe twice
@@ -76,15 +90,16 @@ class Network:
         self._last_arrival_s = {}
 
     def send(self, source, target, packet: bytes):
-        if (source, target) in self.cuts or (self.loss and self.random.random() < self.loss):
+        random = self.streams["link", source, target]
+        if (source, target) in self.cuts or (self.loss and random.random() < self.loss):
             return
-        if self.stray and self.random.random() < self.stray:
-            self.clock.after(self.random.expovariate(1.0), self._deliver, source, target, packet)
-            if self.random.random() < 0.5:
+        if self.stray and random.random() < self.stray:
+            self.clock.after(random.expovariate(1.0), self._deliver, source, target, packet)
+            if random.random() < 0.5:
                 return
         now_s = self.clock.now_s
         earliest_s = self._last_arrival_s.get((source, target), 0.0) + 1e-6
-        arrival_s = max(now_s + self.delay_s * (0.5 + self.random.random()), earliest_s)
+        arrival_s = max(now_s + self.delay_s * (0.5 + random.random()), earliest_s)
         self._last_arrival_s[source, target] = arrival_s
         self.clock.after(arrival_s - now_s, self._deliver, source, target, packet)
 

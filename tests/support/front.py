@@ -14,7 +14,7 @@ from random import Random
 from msgspec import msgpack, structs
 from sim.broker import SimBroker
 from sim.disk import Image
-from sim.world import Clock, Network
+from sim.world import Clock, Network, Streams
 from support import stepping, toys
 
 from convoy.broker.base.tasks import Future
@@ -224,9 +224,10 @@ class Cluster:
         self, seed=0, brokers=3, replicas=3, witness=True, hosts=1, machine_of=lambda name: name, sites=()
     ):
         """`sites` has each broker's, so "aabc" puts the first two in one."""
-        self.random = Random(seed)
+        self.random = Random(seed)  # for the test itself
+        self.streams = Streams(seed)
         self.clock = Clock()
-        self.network = Network(self.clock, self.random)
+        self.network = Network(self.clock, self.streams)
         self.replicas, self.witness, self.unix_offset_s = replicas, witness, UNIX_OFFSET_S
         names = [f"b{number}" for number in range(1, brokers + 1)]
         self.founders = {
@@ -302,7 +303,7 @@ class Cluster:
         return reply
 
     def ask(self, request, at=None, who=CUSTOMER):
-        at = at or self.random.choice(self.live())
+        at = at or self.streams["asking"].choice(self.live())
         reply, logs = self.begin(request, at, who), self[at].logs
         assert self.clock.run_until(lambda: reply.done or logs is not self[at].logs, 100, 0.002)
         if not reply.done:
@@ -320,7 +321,7 @@ class Cluster:
         return reply.text
 
     def submission(self, scenarios, **settings):
-        return rq.Submit(f"{self.random.getrandbits(64):x}", pack_scenarios(scenarios), **settings)
+        return rq.Submit(f"{self.streams['keys'].getrandbits(64):x}", pack_scenarios(scenarios), **settings)
 
     def submit(self, scenarios, at=None, who=CUSTOMER, scouts=False):
         return [run.id for run in self.demand(self.submission(scenarios, scouts=scouts), at, who).runs]

@@ -185,15 +185,15 @@ def test_a_run_is_not_deleted_while_most_of_its_disks_fail_with_room_to_spare():
 
 def test_a_run_that_goes_on_beside_one_full_disk_is_not_deleted_by_a_broker_that_cannot_hear_its_master():
     cluster = Cluster()
-    runs = cluster.submit([ring(1000)] * 2)
+    runs = cluster.submit([ring(1000)] * 3)
     cluster.run(2)
-    reachable = cluster["b1"].logs.master("directory")  # b4 must hear that one, to get as far as the run
-    run, master = next((each.id, each.master) for each in cluster.status(runs) if each.master != reachable)
-    follower, full = sorted(set(cluster.live()) - {master})
+    follower = cluster["b1"].logs.master("directory")  # b4 must hear that one, to get as far as the run
+    master, full = sorted(set(cluster.live()) - {follower})
     cluster[full].disk.nearly_full = True
     cluster.run(2)
     add(cluster, "b4")
     cluster.run(2)
+    run = next(each.id for each in cluster.status(runs) if each.master == master)
     cluster.network.cut(["b4"], [master])
     cluster.run(3)
     [before], [doubt] = cluster.status([run], follower), cluster.status([run], "b4")

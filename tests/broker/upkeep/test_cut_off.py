@@ -17,6 +17,11 @@ def running(**settings):
     return cluster, runs, runs[0].partition("-")[0], master, *sorted(cluster.machines.keys() - {master})
 
 
+def spares_the_directory(cluster, master, lost):
+    """Whether the directory's master keeps its majority without these brokers."""
+    return len(set(cluster[master].logs.members(DIRECTORY)) & set(lost) - {master}) < 2
+
+
 def steps(cluster, runs, at):
     return [status.saved_step for status in cluster.status(runs, at)]
 
@@ -72,6 +77,7 @@ def test_a_run_that_nobody_can_take_waits_for_the_link():
         for name in others
         for run in cluster[name].broker.held.led
         if master in (members := cluster[name].logs.members(run))
+        and spares_the_directory(cluster, master, members)
     )
     cluster.network.cut([master], members)
     cluster.run(12)
@@ -105,8 +111,13 @@ def test_a_master_that_misses_the_only_willing_host_hands_its_runs_over():  # bu
 
 def test_an_island_with_a_runs_majority_does_not_step_past_a_pause():  # bug 3443
     cluster, runs, batch, master, *others = running(brokers=5)
-    leader, run = next((name, run) for name in others for run in cluster[name].broker.held.led)
-    island = [leader, min({*cluster[leader].logs.members(run)} - {leader, master})]
+    leader, run, island = next(
+        (name, run, [name, member])
+        for name in others
+        for run in cluster[name].broker.held.led
+        for member in cluster[name].logs.members(run)
+        if member not in (name, master) and spares_the_directory(cluster, master, [name, member])
+    )
     cluster.network.cut(island, cluster.machines.keys() - island)
     cluster.demand(rq.Pause(batch), master)
     cluster.run(15)

@@ -66,7 +66,8 @@ class Operations:
                 [self.long_run] = self.cluster.submit([ring(LONG_STEPS)])
             if self.limits:
                 self.trickle = self.cluster.submit([ring(TRICKLE_STEPS)] * 30)
-            for act in self.acts:
+            for number, act in enumerate(self.acts):
+                self.random = self.cluster.streams["act", number]
                 self.work()
                 self.note(act.__name__)
                 act()
@@ -87,7 +88,8 @@ class Operations:
             require(False, f"not within {PATIENCE_S} s: {what}; {listing}")
 
     def up(self):
-        return self.random.choice([name for name in self.names if self.cluster[name].process.running])
+        running = [name for name in self.names if self.cluster[name].process.running]
+        return self.cluster.streams["asking"].choice(running)
 
     def ask(self, request, who=OPERATOR, at=None):
         """The broker may die before it answers."""

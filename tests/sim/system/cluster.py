@@ -183,7 +183,7 @@ class Host(stepping.Host):
         world.traffic[type(message).__name__] += 1
         if world.tap:
             world.tap(self, link.other.name if link.name == self.name else link.name, message)
-        delay_s = self.round_trip_s / 2 + self.jitter_s * world.random.random()
+        delay_s = self.round_trip_s / 2 + self.jitter_s * world.streams["jitter", self.name].random()
         link.send(msgpack.encode(message), delay_s, getattr(message, "bulk", False))
 
     def send(self, broker, message):
@@ -202,7 +202,7 @@ class Host(stepping.Host):
 
     def fetch(self, run, group, at_most_step, to, origin, done):
         if self.world.vault_is_down:
-            self.after(3 * self.world.random.random(), done, None)
+            self.after(3 * self.world.streams["vault", self.name].random(), done, None)
         else:
             super().fetch(run, group, at_most_step, to, origin, self._in_process(done))
             shared = (
@@ -222,7 +222,7 @@ class Host(stepping.Host):
             self.world.first_ancestors.add(self._ancestor(file))
         if self.world.vault_is_down:
             self.discard(file)
-            self.after(3 * self.world.random.random(), done, None)
+            self.after(3 * self.world.streams["vault", self.name].random(), done, None)
         else:
             super().store(run, group, step, file, origin, self._in_process(done))
 
@@ -263,5 +263,5 @@ class Cluster(front.Cluster):
 
     def isolate(self, names):
         """Half the time, hosts still reach them."""
-        others = [*self.machines, *(self.hosts if self.random.random() < 0.5 else ())]
+        others = [*self.machines, *(self.hosts if self.streams["islands"].random() < 0.5 else ())]
         self.network.cut(names, [name for name in others if name not in names])

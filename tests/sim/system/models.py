@@ -88,11 +88,12 @@ class WatchedGroup(toys.ToyGroup):
     def __init__(self, spec, host):
         super().__init__(spec, host.files, self._flaw)
         self._cluster, self._slice_steps = host.world, host.slice_steps
+        self._random = host.world.streams["model", spec.units[0].name]
         self._real, self._wrong_step, self._is_restored = True, None, False
 
     def _chance(self, mishap):
         chance = self._cluster.chances.get(mishap)
-        return bool(chance) and self._cluster.random.random() < chance
+        return bool(chance) and self._cluster.streams[mishap, self.spec.units[0].name].random() < chance
 
     def _flaw(self, what, step):
         if what == "scout" and self._chance("lie"):
@@ -117,7 +118,7 @@ class WatchedGroup(toys.ToyGroup):
                 taken = (f.variable for f in unit.feeds if not f.inside and f.cell != UNCONNECTED)
                 given = {name: toy.inputs[name] for name in taken if k % unit.stride == 0}
                 if not self._cluster.checker.unit_steps(unit.name, k, given) and self._chance("choke"):
-                    toy.parameters = {**toy.parameters, self._cluster.random.choice(FAILURES): k}
+                    toy.parameters = {**toy.parameters, self._random.choice(FAILURES): k}
 
     def advance(self, inputs, count, budget_s, what="step"):
         self._real = what == "step"
@@ -129,7 +130,7 @@ class WatchedGroup(toys.ToyGroup):
                 self.purity_problem = "it looks at a file of the host's"
                 self._may_go_wrong()
         elif self._chance("scout fails"):
-            count = self._cluster.random.randrange(count)
+            count = self._random.randrange(count)
         elif self._chance("overlook"):
             for toy in self.toys:
                 toy.parameters = {key: value for key, value in toy.parameters.items() if key not in FAILURES}
@@ -137,7 +138,7 @@ class WatchedGroup(toys.ToyGroup):
 
     def save(self, path):
         if self.purity_problem and self._chance("crash in saving"):  # no model is asked for an image
-            raise toys.Crash(0, self.step, self._cluster.random.random() < 0.3)
+            raise toys.Crash(0, self.step, self._random.random() < 0.3)
         if self._chance("full disk"):
             raise OSError("no space left on device")
         size_bytes = super().save(path)
@@ -150,7 +151,7 @@ class WatchedGroup(toys.ToyGroup):
         if self._chance("error in restoring"):
             raise ModelError(self.spec.units[0].name, 0, "error", "a secret")
         if self._chance("crash in restoring"):
-            raise toys.Crash(0, 0, self._cluster.random.random() < 0.3)
+            raise toys.Crash(0, 0, self._random.random() < 0.3)
         super().restore(path)
         self._is_restored = True
         self._may_go_wrong()
@@ -159,4 +160,4 @@ class WatchedGroup(toys.ToyGroup):
         """In a step that no copy has taken, so only an audit can tell."""
         if self._is_restored and self.purity_problem and self._chance("go wrong later"):
             furthest_step = self._cluster.checker.furthest_steps[self.spec.units[0].name]
-            self._wrong_step = furthest_step + self._cluster.random.choice([1, 1, 2, 5, 20])
+            self._wrong_step = furthest_step + self._random.choice([1, 1, 2, 5, 20])

@@ -74,21 +74,19 @@ class Story(Faults):
         super().__init__(Cluster(random.getrandbits(64), brokers, self.replicas, witness), trace)
         self.checker, self.hosts = self.cluster.checker, self.cluster.hosts
         self.names = list(self.brokers)
-        self.clients = Clients(self.cluster, random, self.note)
+        self.clients = Clients(self.cluster, self.streams["clients"], self.note)
         self.listed = set(self.names)  # the brokers that the operator knows to be in the directory
         self.leaving = set()  # the brokers that the operator is replacing
         self.batches = 0
         self.mixes, self.has_images = seed >= MIXED_FROM, seed >= IMAGES_FROM
         self.has_pure, self.computes_once = seed >= PURE_FROM, seed not in TWICE
-        self.limits = {name: value for name, value in SMALL_LIMITS.items() if random.random() < 0.5}
-        aside = Random(f"repeats {seed}")  # which leaves the seed's other draws as they are
-        self.limits |= {name: value for name, value in REPEAT_LIMITS.items() if aside.random() < 0.6}
+        self.limits = self.some_of(SMALL_LIMITS, 0.5) | self.some_of(REPEAT_LIMITS, 0.6)
         self.waits = seed >= admission.WAITING_FROM
         self.limits |= admission.limits(seed)
         self.limits["convoy.host.copy._SILENT_S"] = 10.0
         if random.random() < 0.7:
             self.limits |= {f"convoy.{module}.SNAPSHOT_MARGIN_STEPS": 4 for module in SNAPSHOT_MODULES}
-        self.cluster.chances = {name: chance for name, chance in MISHAPS.items() if random.random() < 0.35}
+        self.cluster.chances = self.some_of(MISHAPS, 0.35)
         self.note(f"{brokers} brokers, {self.replicas} replicas, witness {witness}")
         self.note(f"small limits {self.limits}, mishaps {self.cluster.chances}")
         self.suppliers = SUPPLIERS[: random.choice([2, 3, 3])]
@@ -120,9 +118,13 @@ class Story(Faults):
             self.skewed = random.choice(self.names)
             self.broker_faults += random.sample([self.skew_clock, self.replace_several], random.randint(1, 2))
 
+    def some_of(self, options, share):
+        """Each is drawn from its own stream, so that adding or removing one changes no other."""
+        return {name: value for name, value in options.items() if self.streams[name].random() < share}
+
     def found(self, supplier):
         """Any one host can hold a whole run, unless places are tight: then it takes all of them together."""
-        random = self.random
+        random = self.streams["supplier", supplier]
         interface = toys.interface(supplier, random.random() < 0.85, random.random() < 0.7)
         interface = toys.for_mixing(interface) if self.mixes else interface
         round_trip_s = random.uniform(0.02, 0.08)
@@ -158,7 +160,7 @@ class Story(Faults):
             self.repeat(self.strike_broker, self.broker_gap_s)
             self.repeat(self.strike_host, self.host_gap_s)
             self.tend()
-            self.submit()
+            self.take_turn(self.submit)
             self.clock.run(FAULTY_S)
             self.heal()
             self.check_progress()
@@ -169,10 +171,10 @@ class Story(Faults):
     def repeat(self, action, mean_gap_s):
         def turn():
             if self.faulty:
-                action()
+                self.take_turn(action)
                 self.repeat(action, mean_gap_s)
 
-        self.clock.after(self.random.expovariate(1 / mean_gap_s), turn)
+        self.clock.after(self.streams["gaps", action.__name__].expovariate(1 / mean_gap_s), turn)
 
     # Work
 
@@ -200,7 +202,7 @@ class Story(Faults):
 
     def tend(self):
         for name in self.cluster.live():
-            if self.random.random() < 0.1:  # mostly, the product should meet the damage first
+            if self.streams["scrubs"].random() < 0.1:  # mostly, the product should meet the damage first
                 self.scrub(self.brokers[name])
             self.discharge(self.brokers[name])
         self.clock.after(0.5, self.tend)
@@ -293,8 +295,11 @@ class Story(Faults):
 
     def ambush(self, host, broker, message):
         """Strikes while the message is on its way, or just after."""
-        if self.faulty and type(message).__name__ in self.ambushed and self.random.random() < self.alertness:
-            self.clock.after(self.random.random() * 0.7 * host.round_trip_s, self.spring, host, broker)
+        if self.faulty and (kind := type(message).__name__) in self.ambushed:
+            random = self.streams["ambushes", kind]
+            if random.random() < self.alertness:
+                delay_s = random.random() * 0.7 * host.round_trip_s
+                self.clock.after(delay_s, self.take_turn, self.spring, host, broker)
 
     def spring(self, host, broker):
         if self.faulty and broker != self.lost and self.clock.now_s > self.sprung_s + 0.5:

@@ -3,17 +3,21 @@
 import os
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
+from support import toys
 
+from convoy.wire.formats.records import Kind
+from convoy.wire.messages import requests as rq
 from sim import plants
 from sim.admission import WAITING_FROM
 from sim.checker import Violation
 from sim.faults import WIDER_FROM
 from sim.seeds import failure
 from sim.system.checker import Checker
+from sim.system.cluster import Host
 from sim.system.story import IMAGES_FROM, MIXED_FROM, PURE_FROM, TWICE, Story
 
 SEEDS = 200
@@ -63,7 +67,6 @@ def violations(seeds=3000, aim=lambda story: None, passed_over=TimeoutError):
     [
         (plants.no_fsync, "synced copies"),
         (plants.an_input_one_step_late, "took step"),
-        (plants.a_proof_of_one_step_too_many, "took step"),
         (plants.a_status_ends_before_it_is_saved, "not its saved end"),
         (plants.every_copy_is_decided_afresh, "answered in two ways"),
     ],
@@ -95,13 +98,47 @@ def losing_a_broker(story):
     story.broker_faults, story.broker_gap_s = [story.lose_for_good], 1.0
 
 
-def crashing_brokers(story):
-    story.broker_faults, story.broker_gap_s = [story.crash], 1.0
+def one_loop(seed=0, **settings):
+    """A story with no faults so far, in which a loop of two suppliers has been submitted."""
+    story = Story(seed)
+    story.cluster.tap, story.cluster.chances = None, {}
+    for supplier in "left", "right":
+        story.hosts[supplier] = Host(story.cluster, supplier, toys.interface(supplier), 0.04)
+    story.clock.run(1.0)
+    story.clients.submit([toys.ring(["left", "right"], 400, delay_steps=3)], **settings)
+    return story
 
 
-def test_rows_that_end_before_the_end_is_saved_are_caught(monkeypatch):  # bug 3524
-    plants.an_end_before_it_is_saved(monkeypatch)
-    assert "ends early" in next(violations(aim=crashing_brokers))
+@pytest.mark.parametrize("is_planted", [True, False])
+def test_a_proof_of_one_step_too_many_is_caught(is_planted, monkeypatch):
+    if is_planted:
+        plants.a_proof_of_one_step_too_many(monkeypatch)
+    with pytest.raises(Violation, match="took step") if is_planted else nullcontext():
+        one_loop(scouts=True).check_progress()
+
+
+@pytest.mark.parametrize("is_planted", [True, False])
+def test_rows_that_end_before_the_end_is_saved_are_caught(is_planted, monkeypatch):  # bug 3524
+    """The master sends nobody the end of the log, and a client asks it for the rows after the last."""
+    if is_planted:
+        plants.an_end_before_it_is_saved(monkeypatch)
+    story, cut_off = one_loop(scouts=False), []
+    for name, machine in story.brokers.items():
+
+        def append(log, kind, *rest, name=name, real=machine.logs.append):
+            if kind == Kind.END and not cut_off:
+                story.brokers[name].lets_out = lambda _, message: getattr(message, "log", None) != log
+                cut_off.extend([name, log])
+            return real(log, kind, *rest)
+
+        machine.logs.append = append
+    story.wait(lambda: cut_off, lambda: "the end being appended")
+    master, run = cut_off
+    first_step = story.checker.runs[run].saved_step + 1
+    check = story.checker.reading(run, first_step)
+    with pytest.raises(Violation, match="ends early") if is_planted else nullcontext():
+        if isinstance(page := story.cluster.ask(rq.GetRows(run, first_step), master), rq.Rows):
+            check(page)
 
 
 def test_a_run_that_starts_before_it_is_opened_is_caught(monkeypatch):
